@@ -29,10 +29,11 @@ const (
 
 // WatchReadiness keeps /readyz and gRPC's health service current until the context ends. It must follow Attach.
 func (s *Server) WatchReadiness(ctx context.Context) {
-	host := s.backend.Load().Host
+	b := s.backend.Load()
+	host := b.Host
 	var good api.ShardID
 	for {
-		if host.Started() && host.CaughtUp() {
+		if host.Started() && host.CaughtUp() && !s.doubtsKeys(b) {
 			good = s.findServingShard(host, good)
 		}
 		s.serving.Store(good != 0)
@@ -59,6 +60,8 @@ func (s *Server) ready() error {
 		return err
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
+	case s.doubtsKeys(b):
+		return keysInDoubt()
 	case !b.Host.CaughtUp():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is fetching the writes that it has missed")
 	case !s.serving.Load():
@@ -101,12 +104,11 @@ func sampleShards(view *topology.View, self api.NodeID) []api.ShardID {
 
 // probe returns the first of some shards to answer a read, or 0.
 func probe(host Host, shards ...api.ShardID) api.ShardID {
-	version := host.View().Version
 	answered := make(chan api.ShardID, len(shards))
 	for _, id := range shards {
 		req := &wire.Request{Op: &wire.Request_Read{Read: &wire.Read{}}}
 		if id == api.CatalogShard {
-			read := &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: version}}
+			read := &wire.CatalogRequest_Read{Read: host.View().Read()}
 			req.Op = &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}
 		}
 		host.Call(id, req, probeTimeout, func(reply *wire.Reply) {

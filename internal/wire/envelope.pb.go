@@ -163,6 +163,7 @@ type Envelope struct {
 	//	*Envelope_RejoinQuery
 	//	*Envelope_RejoinAnswer
 	//	*Envelope_Mend
+	//	*Envelope_Discard
 	//	*Envelope_SnapshotChunk
 	//	*Envelope_SnapshotAck
 	//	*Envelope_Checksum
@@ -324,6 +325,15 @@ func (x *Envelope) GetMend() *Mend {
 	return nil
 }
 
+func (x *Envelope) GetDiscard() *Discard {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Discard); ok {
+			return x.Discard
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetSnapshotChunk() *SnapshotChunk {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_SnapshotChunk); ok {
@@ -419,6 +429,10 @@ type Envelope_Mend struct {
 	Mend *Mend `protobuf:"bytes,50,opt,name=mend,proto3,oneof"`
 }
 
+type Envelope_Discard struct {
+	Discard *Discard `protobuf:"bytes,53,opt,name=discard,proto3,oneof"`
+}
+
 type Envelope_SnapshotChunk struct {
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,10,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
@@ -461,6 +475,8 @@ func (*Envelope_RejoinQuery) isEnvelope_Body() {}
 func (*Envelope_RejoinAnswer) isEnvelope_Body() {}
 
 func (*Envelope_Mend) isEnvelope_Body() {}
+
+func (*Envelope_Discard) isEnvelope_Body() {}
 
 func (*Envelope_SnapshotChunk) isEnvelope_Body() {}
 
@@ -598,6 +614,7 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_Reconcile
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -767,7 +784,7 @@ func (x *Request) GetChunk() *Chunk {
 	return nil
 }
 
-func (x *Request) GetBucket() *api.QueryRequest {
+func (x *Request) GetBucket() *Bucket {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Bucket); ok {
 			return x.Bucket
@@ -857,6 +874,15 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetReconcile() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -907,8 +933,7 @@ type Request_Chunk struct {
 }
 
 type Request_Bucket struct {
-	// A query for one bucket of a spread value.
-	Bucket *api.QueryRequest `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
+	Bucket *Bucket `protobuf:"bytes,12,opt,name=bucket,proto3,oneof"`
 }
 
 type Request_Spread struct {
@@ -946,6 +971,11 @@ type Request_Repair struct {
 type Request_AwaitIntents struct {
 	// From an index shard to a source. It is answered once every attempt that has sent that shard an intent so far is decided.
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
+}
+
+type Request_Reconcile struct {
+	// From a source that may have lost changes to an index shard: what does that have of it?
+	Reconcile bool `protobuf:"varint,71,opt,name=reconcile,proto3,oneof"`
 }
 
 func (*Request_Write) isRequest_Op() {}
@@ -989,6 +1019,8 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_Reconcile) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1067,6 +1099,7 @@ type Reply struct {
 	//	*Reply_Inspect
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
+	//	*Reply_Reconcile
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1265,6 +1298,15 @@ func (x *Reply) GetChunk() *ChunkReply {
 	return nil
 }
 
+func (x *Reply) GetReconcile() *ReconcileReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1330,6 +1372,10 @@ type Reply_Chunk struct {
 	Chunk *ChunkReply `protobuf:"bytes,31,opt,name=chunk,proto3,oneof"`
 }
 
+type Reply_Reconcile struct {
+	Reconcile *ReconcileReply `protobuf:"bytes,71,opt,name=reconcile,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1360,6 +1406,8 @@ func (*Reply_CheckReplicas) isReply_Result() {}
 
 func (*Reply_Chunk) isReply_Result() {}
 
+func (*Reply_Reconcile) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
@@ -1368,7 +1416,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb7\b\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xed\b\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1388,7 +1436,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05reply\x18\a \x01(\v2\x16.ledgerline.wire.ReplyH\x00R\x05reply\x12A\n" +
 	"\frejoin_query\x18\b \x01(\v2\x1c.ledgerline.wire.RejoinQueryH\x00R\vrejoinQuery\x12D\n" +
 	"\rrejoin_answer\x18\t \x01(\v2\x1d.ledgerline.wire.RejoinAnswerH\x00R\frejoinAnswer\x12+\n" +
-	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x12G\n" +
+	"\x04mend\x182 \x01(\v2\x15.ledgerline.wire.MendH\x00R\x04mend\x124\n" +
+	"\adiscard\x185 \x01(\v2\x18.ledgerline.wire.DiscardH\x00R\adiscard\x12G\n" +
 	"\x0esnapshot_chunk\x18\n" +
 	" \x01(\v2\x1e.ledgerline.wire.SnapshotChunkH\x00R\rsnapshotChunk\x12A\n" +
 	"\fsnapshot_ack\x18\v \x01(\v2\x1c.ledgerline.wire.SnapshotAckH\x00R\vsnapshotAck\x127\n" +
@@ -1413,7 +1462,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xe1\t\n" +
+	"\x06ANSWER\x10\x03\"\xfd\t\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1432,8 +1481,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x04feed\x18\t \x01(\v2\x15.ledgerline.wire.FeedH\x00R\x04feed\x121\n" +
 	"\x06intent\x18\n" +
 	" \x01(\v2\x17.ledgerline.wire.IntentH\x00R\x06intent\x12.\n" +
-	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x125\n" +
-	"\x06bucket\x18\f \x01(\v2\x1b.ledgerline.v1.QueryRequestH\x00R\x06bucket\x12/\n" +
+	"\x05chunk\x18\v \x01(\v2\x16.ledgerline.wire.ChunkH\x00R\x05chunk\x121\n" +
+	"\x06bucket\x18\f \x01(\v2\x17.ledgerline.wire.BucketH\x00R\x06bucket\x12/\n" +
 	"\x06spread\x18\r \x01(\v2\x15.ledgerline.v1.SpreadH\x00R\x06spread\x121\n" +
 	"\x06sample\x18\x0e \x01(\v2\x17.ledgerline.wire.SampleH\x00R\x06sample\x12;\n" +
 	"\acatalog\x18\x0f \x01(\v2\x1f.ledgerline.wire.CatalogRequestH\x00R\acatalog\x12.\n" +
@@ -1442,11 +1491,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntentsB\x04\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12\x1e\n" +
+	"\treconcile\x18G \x01(\bH\x00R\treconcileB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xac\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xed\a\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1467,7 +1517,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\tmarked_by\x18\t \x01(\x06B\f\xca\xf3\x18\bLeaderIDH\x00R\bmarkedBy\x129\n" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
-	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunkB\b\n" +
+	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x12?\n" +
+	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcileB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1498,42 +1549,45 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*RejoinQuery)(nil),              // 10: ledgerline.wire.RejoinQuery
 	(*RejoinAnswer)(nil),             // 11: ledgerline.wire.RejoinAnswer
 	(*Mend)(nil),                     // 12: ledgerline.wire.Mend
-	(*SnapshotChunk)(nil),            // 13: ledgerline.wire.SnapshotChunk
-	(*SnapshotAck)(nil),              // 14: ledgerline.wire.SnapshotAck
-	(*Checksum)(nil),                 // 15: ledgerline.wire.Checksum
-	(*PeerHeartbeat)(nil),            // 16: ledgerline.wire.PeerHeartbeat
-	(*CrashVector)(nil),              // 17: ledgerline.wire.CrashVector
-	(*api.WriteRequest)(nil),         // 18: ledgerline.v1.WriteRequest
-	(*api.GetRequest)(nil),           // 19: ledgerline.v1.GetRequest
-	(*api.ScanRequest)(nil),          // 20: ledgerline.v1.ScanRequest
-	(*api.QueryRequest)(nil),         // 21: ledgerline.v1.QueryRequest
-	(*Read)(nil),                     // 22: ledgerline.wire.Read
-	(*Fetch)(nil),                    // 23: ledgerline.wire.Fetch
-	(*Refreshes)(nil),                // 24: ledgerline.wire.Refreshes
-	(*Feed)(nil),                     // 25: ledgerline.wire.Feed
-	(*Intent)(nil),                   // 26: ledgerline.wire.Intent
-	(*Chunk)(nil),                    // 27: ledgerline.wire.Chunk
-	(*api.Spread)(nil),               // 28: ledgerline.v1.Spread
-	(*Sample)(nil),                   // 29: ledgerline.wire.Sample
-	(*CatalogRequest)(nil),           // 30: ledgerline.wire.CatalogRequest
-	(*Expect)(nil),                   // 31: ledgerline.wire.Expect
-	(*Inspect)(nil),                  // 32: ledgerline.wire.Inspect
-	(*api.CheckReplicasRequest)(nil), // 33: ledgerline.v1.CheckReplicasRequest
-	(*Repair)(nil),                   // 34: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 35: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 36: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 37: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 38: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 39: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 40: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 41: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 42: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 43: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 44: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 45: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 46: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 47: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 48: ledgerline.wire.ChunkReply
+	(*Discard)(nil),                  // 13: ledgerline.wire.Discard
+	(*SnapshotChunk)(nil),            // 14: ledgerline.wire.SnapshotChunk
+	(*SnapshotAck)(nil),              // 15: ledgerline.wire.SnapshotAck
+	(*Checksum)(nil),                 // 16: ledgerline.wire.Checksum
+	(*PeerHeartbeat)(nil),            // 17: ledgerline.wire.PeerHeartbeat
+	(*CrashVector)(nil),              // 18: ledgerline.wire.CrashVector
+	(*api.WriteRequest)(nil),         // 19: ledgerline.v1.WriteRequest
+	(*api.GetRequest)(nil),           // 20: ledgerline.v1.GetRequest
+	(*api.ScanRequest)(nil),          // 21: ledgerline.v1.ScanRequest
+	(*api.QueryRequest)(nil),         // 22: ledgerline.v1.QueryRequest
+	(*Read)(nil),                     // 23: ledgerline.wire.Read
+	(*Fetch)(nil),                    // 24: ledgerline.wire.Fetch
+	(*Refreshes)(nil),                // 25: ledgerline.wire.Refreshes
+	(*Feed)(nil),                     // 26: ledgerline.wire.Feed
+	(*Intent)(nil),                   // 27: ledgerline.wire.Intent
+	(*Chunk)(nil),                    // 28: ledgerline.wire.Chunk
+	(*Bucket)(nil),                   // 29: ledgerline.wire.Bucket
+	(*api.Spread)(nil),               // 30: ledgerline.v1.Spread
+	(*Sample)(nil),                   // 31: ledgerline.wire.Sample
+	(*CatalogRequest)(nil),           // 32: ledgerline.wire.CatalogRequest
+	(*Expect)(nil),                   // 33: ledgerline.wire.Expect
+	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
+	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
+	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
+	(*api.Error)(nil),                // 37: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 38: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 39: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 40: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 41: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 42: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 43: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 44: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 45: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 46: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 47: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 48: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 49: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 50: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 51: ledgerline.wire.ReconcileReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1545,54 +1599,56 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	10, // 6: ledgerline.wire.Envelope.rejoin_query:type_name -> ledgerline.wire.RejoinQuery
 	11, // 7: ledgerline.wire.Envelope.rejoin_answer:type_name -> ledgerline.wire.RejoinAnswer
 	12, // 8: ledgerline.wire.Envelope.mend:type_name -> ledgerline.wire.Mend
-	13, // 9: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
-	14, // 10: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
-	15, // 11: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
-	16, // 12: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
-	17, // 13: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
-	3,  // 14: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
-	0,  // 15: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
-	18, // 16: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
-	19, // 17: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
-	20, // 18: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
-	21, // 19: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
-	22, // 20: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
-	23, // 21: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
-	24, // 22: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
-	24, // 23: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
-	25, // 24: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
-	26, // 25: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
-	27, // 26: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
-	21, // 27: ledgerline.wire.Request.bucket:type_name -> ledgerline.v1.QueryRequest
-	28, // 28: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
-	29, // 29: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
-	30, // 30: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
-	5,  // 31: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
-	31, // 32: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
-	32, // 33: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
-	33, // 34: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
-	34, // 35: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	21, // 36: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	35, // 37: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	36, // 38: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	37, // 39: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	38, // 40: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	39, // 41: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	40, // 42: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	25, // 43: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	41, // 44: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	42, // 45: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	43, // 46: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	44, // 47: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	45, // 48: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	46, // 49: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	47, // 50: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	48, // 51: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	13, // 9: ledgerline.wire.Envelope.discard:type_name -> ledgerline.wire.Discard
+	14, // 10: ledgerline.wire.Envelope.snapshot_chunk:type_name -> ledgerline.wire.SnapshotChunk
+	15, // 11: ledgerline.wire.Envelope.snapshot_ack:type_name -> ledgerline.wire.SnapshotAck
+	16, // 12: ledgerline.wire.Envelope.checksum:type_name -> ledgerline.wire.Checksum
+	17, // 13: ledgerline.wire.Envelope.heartbeat:type_name -> ledgerline.wire.PeerHeartbeat
+	18, // 14: ledgerline.wire.Envelope.crash_vector:type_name -> ledgerline.wire.CrashVector
+	3,  // 15: ledgerline.wire.Envelope.detour:type_name -> ledgerline.wire.Detour
+	0,  // 16: ledgerline.wire.Detour.kind:type_name -> ledgerline.wire.Detour.Kind
+	19, // 17: ledgerline.wire.Request.write:type_name -> ledgerline.v1.WriteRequest
+	20, // 18: ledgerline.wire.Request.get:type_name -> ledgerline.v1.GetRequest
+	21, // 19: ledgerline.wire.Request.scan:type_name -> ledgerline.v1.ScanRequest
+	22, // 20: ledgerline.wire.Request.query:type_name -> ledgerline.v1.QueryRequest
+	23, // 21: ledgerline.wire.Request.read:type_name -> ledgerline.wire.Read
+	24, // 22: ledgerline.wire.Request.fetch:type_name -> ledgerline.wire.Fetch
+	25, // 23: ledgerline.wire.Request.aggregate:type_name -> ledgerline.wire.Refreshes
+	25, // 24: ledgerline.wire.Request.refreshes:type_name -> ledgerline.wire.Refreshes
+	26, // 25: ledgerline.wire.Request.feed:type_name -> ledgerline.wire.Feed
+	27, // 26: ledgerline.wire.Request.intent:type_name -> ledgerline.wire.Intent
+	28, // 27: ledgerline.wire.Request.chunk:type_name -> ledgerline.wire.Chunk
+	29, // 28: ledgerline.wire.Request.bucket:type_name -> ledgerline.wire.Bucket
+	30, // 29: ledgerline.wire.Request.spread:type_name -> ledgerline.v1.Spread
+	31, // 30: ledgerline.wire.Request.sample:type_name -> ledgerline.wire.Sample
+	32, // 31: ledgerline.wire.Request.catalog:type_name -> ledgerline.wire.CatalogRequest
+	5,  // 32: ledgerline.wire.Request.relay:type_name -> ledgerline.wire.Relay
+	33, // 33: ledgerline.wire.Request.expect:type_name -> ledgerline.wire.Expect
+	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
+	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
+	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
+	22, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	37, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	38, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	39, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	40, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	41, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	42, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	43, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	44, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	45, // 47: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	46, // 48: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	47, // 49: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	48, // 50: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	49, // 51: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	50, // 52: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	51, // 53: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1613,6 +1669,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Envelope_RejoinQuery)(nil),
 		(*Envelope_RejoinAnswer)(nil),
 		(*Envelope_Mend)(nil),
+		(*Envelope_Discard)(nil),
 		(*Envelope_SnapshotChunk)(nil),
 		(*Envelope_SnapshotAck)(nil),
 		(*Envelope_Checksum)(nil),
@@ -1643,6 +1700,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_Reconcile)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1660,6 +1718,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Inspect)(nil),
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
+		(*Reply_Reconcile)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -135,6 +135,15 @@ func (m *Envelope_Mend) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_Discard) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_Discard)(nil)
+	}
+	r := new(Envelope_Discard)
+	r.Discard = m.Discard.CloneVT()
+	return r
+}
+
 func (m *Envelope_SnapshotChunk) CloneVT() isEnvelope_Body {
 	if m == nil {
 		return (*Envelope_SnapshotChunk)(nil)
@@ -379,13 +388,7 @@ func (m *Request_Bucket) CloneVT() isRequest_Op {
 		return (*Request_Bucket)(nil)
 	}
 	r := new(Request_Bucket)
-	if rhs := m.Bucket; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.QueryRequest }); ok {
-			r.Bucket = vtpb.CloneVT()
-		} else {
-			r.Bucket = proto.Clone(rhs).(*api.QueryRequest)
-		}
-	}
+	r.Bucket = m.Bucket.CloneVT()
 	return r
 }
 
@@ -481,6 +484,15 @@ func (m *Request_AwaitIntents) CloneVT() isRequest_Op {
 	}
 	r := new(Request_AwaitIntents)
 	r.AwaitIntents = m.AwaitIntents
+	return r
+}
+
+func (m *Request_Reconcile) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Reconcile)(nil)
+	}
+	r := new(Request_Reconcile)
+	r.Reconcile = m.Reconcile
 	return r
 }
 
@@ -700,6 +712,15 @@ func (m *Reply_Chunk) CloneVT() isReply_Result {
 	}
 	r := new(Reply_Chunk)
 	r.Chunk = m.Chunk.CloneVT()
+	return r
+}
+
+func (m *Reply_Reconcile) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Reconcile)(nil)
+	}
+	r := new(Reply_Reconcile)
+	r.Reconcile = m.Reconcile.CloneVT()
 	return r
 }
 
@@ -1106,6 +1127,31 @@ func (this *Envelope_Mend) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
+func (this *Envelope_Discard) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_Discard)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Discard, that.Discard; p != q {
+		if p == nil {
+			p = &Discard{}
+		}
+		if q == nil {
+			q = &Discard{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Envelope_Detour) EqualVT(thatIface isEnvelope_Body) bool {
 	that, ok := thatIface.(*Envelope_Detour)
 	if !ok {
@@ -1463,16 +1509,12 @@ func (this *Request_Bucket) EqualVT(thatIface isRequest_Op) bool {
 	}
 	if p, q := this.Bucket, that.Bucket; p != q {
 		if p == nil {
-			p = &api.QueryRequest{}
+			p = &Bucket{}
 		}
 		if q == nil {
-			q = &api.QueryRequest{}
+			q = &Bucket{}
 		}
-		if equal, ok := interface{}(p).(interface{ EqualVT(*api.QueryRequest) bool }); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
+		if !p.EqualVT(q) {
 			return false
 		}
 	}
@@ -1751,6 +1793,23 @@ func (this *Request_AwaitIntents) EqualVT(thatIface isRequest_Op) bool {
 		return false
 	}
 	if this.AwaitIntents != that.AwaitIntents {
+		return false
+	}
+	return true
+}
+
+func (this *Request_Reconcile) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Reconcile)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Reconcile != that.Reconcile {
 		return false
 	}
 	return true
@@ -2210,6 +2269,31 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
+func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Reconcile)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Reconcile, that.Reconcile; p != q {
+		if p == nil {
+			p = &ReconcileReply{}
+		}
+		if q == nil {
+			q = &ReconcileReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Frame) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2614,6 +2698,27 @@ func (m *Envelope_Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_Discard) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_Discard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Discard != nil {
+		size, err := m.Discard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Envelope_Detour) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3010,24 +3115,12 @@ func (m *Request_Bucket) MarshalToVT(dAtA []byte) (int, error) {
 func (m *Request_Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Bucket != nil {
-		if vtmsg, ok := interface{}(m.Bucket).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Bucket)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		size, err := m.Bucket.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -3278,6 +3371,25 @@ func (m *Request_AwaitIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0xc8
+	return len(dAtA) - i, nil
+}
+func (m *Request_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Reconcile {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb8
 	return len(dAtA) - i, nil
 }
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
@@ -3768,6 +3880,27 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Reply_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Reconcile != nil {
+		size, err := m.Reconcile.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Frame) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3974,6 +4107,18 @@ func (m *Envelope_Mend) SizeVT() (n int) {
 	_ = l
 	if m.Mend != nil {
 		l = m.Mend.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Envelope_Discard) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Discard != nil {
+		l = m.Discard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4187,13 +4332,7 @@ func (m *Request_Bucket) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Bucket != nil {
-		if size, ok := interface{}(m.Bucket).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Bucket)
-		}
+		l = m.Bucket.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4331,6 +4470,15 @@ func (m *Request_CheckReplicas) SizeVT() (n int) {
 	return n
 }
 func (m *Request_AwaitIntents) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
+func (m *Request_Reconcile) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4594,6 +4742,18 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.CheckReplicas)
 		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Reconcile) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Reconcile != nil {
+		l = m.Reconcile.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5395,6 +5555,47 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_Mend{Mend: v}
+			}
+			iNdEx = postIndex
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Discard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_Discard); ok {
+				if err := oneof.Discard.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Discard{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_Discard{Discard: v}
 			}
 			iNdEx = postIndex
 		case 60:
@@ -6206,29 +6407,13 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Op.(*Request_Bucket); ok {
-				if unmarshal, ok := interface{}(oneof.Bucket).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Bucket); err != nil {
-						return err
-					}
+				if err := oneof.Bucket.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 			} else {
-				v := &api.QueryRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
+				v := &Bucket{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
 				}
 				m.Op = &Request_Bucket{Bucket: v}
 			}
@@ -6734,6 +6919,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AwaitIntents{AwaitIntents: b}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_Reconcile{Reconcile: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7645,6 +7851,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Reconcile); ok {
+				if err := oneof.Reconcile.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReconcileReply{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Reconcile{Reconcile: v}
 			}
 			iNdEx = postIndex
 		default:

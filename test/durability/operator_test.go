@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -106,12 +107,21 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 				restore()
 			}
 			if overtaken {
-				// The shards of the latest node wait for it, so its index shards cannot fetch.
+				// The latest node may know of a later catalog, so all wait for it. No index shard then hears from its sources.
+				must(t, os.WriteFile(l.failpoints, []byte("index-feed skip\n"), 0o600))
 				l.restart(older...)
-				l.rewrite(kept, 60)
-				all = slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })
+				l.awaitStatus(waitingFor(latest))
+				if found := l.probe(longEnough); found > 0 {
+					t.Fatalf("%d reads were answered before %s had been heard", found, latest)
+				}
+				l.restart(slices.DeleteFunc(all, func(node int) bool { return slices.Contains(older, node) })...)
+				l.awaitStatus(settled)
+				l.overtake(3600)
+				l.expectWithheld(kept)
+				must(t, os.Remove(l.failpoints))
+			} else {
+				l.restart(all...)
 			}
-			l.restart(all...)
 			l.awaitStatus(func(status *api.StatusReply) error {
 				if !slices.ContainsFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return x.Index.Build > before.Indexes[0].Index.Build }) {
 					return errors.New("the index has not been rebuilt")
@@ -121,37 +131,55 @@ func TestAnIndexThatIsAheadOfItsTableIsRebuilt(t *testing.T) {
 			if l.writeOffLosses() == 0 {
 				t.Error("nothing was lost")
 			}
+			l.rewrite(kept, 2)
 		})
 	}
 }
 
-// rewrite changes accounts and changes them back, so many times each. It passes over those whose shards do not answer.
+// overtake writes records that have no email, which a unique index cannot contradict. All must be acknowledged.
+func (l *lab) overtake(writes int) {
+	var g errgroup.Group
+	g.SetLimit(32)
+	for i := range writes {
+		g.Go(func() error {
+			_, err := l.table.Put(l.t.Context(), client.Fields{"id": 1_000_000 + i%60})
+			return err
+		})
+	}
+	must(l.t, g.Wait())
+}
+
+// expectWithheld demands that no get shows any of some accounts, since their index could deny their emails.
+func (l *lab) expectWithheld(ids []int) {
+	ctx, cancel := context.WithTimeout(l.t.Context(), longEnough)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, id := range ids {
+		wg.Go(func() {
+			if _, err := l.table.Get(ctx, client.Fields{"id": id}, &account{}); !errors.Is(err, client.ErrUnavailable) {
+				l.t.Errorf("account %d is not withheld: %v", id, err)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// rewrite changes accounts and changes them back, so many times each.
 func (l *lab) rewrite(ids []int, times int) {
-	const patience = 5 * time.Second
-	var rewritten atomic.Int32
 	var wg sync.WaitGroup
 	for _, id := range ids {
 		wg.Go(func() {
 			other := l.account(id)
 			other.Note = "another"
-			ctx, cancel := context.WithTimeout(l.t.Context(), patience)
-			defer cancel()
-			if _, err := l.table.Get(ctx, client.Fields{"id": id}, &account{}); err != nil {
-				return
-			}
 			for _, version := range slices.Repeat([]account{other, l.account(id)}, times) {
 				if _, err := l.table.Put(l.t.Context(), version); err != nil {
 					l.t.Error(err)
 					return
 				}
 			}
-			rewritten.Add(1)
 		})
 	}
 	wg.Wait()
-	if rewritten.Load() == 0 {
-		l.t.Fatal("no shard took writes")
-	}
 }
 
 // nodeWithIndexButNotTable names a node that has an index shard, and lacks one of its sources.

@@ -9,19 +9,25 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 const (
 	// CallBytes is what an HTTP or gRPC call takes besides its messages: a goroutine, headers and buffers.
 	CallBytes = 32 << 10
+	// FreeIntake is what a connection may hold for calls that are not let in before its account is charged. An ordinary call fits.
+	FreeIntake = 16 << 10
 	// Copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
 	Copies = 3
 	// RequestBytes is what a request at a shard takes besides its message.
 	RequestBytes = 2 << 10
 	// fieldBytes is what a field can take once it is decoded.
 	fieldBytes = 128
+	freeFields = 64
 	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
 	MaxFields = 8192
 
@@ -30,6 +36,9 @@ const (
 	// MaxMessageBytes is the longest message that is so much as skipped. A longer one ends its connection or stream.
 	MaxMessageBytes = 8 << 20
 )
+
+// NewPool returns a pool of memory in which some hundred greedy accounts still leave room for another's ordinary calls.
+func NewPool(bytes int) *quota.Pool { return quota.NewPool(bytes).WithSpare(bytes / 2) }
 
 // AtShard returns the memory that a request of some size holds until its shard has answered. The shard makes one copy: a command, or a plan.
 func AtShard(size, fields int) int { return RequestBytes + 2*size + fields*fieldBytes }
@@ -47,6 +56,9 @@ func Begin(ctx context.Context, pool *quota.Pool, account quota.Account) (contex
 	}
 	return context.WithValue(quota.NewContext(ctx, account), reservationKey{}, memory), nil
 }
+
+// Begun reports whether a context comes from Begin.
+func Begun(ctx context.Context) bool { return ctx.Value(reservationKey{}) != nil }
 
 // ReservationOf returns a call's memory. Other nodes' calls are not charged, and nor are strangers', which ingress bounds.
 func ReservationOf(ctx context.Context) *quota.Reservation {
@@ -69,20 +81,37 @@ func NoMemory() *api.Error {
 	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")
 }
 
-// CheckSize refuses a request that has too many bytes or fields.
-func CheckSize(size, fields int) *api.Error {
-	switch {
-	case size > MaxRequestBytes:
+// CheckSize refuses a request that has too many bytes.
+func CheckSize(size int) *api.Error {
+	if size > MaxRequestBytes {
 		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
-	case fields > MaxFields:
-		return TooManyFields()
 	}
 	return nil
 }
 
-// TooManyFields refuses a request that has more than MaxFields.
-func TooManyFields() *api.Error {
-	return api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+// CountFields refuses a serialized request that has more than MaxFields, or whose fields cannot be counted.
+func CountFields(data []byte, of protoreflect.MessageDescriptor) (int, *api.Error) {
+	switch fields, err := grpcutil.CountFields(data, of, MaxFields); {
+	case err != nil:
+		return 0, Malformed(err)
+	case fields > MaxFields:
+		return 0, api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+	default:
+		return fields, nil
+	}
+}
+
+// ReserveFields charges a call for a request of so many fields, before that is decoded. CallBytes has room for a few.
+func ReserveFields(ctx context.Context, fields int) *api.Error {
+	if fields > freeFields && !ReservationOf(ctx).Grow(fields*fieldBytes) {
+		return NoMemory()
+	}
+	return nil
+}
+
+// Malformed refuses a request that is not protobuf.
+func Malformed(err error) *api.Error {
+	return api.Errorf(api.Error_INVALID, "the request is malformed protobuf: %v", err)
 }
 
 // Overloaded refuses a call that may be sent again soon.

@@ -36,6 +36,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 const (
@@ -89,6 +90,12 @@ func (s *Stats) Add(t Stats) {
 type world struct {
 	// trialCreated is when the table whose name is reused was last created. It is zero while that is under way.
 	trialCreated time.Time
+	// sentIDs holds each time in a request id that was the latest so far, and when it was first sent.
+	sentIDs []sentID
+	// slowest is the most that any machine's wall clock has been behind.
+	slowest time.Duration
+	// misled says that callers go by the machines' clocks even if those are ahead.
+	misled bool
 
 	*schedule
 	settings
@@ -128,6 +135,8 @@ type world struct {
 	onRemoval func(shard api.ShardID, leader *machine, removed api.ReplicaID)
 	// onPromotion is the same for a promotion.
 	onPromotion func(shard api.ShardID, leader *machine)
+	// onChange is the same for any change of a group.
+	onChange func(shard api.ShardID, leader *machine, change *wire.GroupChange)
 	// A fault of many steps holds off the healing until then.
 	faultsUntil time.Duration
 	echoes      int // counts the faults that reorder the restart rule's messages
@@ -144,6 +153,8 @@ type world struct {
 	losingPushes bool
 	// losses counts the instants at which a disaster may have lost writes. Answers from either side of one are not compared.
 	losses int
+	// mending counts the operator's deletes of duplicates that are under way.
+	mending int
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
 
@@ -175,6 +186,8 @@ type settings struct {
 	hotRate, hotReads int
 	// With a small bound, the buckets of a spread value are often asked twice.
 	maxBucketRows int
+	// With a small bound, pages often stop early. It goes by the seed, so that it draws nothing.
+	maxChecked int
 	// So many queries in a hundred go to any shard of their index.
 	relayed int
 	// So many clients in a hundred cannot reach some nodes, and have their calls forwarded.
@@ -193,6 +206,8 @@ type settings struct {
 	dropping bool
 	// aim is nil unless the losses are chosen for a rare coincidence.
 	aim *aim
+	// forgetting, unless nil, is the disaster that the schedule ends with.
+	forgetting func(*world)
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -221,6 +236,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		hotRate:            oneOf(s, 0, 0, 5),
 		hotReads:           oneOf(s, 0, 50),
 		maxBucketRows:      oneOf(s, 0, 1, 2),
+		maxChecked:         map[uint64]int{4: 1, 7: 3}[seed%11],
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
 		markFirst:          s.chance(30),
@@ -234,6 +250,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		dropping:           seed%25 == 9,
 		twinBuilds:         seed%5 == 2,
 		aim:                aimOf(seed),
+		forgetting:         forgettingOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
 		grown:              s.chance(15),

@@ -59,10 +59,13 @@ func (d *Dispatcher) View() *topology.View {
 }
 
 // Adopt moves the copy forward to a view, if that is newer, and forgets what has gone from it.
-func (d *Dispatcher) Adopt(view *topology.View) {
+func (d *Dispatcher) Adopt(view *topology.View) { d.adopt(view, false) }
+
+// adopt leaves one history for another, as it must after a restore, only if the catalog's leader has confirmed that.
+func (d *Dispatcher) adopt(view *topology.View, confirmed bool) {
 	for {
 		old := d.catalog.view.Load()
-		if view.Version <= old.Version {
+		if order := view.History().Compare(old.History()); order != topology.Ahead && (order != topology.Forked || !confirmed) {
 			return
 		}
 		if d.catalog.view.CompareAndSwap(old, view) {
@@ -136,7 +139,7 @@ func (d *Dispatcher) runRefreshes() {
 		view, err := d.config.ReadCatalog(ctx, d.View())
 		cancel()
 		if err == nil {
-			d.Adopt(view)
+			d.adopt(view, true)
 		}
 		r.err = err
 		close(r.done)
@@ -192,6 +195,8 @@ func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*a
 		return nil, nil, refusal
 	case index.State == api.Index_FAILED:
 		return nil, nil, BuildFailed(index)
+	case topology.AwaitsMending(index):
+		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is being rebuilt, and waits for the records that its status lists to be mended", name)
 	case index.State != api.Index_READY:
 		return nil, nil, api.Errorf(api.Error_INDEX_NOT_READY, "index %q is still being built; query it once it is ready", name)
 	default:

@@ -37,11 +37,19 @@ type leader struct {
 	fullDisk            *wire.FullDisk
 	indexDisksFullUntil time.Duration
 
+	purging                   purging
 	scanners                  []*scanner
 	defining, trimming, aging bool
-	// Requests that came before the table's definition.
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
+	vouching     bool
+	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
+	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early          []*shard.Request
 	trimAt, agedAt time.Duration
+	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
+	rescanAt time.Duration
 
 	// Scratch, so that a write allocates little.
 	command  []byte
@@ -56,6 +64,10 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
 	}
+	if m.state.Unreconciled {
+		l.beginReconciling()
+	}
+	l.vouchIfRebooted()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
@@ -70,6 +82,9 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.table.Dropping:
 		req.Fail(l.dropped())
+		return
+	case l.reconciling.holds(req):
+		l.early = append(l.early, req)
 		return
 	}
 	switch op := req.Op.(type) {
@@ -99,16 +114,23 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.vouchIfRebooted()
+	l.reconcile()
 	l.followCatalog()
 	l.startScans()
+	l.rescanIfMended(now)
 	l.trimLog(now)
+	l.forgetAbsent(now)
+	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
+	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
+	l.purgeTombstones(now)
 }
 
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	if l.table.GetDropping() {
-		r.Base.LastRequestMs = l.lastRequestMillis()
+		r.Base.TakenIds = l.takenIDs()
 	}
 	for _, s := range l.state.Scans {
 		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})
@@ -121,6 +143,7 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
+	l.command = wire.Emptied(l.command)
 }
 
 // followCatalog logs a newer definition of the table, which orders it with the writes.
@@ -136,10 +159,17 @@ func (l *leader) followCatalog() {
 	l.propose(&wire.BaseCommand{Define: table}, func(any) {
 		l.defining = false
 		l.forgetRemovedBuilds()
-		early := l.early
-		l.early = nil
-		for _, req := range early {
+		l.serveEarly()
+	})
+}
+
+// serveEarly offers the waiting requests again. Those that must still wait come back.
+func (l *leader) serveEarly() {
+	early := l.early
+	l.early = nil
+	for _, req := range early {
+		if !req.Answered() {
 			l.Serve(req)
 		}
-	})
+	}
 }

@@ -17,14 +17,18 @@
 //	machine.go, changelog.go, idempotency.go   the replicated state
 //	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
+//	eras.go      keeping the versions and tokens of lost changes from passing for others
+//	reconcile.go  holding answers back while an index may still have lost changes
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
+//	tombstones.go  deleting on a full disk, which has no room for those
 //	write.go     a write, from latch to commit
 //	mutations.go  what a write does to each index
+//	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
@@ -32,9 +36,11 @@
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
+//	large.go     telling that, where its entries are large
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
+//	rescan.go    scanning again once unindexable records are mended
 //	sample.go    finding the values that a new index should spread
 //	verify.go    what an index should hold, and repairing it
 package base
@@ -63,6 +69,7 @@ const (
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
+	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 )
 
@@ -138,14 +145,25 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 
 func (m *machine) State() []byte {
 	m.storeBatch()
+	m.dropScratch()
 	return wire.Encode(m.state)
 }
 
+// dropScratch lets go of the last command, which may have megabytes. The host saves the state soon after any.
+func (m *machine) dropScratch() {
+	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
+	m.decoded, m.committed, m.change = wire.BaseCommand{}, wire.Commit{}, wire.ChangeBatch{}
+	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
+}
+
+// Rows makes a base shard a shard.Counted.
+func (m *machine) Rows() uint64 { return m.state.Rows }
+
 // Begin raises the resolved watermark past every attempt of an earlier leader.
-// In a new era it also skips the LSNs that lost entries may have used.
+// After a give-up it also skips the LSNs that lost entries may have used.
 func (m *machine) Begin(term api.Term) {
 	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
-		m.skipLSNs()
+		m.beginEraOfGiveUp()
 	}
 	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}
@@ -173,10 +191,18 @@ func (m *machine) Apply(data []byte) any {
 			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
+	case c.Vouch != nil:
+		m.vouch(c.Vouch.CloneVT())
+	case c.Reconciled:
+		m.state.Unreconciled = false
 	case c.Trim != 0:
 		m.trim(c.Trim)
+	case c.Revealed != 0:
+		m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	case c.Age:
 		m.ageIdempotencyRecords()
+	case len(c.Purge) > 0:
+		m.purge(c.Purge)
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -213,6 +239,12 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	if c.Op == wire.Commit_PATCH {
 		m.state.Patches++
+	}
+	if c.HadTombstone {
+		m.state.Tombstones--
+	}
+	if c.Tombstone != nil {
+		m.state.Tombstones++
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
 	if c.Undo != nil {

@@ -76,19 +76,20 @@ func (a *agent) doubt() {
 	a.doubts++
 }
 
+// confirm reads, because a leader that has been deposed still answers heartbeats.
 func (a *agent) confirm() {
 	if a.confirmed || a.confirming || a.env.Now() < a.confirmAt {
 		return
 	}
 	a.confirming, a.confirmAt = true, a.env.Now()+askInterval
-	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: a.env.View().Version}}
+	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: a.env.View().Read()}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {
 		a.confirming = false
 		delta := reply.GetCatalog().GetDelta()
 		if delta == nil {
 			return
 		}
-		if a.learn(delta); doubts == a.doubts && a.env.View().Version >= delta.Version && !a.env.View().History().Skipped(delta.Version) {
+		if a.takeKeys(delta); doubts == a.doubts && a.has(delta) {
 			a.confirmed, a.heeded = true, nil
 			clear(a.excused)
 			a.publish()

@@ -17,6 +17,7 @@ import (
 // The first byte of each key in the space.
 const (
 	tablePrefix     = 'd' // → api.Table
+	eraPrefix       = 'b' // + source + the LSN before the era → wire.Era
 	entryPrefix     = 'e' // + entry key → see Entry
 	tombstonePrefix = 't' // + source + entry key → version
 )
@@ -53,6 +54,7 @@ func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *
 
 // Save returns the part of the state that is kept in memory.
 func (m *Machine) Save() []byte {
+	m.value, m.decoded = wire.Emptied(m.value), wire.IndexCommand{} // The last command may have had megabytes.
 	m.saved.Intents = m.claims.asCommands()
 	encoded := wire.Encode(m.saved)
 	m.saved.Intents = nil
@@ -126,6 +128,7 @@ func (m *Machine) adopt(table *api.Table) {
 	for i, r := range table.Ranges {
 		m.sources[r.Shard] = i
 	}
+	m.loadEras()
 }
 
 // applyFeed skips the changes that the checkpoint has passed. It refuses a feed that begins beyond it.
@@ -155,6 +158,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		m.saved.Checkpoints[source] = feed.Through
 		m.saved.Timelines[source] = cmp.Or(feed.Timeline, m.saved.Timelines[source])
 		m.forgetChunksReached(source)
+		m.noteEras(source, feed.Eras, checkpoint)
 	}
 	if m.resolved(source).Before(feed.Resolved) {
 		m.saved.ResolvedTerms[source] = feed.Resolved.Term

@@ -153,9 +153,11 @@ proctype node(byte me) {
 #endif
 
   :: d_step { leader != NONE && confirms != NONE && hears(me, leader) && heeds(leader, me) ->
+       /* The leader's word ends a binding, whatever it says. */
+       if :: has(confirms, self.view) -> self.heeded = 0 :: else fi;
        told = confirms; learn(me);
        if
-       :: has(self.view, confirms) -> self.confirmed = true; self.heeded = 0; assert(!knewBetter || has(self.view, LATE))
+       :: has(self.view, confirms) -> self.confirmed = true; assert(!knewBetter || has(self.view, LATE))
        :: else
        fi }
 

@@ -1563,9 +1563,10 @@ type NodeStatus struct {
 	Traffic   *Traffic `protobuf:"bytes,5,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	Damage    *Damage  `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The nodes that it reaches only by way of others.
-	Detours       []NodeID `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Detours        []NodeID        `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
+	OtherHistories *OtherHistories `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1661,6 +1662,77 @@ func (x *NodeStatus) GetDetours() []NodeID {
 	return nil
 }
 
+func (x *NodeStatus) GetOtherHistories() *OtherHistories {
+	if x != nil {
+		return x.OtherHistories
+	}
+	return nil
+}
+
+// OtherHistories is what a node keeps of histories that the cluster has left, and whom it has met with another.
+type OtherHistories struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stores that are set aside in its data directory, by their paths.
+	SetAside []string `protobuf:"bytes,1,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// How many replicas it keeps closed, since only a lost change of the catalog made them.
+	Shelved uint32 `protobuf:"varint,2,opt,name=shelved,proto3" json:"shelved,omitempty"`
+	// The nodes whose history has forked from its own, by name, since it may not list them.
+	Rivals        []string `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OtherHistories) Reset() {
+	*x = OtherHistories{}
+	mi := &file_api_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OtherHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OtherHistories) ProtoMessage() {}
+
+func (x *OtherHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
+func (*OtherHistories) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OtherHistories) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+func (x *OtherHistories) GetShelved() uint32 {
+	if x != nil {
+		return x.Shelved
+	}
+	return 0
+}
+
+func (x *OtherHistories) GetRivals() []string {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
 // Damage is what a node has found wrong with its own disk.
 type Damage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1674,7 +1746,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1758,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1771,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -1729,7 +1801,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1813,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1826,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -1790,7 +1862,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1874,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1887,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1855,7 +1927,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1939,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1952,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -1928,7 +2000,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2012,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2025,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -1978,7 +2050,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2062,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2075,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Risk) GetTable() string {
@@ -2046,7 +2118,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2130,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2143,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -2221,7 +2293,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xc9\x02\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\x91\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -2233,7 +2305,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\atraffic\x18\x05 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12-\n" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12$\n" +
 	"\adetours\x18< \x03(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\adetours\":\n" +
+	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"_\n" +
+	"\x0eOtherHistories\x12\x1b\n" +
+	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
+	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +
+	"\x06rivals\x18\x03 \x03(\tR\x06rivals\":\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +
@@ -2291,7 +2368,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -2314,24 +2391,25 @@ var file_api_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),        // 18: ledgerline.v1.StatusRequest
 	(*StatusReply)(nil),          // 19: ledgerline.v1.StatusReply
 	(*NodeStatus)(nil),           // 20: ledgerline.v1.NodeStatus
-	(*Damage)(nil),               // 21: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 22: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 23: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 24: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 25: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 26: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 27: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 28: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 29: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 30: ledgerline.v1.Index
-	(*Spread)(nil),               // 31: ledgerline.v1.Spread
-	(*Node)(nil),                 // 32: ledgerline.v1.Node
-	(*Disk)(nil),                 // 33: ledgerline.v1.Disk
-	(*Shard)(nil),                // 34: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 35: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 36: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 37: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 38: ledgerline.v1.CheckReplicasReply
+	(*OtherHistories)(nil),       // 21: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 22: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 23: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 24: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 25: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 26: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 27: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 28: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 29: ledgerline.v1.APIKey
+	(*IndexDefinition)(nil),      // 30: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 31: ledgerline.v1.Index
+	(*Spread)(nil),               // 32: ledgerline.v1.Spread
+	(*Node)(nil),                 // 33: ledgerline.v1.Node
+	(*Disk)(nil),                 // 34: ledgerline.v1.Disk
+	(*Shard)(nil),                // 35: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 36: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 37: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 38: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 39: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -2341,50 +2419,51 @@ var file_api_admin_proto_depIdxs = []int32{
 	6,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
 	7,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
 	4,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	28, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	29, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
 	6,  // 8: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	29, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	30, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	6,  // 10: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	30, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	31, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	31, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	32, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
 	12, // 13: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
 	0,  // 14: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
 	17, // 15: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
 	20, // 16: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	24, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	25, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	32, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	33, // 20: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	22, // 21: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	21, // 22: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	23, // 23: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	23, // 24: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	34, // 25: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	35, // 26: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	26, // 27: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 28: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 29: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	6,  // 30: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	10, // 31: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	36, // 32: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	18, // 33: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	25, // 34: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	13, // 35: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	15, // 36: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	37, // 37: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	8,  // 38: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	9,  // 39: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	11, // 40: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	38, // 41: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	19, // 42: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	27, // 43: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	14, // 44: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	16, // 45: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	37, // [37:46] is the sub-list for method output_type
-	28, // [28:37] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	33, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	34, // 20: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	23, // 21: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	22, // 22: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	21, // 23: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	24, // 24: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	24, // 25: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	35, // 26: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	36, // 27: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	27, // 28: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 29: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 30: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	6,  // 31: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	10, // 32: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	37, // 33: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	18, // 34: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	26, // 35: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	13, // 36: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	15, // 37: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	38, // 38: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	8,  // 39: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	9,  // 40: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	11, // 41: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	39, // 42: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	19, // 43: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	28, // 44: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	14, // 45: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	16, // 46: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	38, // [38:47] is the sub-list for method output_type
+	29, // [29:38] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2416,7 +2495,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,7 @@ func rootCommand() *cobra.Command {
 		queryCommand(),
 		importCommand(),
 		exportCommand(),
+		extractCommand(),
 	)
 	addGroup(root, "Measure and test:",
 		benchCommand(),

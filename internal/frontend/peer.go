@@ -58,6 +58,9 @@ func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error)
 		reports, replicas := b.Host.Reports()
 		found.Reports, found.Replicas = reports, uint32(replicas)
 		found.Disk = b.Host.Disk()
+		if b.OtherHistories != nil {
+			found.OtherHistories = b.OtherHistories()
+		}
 		if b.Damage != nil {
 			found.Damage = b.Damage()
 		}

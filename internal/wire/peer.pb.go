@@ -351,14 +351,15 @@ func (x *Welcome) GetFormat() uint32 {
 
 // Inspection is what a node would tell the catalog of its replicas.
 type Inspection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Disk          *api.Disk              `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
-	Reports       []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
-	Damage        *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Identity       *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Replicas       uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Disk           *api.Disk              `protobuf:"bytes,15,opt,name=disk,proto3" json:"disk,omitempty"`
+	Reports        []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	Damage         *api.Damage            `protobuf:"bytes,50,opt,name=damage,proto3" json:"damage,omitempty"`
+	OtherHistories *api.OtherHistories    `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -426,6 +427,13 @@ func (x *Inspection) GetDamage() *api.Damage {
 	return nil
 }
 
+func (x *Inspection) GetOtherHistories() *api.OtherHistories {
+	if x != nil {
+		return x.OtherHistories
+	}
+	return nil
+}
+
 var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
@@ -454,14 +462,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xea\x01\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\"\xb2\x02\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
 	"\x04disk\x18\x0f \x01(\v2\x13.ledgerline.v1.DiskR\x04disk\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.ledgerline.wire.ReportR\areports\x12-\n" +
-	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage2\xe3\x03\n" +
+	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12F\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories2\xe3\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\bIdentify\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.wire.Identity\x12L\n" +
 	"\bDiscover\x12 .ledgerline.wire.DiscoverRequest\x1a\x1e.ledgerline.wire.DiscoverReply\x12=\n" +
@@ -495,13 +504,14 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*api.Disk)(nil),            // 7: ledgerline.v1.Disk
 	(*Report)(nil),              // 8: ledgerline.wire.Report
 	(*api.Damage)(nil),          // 9: ledgerline.v1.Damage
-	(*emptypb.Empty)(nil),       // 10: google.protobuf.Empty
-	(*Join)(nil),                // 11: ledgerline.wire.Join
-	(*api.RevocationLists)(nil), // 12: ledgerline.v1.RevocationLists
-	(*api.AuditRequest)(nil),    // 13: ledgerline.v1.AuditRequest
-	(*Lost)(nil),                // 14: ledgerline.wire.Lost
-	(*CatalogReply)(nil),        // 15: ledgerline.wire.CatalogReply
-	(*api.AuditReply)(nil),      // 16: ledgerline.v1.AuditReply
+	(*api.OtherHistories)(nil),  // 10: ledgerline.v1.OtherHistories
+	(*emptypb.Empty)(nil),       // 11: google.protobuf.Empty
+	(*Join)(nil),                // 12: ledgerline.wire.Join
+	(*api.RevocationLists)(nil), // 13: ledgerline.v1.RevocationLists
+	(*api.AuditRequest)(nil),    // 14: ledgerline.v1.AuditRequest
+	(*Lost)(nil),                // 15: ledgerline.wire.Lost
+	(*CatalogReply)(nil),        // 16: ledgerline.wire.CatalogReply
+	(*api.AuditReply)(nil),      // 17: ledgerline.v1.AuditReply
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: ledgerline.wire.Identity.node:type_name -> ledgerline.v1.Node
@@ -514,25 +524,26 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 7: ledgerline.wire.Inspection.disk:type_name -> ledgerline.v1.Disk
 	8,  // 8: ledgerline.wire.Inspection.reports:type_name -> ledgerline.wire.Report
 	9,  // 9: ledgerline.wire.Inspection.damage:type_name -> ledgerline.v1.Damage
-	10, // 10: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
-	1,  // 11: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
-	11, // 12: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
-	12, // 13: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
-	13, // 14: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
-	10, // 15: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
-	14, // 16: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
-	0,  // 17: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
-	2,  // 18: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
-	15, // 19: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
-	12, // 20: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
-	16, // 21: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
-	5,  // 22: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
-	10, // 23: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: ledgerline.wire.Inspection.other_histories:type_name -> ledgerline.v1.OtherHistories
+	11, // 11: ledgerline.wire.Peer.Identify:input_type -> google.protobuf.Empty
+	1,  // 12: ledgerline.wire.Peer.Discover:input_type -> ledgerline.wire.DiscoverRequest
+	12, // 13: ledgerline.wire.Peer.Admit:input_type -> ledgerline.wire.Join
+	13, // 14: ledgerline.wire.Peer.ExchangeRevocations:input_type -> ledgerline.v1.RevocationLists
+	14, // 15: ledgerline.wire.Peer.Audit:input_type -> ledgerline.v1.AuditRequest
+	11, // 16: ledgerline.wire.Peer.Inspect:input_type -> google.protobuf.Empty
+	15, // 17: ledgerline.wire.Peer.GiveUp:input_type -> ledgerline.wire.Lost
+	0,  // 18: ledgerline.wire.Peer.Identify:output_type -> ledgerline.wire.Identity
+	2,  // 19: ledgerline.wire.Peer.Discover:output_type -> ledgerline.wire.DiscoverReply
+	16, // 20: ledgerline.wire.Peer.Admit:output_type -> ledgerline.wire.CatalogReply
+	13, // 21: ledgerline.wire.Peer.ExchangeRevocations:output_type -> ledgerline.v1.RevocationLists
+	17, // 22: ledgerline.wire.Peer.Audit:output_type -> ledgerline.v1.AuditReply
+	5,  // 23: ledgerline.wire.Peer.Inspect:output_type -> ledgerline.wire.Inspection
+	11, // 24: ledgerline.wire.Peer.GiveUp:output_type -> google.protobuf.Empty
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

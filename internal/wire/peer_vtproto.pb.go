@@ -171,6 +171,13 @@ func (m *Inspection) CloneVT() *Inspection {
 			r.Damage = proto.Clone(rhs).(*api.Damage)
 		}
 	}
+	if rhs := m.OtherHistories; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.OtherHistories }); ok {
+			r.OtherHistories = vtpb.CloneVT()
+		} else {
+			r.OtherHistories = proto.Clone(rhs).(*api.OtherHistories)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -381,6 +388,15 @@ func (this *Inspection) EqualVT(that *Inspection) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Disk, that.Disk) {
+		return false
+	}
+	if equal, ok := interface{}(this.OtherHistories).(interface {
+		EqualVT(*api.OtherHistories) bool
+	}); ok {
+		if !equal.EqualVT(that.OtherHistories) {
+			return false
+		}
+	} else if !proto.Equal(this.OtherHistories, that.OtherHistories) {
 		return false
 	}
 	if equal, ok := interface{}(this.Damage).(interface{ EqualVT(*api.Damage) bool }); ok {
@@ -798,6 +814,30 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.OtherHistories != nil {
+		if vtmsg, ok := interface{}(m.OtherHistories).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.OtherHistories)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.Disk != nil {
 		if vtmsg, ok := interface{}(m.Disk).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1007,6 +1047,16 @@ func (m *Inspection) SizeVT() (n int) {
 			l = proto.Size(m.Disk)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OtherHistories != nil {
+		if size, ok := interface{}(m.OtherHistories).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.OtherHistories)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Damage != nil {
 		if size, ok := interface{}(m.Damage).(interface {
@@ -1940,6 +1990,50 @@ func (m *Inspection) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Disk); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OtherHistories == nil {
+				m.OtherHistories = &api.OtherHistories{}
+			}
+			if unmarshal, ok := interface{}(m.OtherHistories).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.OtherHistories); err != nil {
 					return err
 				}
 			}

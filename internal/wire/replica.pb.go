@@ -724,7 +724,9 @@ type ReplicaMeta struct {
 	Target   *LogEnd `protobuf:"bytes,15,opt,name=target,proto3" json:"target,omitempty"`
 	TargetIn uint64  `protobuf:"fixed64,16,opt,name=target_in,json=targetIn,proto3" json:"target_in,omitempty"`
 	// The space into which it last began to receive a snapshot. That may have been deleted since.
-	PartialSpace  uint64 `protobuf:"varint,30,opt,name=partial_space,json=partialSpace,proto3" json:"partial_space,omitempty"`
+	PartialSpace uint64 `protobuf:"varint,30,opt,name=partial_space,json=partialSpace,proto3" json:"partial_space,omitempty"`
+	// Only a lost change of the catalog made it. It is kept closed, also beside a later replica of its shard.
+	Shelved       bool `protobuf:"varint,31,opt,name=shelved,proto3" json:"shelved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +871,13 @@ func (x *ReplicaMeta) GetPartialSpace() uint64 {
 		return x.PartialSpace
 	}
 	return 0
+}
+
+func (x *ReplicaMeta) GetShelved() bool {
+	if x != nil {
+		return x.Shelved
+	}
+	return false
 }
 
 type LogEnd struct {
@@ -2029,7 +2038,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xa5\x05\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xbf\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2048,7 +2057,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x0fplan_at_give_up\x18\x0e \x01(\v2\x14.ledgerline.v1.ShardR\fplanAtGiveUp\x12/\n" +
 	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
 	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12#\n" +
-	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\"<\n" +
+	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\x12\x18\n" +
+	"\ashelved\x18\x1f \x01(\bR\ashelved\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc4\x01\n" +

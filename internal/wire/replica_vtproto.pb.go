@@ -281,6 +281,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Target = m.Target.CloneVT()
 	r.TargetIn = m.TargetIn
 	r.PartialSpace = m.PartialSpace
+	r.Shelved = m.Shelved
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1077,6 +1078,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		}
 	}
 	if this.PartialSpace != that.PartialSpace {
+		return false
+	}
+	if this.Shelved != that.Shelved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2297,6 +2301,18 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shelved {
+		i--
+		if m.Shelved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.PartialSpace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialSpace))
@@ -3779,6 +3795,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	}
 	if m.PartialSpace != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
+	}
+	if m.Shelved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6176,6 +6195,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shelved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shelved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,8 +50,11 @@ func lists(g *wire.Group, id api.ReplicaID) bool {
 func (s *Set) shelve(r *replica) {
 	r.logger.Error("the catalog has lost the change that made this replica, so it is closed, and kept on disk")
 	r.save()
+	r.meta.Shelved = true
+	r.log.SetMeta(wire.Encode(r.meta))
 	s.takeOut(r)
 	s.shelved = append(s.shelved, r)
+	s.Counters.Shelved.Add(1)
 }
 
 // tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.

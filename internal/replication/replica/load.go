@@ -25,8 +25,20 @@ func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID
 		found.keep(metas[i].Space)
 		found.keep(metas[i].FormerSpace)
 	}
+	// The shelved go first, so that none is taken for the forerunner of a later replica of its shard, and removed.
+	var open []int
 	for i, log := range logs {
-		setOf(metas[i].Shard).load(log, metas[i], found)
+		meta := metas[i]
+		if meta.Shelved = meta.Shelved && membership.Find(view.Shard(meta.Shard).GetMembers(), api.ReplicaID(log.ID())) == nil; !meta.Shelved {
+			open = append(open, i)
+			continue
+		}
+		s := setOf(meta.Shard)
+		s.load(log, meta, found)
+		s.shelve(s.byShard[meta.Shard])
+	}
+	for _, i := range open {
+		setOf(metas[i].Shard).load(logs[i], metas[i], found)
 	}
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {

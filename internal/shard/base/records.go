@@ -2,12 +2,15 @@ package base
 
 import (
 	"bytes"
+	"iter"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // A record is one row. A small change to a large one leaves that row as it is, and is logged and stored as
@@ -281,4 +284,12 @@ func (l *leader) remember(c *wire.Commit) {
 		l.recent.add(c.Request)
 	}
 	l.storeRows(c, l.records.Set, l.records.Forget)
+}
+
+// Records returns the table that a base shard's machine has logged, or nil, and its records, which are valid only during their turn.
+func Records(of shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
+	m := of.(*machine)
+	return m.table, func(yield func(record.Doc) bool) {
+		m.scanRecords(nil, func(_ []byte, stored *wire.Stored) bool { return yield(stored.Record) })
+	}
 }

@@ -8,6 +8,7 @@
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
 //	log.end         how far the Raft log has got
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
+//	replaced-*/     stores that have been set aside, which only an operator deletes (aside.go)
 //	INIT            permission to begin a cluster (permission.go)
 //
 // Joining writes the view, then makes the log and the data, and only then names
@@ -20,7 +21,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -33,6 +33,7 @@ import (
 )
 
 const (
+	lockFile     = "LOCK"
 	identityFile = "identity.json"
 	viewFile     = "view"
 	logDir       = "log"
@@ -80,7 +81,7 @@ func Open(dir, name string) (*Dir, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f := &Dir{dir: dir, lock: flock.New(filepath.Join(dir, "LOCK"))}
+	f := &Dir{dir: dir, lock: flock.New(filepath.Join(dir, lockFile))}
 	if locked, err := f.lock.TryLock(); err != nil {
 		return nil, fmt.Errorf("lock directory %s: %w", dir, err)
 	} else if !locked {
@@ -159,22 +160,12 @@ func (f *Dir) LoadView() (*api.Delta, error) {
 	return whole, nil
 }
 
-// Retire moves a replaced store into a subdirectory, which it returns, and leaves
-// room for a new one. Nothing is deleted. The directory must be opened again.
-func (f *Dir) Retire() (string, error) {
-	aside := f.path(fmt.Sprintf("replaced-%016x", f.Store))
-	if err := os.MkdirAll(aside, 0o700); err != nil {
-		return "", err
-	}
-	for _, part := range []string{logDir, logEndFile, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile} {
-		if err := os.Rename(f.path(part), filepath.Join(aside, part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+func (f *Dir) load(name string) error {
+	if _, err := os.Stat(f.path(retiringDir)); err == nil {
+		if _, err := f.finishRetiring(); err != nil {
+			return err
 		}
 	}
-	return aside, syncDir(f.dir)
-}
-
-func (f *Dir) load(name string) error {
 	if !f.has(identityFile) && !f.has(identityFile+copySuffix) {
 		return f.create(name)
 	}
@@ -191,7 +182,7 @@ func (f *Dir) load(name string) error {
 		if err != nil || !known || f.Checksum != f.sum() || joined && f.Blank() {
 			return false
 		}
-		if f.Name != name {
+		if f.Name != name && name != anyName {
 			otherName = f.Name
 			return false
 		}

@@ -179,7 +179,7 @@ func (a *agent) Excuse(nodes []api.NodeID) {
 }
 
 func (a *agent) publish() {
-	s := &shard.Standing{Confirmed: a.confirmed, Heeded: a.heeded}
+	s := &shard.Standing{Confirmed: a.confirmed, Heeded: a.heeded, Rivals: slices.Sorted(maps.Keys(a.rivals))}
 	if c := a.canvass; c != nil && a.confirmed {
 		s.Canvassed = true
 	} else if c != nil && c.version == a.env.View().Version {

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/node/extract"
+)
+
+func extractCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "extract STORE DIR",
+		Short: "Get the records out of a store that was set aside",
+		Long: `Makes DIR, and writes there what STORE has of each table, as JSON Lines in a file named
+after the table and its id. STORE is a replaced-* directory, a backup, or the directory
+of a node that is stopped. It is left as it is, and no cluster is asked or told anything.
+DIR needs room for the records and, meanwhile, for a copy of STORE.
+
+A store has only its node's shards, as they were when it last heard of them. Its last
+writes may be ones that were never acknowledged.`,
+		Example: "  ledgerline extract /var/lib/ledgerline/replaced-1 found\n  ledgerline extract --shelved /var/lib/ledgerline found",
+		Args:    cobra.ExactArgs(2),
+	}
+	shelved := cmd.Flags().Bool("shelved", false, "read the replicas that the node has shelved, in place of the others")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir := args[1]
+		scratch := filepath.Join(dir, "copy-of-store")
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			return fmt.Errorf("%w; name a directory that does not exist yet", err)
+		}
+		if err := os.Mkdir(scratch, 0o700); err != nil {
+			return err
+		}
+		log := newLogger(slog.LevelWarn, false)
+		cfg := extract.Config{Store: args[0], Scratch: scratch, Shelved: *shelved, Log: log, Fatal: func(err error) {
+			log.Error("cannot read the store", "error", err)
+			os.Exit(1)
+		}}
+		err := extract.Read(cfg, func(tables []*extract.Table) error {
+			if len(tables) == 0 {
+				return errors.New("found no replica of any table")
+			}
+			for _, table := range tables {
+				if err := extractTable(cmd.Context(), table, dir, cmd.OutOrStdout()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		err = errors.Join(err, os.RemoveAll(scratch))
+		if err != nil {
+			_ = os.Remove(dir) // Only if it is empty, so that the command can be repeated.
+		}
+		return err
+	}
+	return cmd
+}
+
+func extractTable(ctx context.Context, table *extract.Table, dir string, notes io.Writer) error {
+	path := filepath.Join(dir, fmt.Sprintf("%s-%d.jsonl", table.Name, table.Id))
+	var records int64
+	var shards []string
+	err := replaceFile(path, func(file io.Writer) error {
+		out := bufio.NewWriter(file)
+		for _, s := range table.Shards {
+			for doc := range s.Records {
+				if _, err := out.Write(append(doc.AppendJSON(out.AvailableBuffer()), '\n')); err != nil || ctx.Err() != nil {
+					return errors.Join(err, ctx.Err())
+				}
+				records++
+			}
+			name := fmt.Sprint(s.ID)
+			if s.Damaged {
+				name += " (damaged)"
+			}
+			shards = append(shards, name)
+		}
+		return out.Flush()
+	})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(notes, "%s: %s records of table %s, whose key is %s, from %d of its %d shards: %s.\n",
+		path, humanize.Comma(records), table.Name, strings.Join(table.Key, ", "), len(shards), len(table.Ranges), strings.Join(shards, ", "))
+	return err
+}

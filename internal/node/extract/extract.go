@@ -1,0 +1,107 @@
+// Package extract reads the records of a store that no node runs on, such as one that was set aside.
+//
+// Such a store may hold a part of each table and no replica of the catalog, and must not meet the cluster that has left it.
+// So no node is started, and no port opened: each base shard knows its table, and is replayed by itself, in a copy.
+package extract
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/replica"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const engineBytes = 64 << 20
+
+// Config says which store to read.
+type Config struct {
+	// Store is left as it is. Scratch is an empty directory with room for a copy of it, which the caller deletes.
+	Store, Scratch string
+	// Shelved chooses the replicas that the node has shelved, in place of all the others.
+	Shelved bool
+	Log     *slog.Logger
+	// Fatal is told when the disk fails, and must not return.
+	Fatal func(error)
+}
+
+// Table is what a store has of one table.
+type Table struct {
+	*api.Table
+	Shards []Shard
+}
+
+// Shard is one replica of a base shard.
+type Shard struct {
+	ID api.ShardID
+	// Damaged says that it has lost entries or state, and so may lack writes that it once had.
+	Damaged bool
+	// Records are valid only during their turn.
+	Records iter.Seq[record.Doc]
+}
+
+// Read passes the tables to a function, by their ids. Their records can be read until that returns.
+func Read(cfg Config, use func([]*Table) error) (err error) {
+	dir, err := datadir.OpenCopy(cfg.Store, cfg.Scratch)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	logs, err := raftlog.Open(raftlog.Config{Dir: dir.LogDir(), Owner: uint32(dir.Store), MustExist: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, logs.Close()) }()
+	engine, err := pebblekv.Open(pebblekv.Config{Dir: dir.DataDir(), DamagedDir: dir.DamagedDir(), MemoryBytes: engineBytes, Log: cfg.Log, Fatal: cfg.Fatal})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	for _, found := range slices.Concat(dir.Damage, logs.Damage(), engine.Damage()) {
+		cfg.Log.Warn("the store is damaged, so records may be missing", "found", found)
+	}
+
+	var tables []*Table
+	writer := logs.NewWriter()
+	for _, log := range logs.Logs() {
+		meta := &wire.ReplicaMeta{}
+		if log.ID() != 0 { // That one is the node's own.
+			wire.MustDecode(meta, log.Meta())
+		}
+		if meta.Space == 0 || meta.Kind != api.Shard_BASE || meta.Shelved != cfg.Shelved {
+			continue
+		}
+		writer.Adopt(log)
+		machine, space, whole, err := replica.Replay(log, meta, engine, openBase)
+		defer space.Close()
+		if err != nil {
+			return err
+		}
+		table, records := base.Records(machine)
+		if table == nil {
+			continue // It has yet to get its first snapshot, or to take a write.
+		}
+		at := slices.IndexFunc(tables, func(t *Table) bool { return t.Id == table.Id })
+		if at < 0 {
+			at, tables = len(tables), append(tables, &Table{Table: table})
+		}
+		tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, !whole, records})
+	}
+	slices.SortFunc(tables, func(a, b *Table) int { return cmp.Compare(a.Id, b.Id) })
+	return use(tables)
+}
+
+func openBase(id api.ShardID, _ api.Shard_Kind, space kv.Space, state []byte) shard.Machine {
+	return base.Open(id, space, state, base.Options{})
+}

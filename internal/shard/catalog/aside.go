@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// forkProblems names the two sides as the first node that has met the other sees them. A survey hears from both.
+func forkProblems(status *api.StatusReply) []string {
+	var ours, theirs []string
+	for _, n := range status.Nodes {
+		rivals := n.OtherHistories.GetRivals()
+		if len(rivals) == 0 || slices.Contains(theirs, n.Node.Name) {
+			continue
+		}
+		ours = append(ours, n.Node.Name)
+		if theirs == nil {
+			theirs = slices.Sorted(slices.Values(rivals))
+		}
+	}
+	if ours == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("The cluster has forked, as after a restore: the history of %s is not that of %s, and each may have acknowledged writes. "+
+		"The smaller side sets its stores aside once the larger has a catalog. If this lasts, stop the nodes whose history is not wanted, keep their directories, "+
+		"and see \"Two histories\" in the operating guide.", listOf("node", ours), listOf("node", theirs))}
+}
+
+// asideNotes tell of what may be the only copy of acknowledged writes. The cluster is healthy without it.
+func asideNotes(status *api.StatusReply) []string {
+	const advice = " Some acknowledged writes may be nowhere else. `ledgerline extract` gets the records out: see \"A store that was set aside\" in the operating guide."
+	var notes []string
+	for _, n := range status.Nodes {
+		notes = note(notes, "Set aside, and kept until you delete it: %s."+advice, "store", onNode(n.OtherHistories.GetSetAside(), n.Node.Name))
+		if shelved := n.OtherHistories.GetShelved(); shelved > 0 {
+			notes = append(notes, fmt.Sprintf("Node %s has shelved %d of its replicas, since the catalog has lost the changes that made them.", n.Node.Name, shelved)+advice)
+		}
+	}
+	return notes
+}
+
+func onNode(paths []string, node string) (places []string) {
+	for _, path := range paths {
+		places = append(places, path+" on "+node)
+	}
+	return places
+}

@@ -29,8 +29,11 @@ type Shard struct {
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
+	// Memory, if set, is what its requests may hold.
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
+	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
+	InBackground time.Duration
 
 	stage    *Stage
 	kind     api.Shard_Kind
@@ -235,6 +238,9 @@ func (e *env) ClusterTime() time.Time    { return e.stage.Wall().Add(e.stage.Clo
 func (e *env) Rand() *rand.Rand          { return e.stage.rand }
 func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) }
 
+// Adopt does nothing at a follower, which never crashes.
+func (e *env) Adopt(*shard.Request) {}
+
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 
 func (e *env) MayHaveForgotten(since []*wire.Incarnation) bool {
@@ -306,6 +312,8 @@ type term struct {
 	served []*shard.Request
 }
 
+func (t *term) Adopt(req *shard.Request) { t.served = append(t.served, req) }
+
 func (t *term) Number() api.Term { return t.number }
 
 func (t *term) CrashVector() []*wire.Incarnation { return t.vector }
@@ -345,7 +353,12 @@ func (t *term) queueIfLeading(step *Step) {
 	}
 }
 
-func (t *term) Background(job func(finish func())) { t.After(0, func() { job(func() {}) }) }
+func (t *term) Background(job func(finish func())) {
+	t.After(0, func() {
+		began := t.Now()
+		job(func() { t.InBackground += t.Now() - began })
+	})
+}
 
 func (t *term) Spare() float64 { return 1 }
 

@@ -31,6 +31,8 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 	sideBySide(t)
 	cfg := smallChaos(t, 1)
 	cfg.Duration = 45 * time.Second
+	// That one takes a quarter of such a run, and has a test of its own.
+	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "restored-majority" })
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}
@@ -40,6 +42,15 @@ func TestKeysAreLinearizableThroughKills(t *testing.T) {
 	sideBySide(t)
 	cfg := smallChaos(t, 2)
 	cfg.Duration, cfg.Faults = 25*time.Second, []string{"kill-leader", "kill-majority", "kill-all"}
+	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryPromiseHoldsThroughRestoresOfAMajority(t *testing.T) {
+	sideBySide(t)
+	cfg := smallChaos(t, 3)
+	cfg.Duration, cfg.Faults = 25*time.Second, []string{"restored-majority"}
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}

@@ -46,6 +46,7 @@ var faults = []fault{
 	{"depose-under-lease", 4, (*nemesis).deposeUnderLease},
 	{"failpoint-clocks", 3, (*nemesis).upsetClocks},
 	{"broken-links", 2, (*nemesis).brokenLinks},
+	{"restored-majority", 3, (*nemesis).restoredMajority},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

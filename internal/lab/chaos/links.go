@@ -16,15 +16,7 @@ import (
 // The connected nodes must then answer every call, and drop a table or an index and create it again.
 func (n *nemesis) brokenLinks() (string, func()) {
 	ctx := context.Background()
-	n.endRound(ctx)
-	if !n.damaged.IsZero() {
-		time.Sleep(time.Until(n.damaged.Add(5 * time.Second))) // The status may take that long to show what the disk lacks.
-	}
-	if err := workload.Await(ctx, n.Ready); err != nil {
-		n.complain(fmt.Errorf("with no fault in force: %w", err))
-		return "", nil
-	}
-	if workload.Await(ctx, n.whole) != nil {
+	if !n.beAlone(ctx) {
 		return "", nil
 	}
 
@@ -100,6 +92,7 @@ func (n *nemesis) cross(ctx context.Context, side []int, outsider int) {
 func (n *nemesis) loseAndGiveUp(ctx context.Context, lost, asked int) {
 	n.Say("  emptying the disk of %s, and giving it up at %s", name(lost), name(asked))
 	n.Kill(lost)
+	n.doubts.lost, n.doubts.emptied = name(lost), true // Until it has joined again, a rebooted catalog needs the word once more.
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[lost].Dir))
 	n.complain(workload.Await(ctx, func(ctx context.Context) error {
 		reply, err := n.AdminAt(asked).GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{name(lost)}})

@@ -138,6 +138,19 @@ func (n *nemesis) endRound(ctx context.Context) {
 	}
 }
 
+// beAlone ends the faults that are in force, and reports whether the cluster has then become whole.
+func (n *nemesis) beAlone(ctx context.Context) bool {
+	n.endRound(ctx)
+	if !n.damaged.IsZero() {
+		time.Sleep(time.Until(n.damaged.Add(5 * time.Second))) // The status may take that long to show what the disk lacks.
+	}
+	if err := workload.Await(ctx, n.Ready); err != nil {
+		n.complain(fmt.Errorf("with no fault in force: %w", err))
+		return false
+	}
+	return workload.Await(ctx, n.whole) == nil
+}
+
 func (n *nemesis) pause(ctx context.Context, lowMs, highMs int) bool {
 	return workload.Sleep(ctx, time.Duration(lowMs+n.plan.IntN(highMs-lowMs))*time.Millisecond)
 }

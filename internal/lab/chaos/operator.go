@@ -61,6 +61,12 @@ func (d doubts) explain(status *api.StatusReply) (waits bool) {
 		// Two disks are a majority only of three voters. In a move, count the fewest that there may be.
 		members := s.Shard.Members
 		staying := len(slices.DeleteFunc(slices.Clone(members), (*api.Member).GetLeaving)) - len(s.Shard.Joining)
+		// Once most of a shard has rebooted, every member must answer, and for the catalog every listed node. An emptied disk never will.
+		rebooted := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !mayBeOld(m) }))
+		if d.emptied && rebooted > staying/2 {
+			waits = true
+			continue
+		}
 		if staying > 3 || !slices.ContainsFunc(members, mayBeOld) && (!d.emptied || !d.demoted) {
 			return false
 		}

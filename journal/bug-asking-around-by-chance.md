@@ -6,4 +6,7 @@
 
 **Fix.** It asks them in turn, starting from a place that depends on its own id.
 
-**Test.** `TestANodeThatAsksAroundMissesNobodyForLong`. The old test is unchanged. **Cost.** None.
+**Test.** `TestANodeThatAsksAroundPassesNobodyOver`. **Cost.** None.
+
+**A change to the old test's staging.** A replica of the catalog now gives its state to its own node (bug 3). On about one shift in sixty the node that the test keeps behind thus heard the news too soon, and the test could not be staged.
+That node is now kept from the catalog's log as well as from its news. What the test demands is unchanged.

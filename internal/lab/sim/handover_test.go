@@ -11,14 +11,14 @@ import (
 
 // A machine hears nothing from the catalog, which places the leaders anew since a node has joined.
 func TestALeaderWithAnOlderViewDoesNotHandBack(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(24) {
 		w := plainWorld(t, seed)
 		w.rest()
 		newWorkload(w).createTables()
 		w.rest()
 		catalog := w.truths[api.CatalogShard].leader().machine
 		others := w.othersThan(catalog)
-		others[0].stranded = noShard
+		others[0].stranded = api.CatalogShard
 		before := map[api.ShardID]int{}
 		for id, truth := range w.truths {
 			before[id] = len(truth.leaders)

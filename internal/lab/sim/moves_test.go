@@ -40,7 +40,7 @@ func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
 		leader := w.truths[api.CatalogShard].leader().machine
 		followers := w.othersThan(leader)
 		behind := followers[0]
-		behind.stranded = noShard
+		behind.stranded = api.CatalogShard // A replica of the catalog would tell its own node.
 		newcomer := w.newMachine()
 		newcomer.boot()
 		w.await("the newcomer to join", func() bool { return newcomer.process != nil })

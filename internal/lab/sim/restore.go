@@ -36,7 +36,7 @@ func (w *world) maybeDisaster(load *workload) {
 	case n >= 30 && n < 45:
 		strike = w.forgetSpread
 	case n >= 45 && len(w.machines) > 4:
-		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges, w.bringEmailBack)
+		strike = oneOf(w.schedule, w.forgetMarks, w.forgetChanges, w.bringEmailBack, w.forgetEmailChange)
 	}
 	if strike == nil {
 		return
@@ -45,7 +45,7 @@ func (w *world) maybeDisaster(load *workload) {
 	load.startClients()
 	strike(load.startContest())
 	load.stopped = true
-	if w.await("the clients to finish", func() bool { return load.running == 0 }) {
+	if w.settle("after a disaster") && w.await("the clients to finish", func() bool { return load.running == 0 }) {
 		w.sleep(healthyLag)
 		w.rest()
 		w.verifyIndexes()

@@ -94,8 +94,10 @@ type BaseCommand struct {
 	// The keys of deleted records whose rows no retry needs any more.
 	Purge [][]byte `protobuf:"bytes,9,rep,name=purge,proto3" json:"purge,omitempty"`
 	// As in a commit, for a shard that has none to carry it.
-	Revealed      api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
-	Vouch         *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Revealed api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	Vouch    *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Every index shard is known to have no lost change, or to answer nothing from one.
+	Reconciled    bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *BaseCommand) GetVouch() *Vouch {
 		return x.Vouch
 	}
 	return nil
+}
+
+func (x *BaseCommand) GetReconciled() bool {
+	if x != nil {
+		return x.Reconciled
+	}
+	return false
 }
 
 // Vouch logs the crash vector under which the shard goes on.
@@ -1117,7 +1126,9 @@ type BaseState struct {
 	// The times in the request ids of all results that have expired.
 	Expired []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
 	// The crash vector of the last Vouch.
-	Vouched       []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// Since the last Vouch that began an era, nobody has logged `reconciled`.
+	Unreconciled  bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,11 +1261,18 @@ func (x *BaseState) GetVouched() []*Incarnation {
 	return nil
 }
 
+func (x *BaseState) GetUnreconciled() bool {
+	if x != nil {
+		return x.Unreconciled
+	}
+	return false
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xb5\x02\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xd5\x02\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -1263,7 +1281,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x12\x14\n" +
 	"\x05purge\x18\t \x03(\fR\x05purge\x12#\n" +
 	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12,\n" +
-	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\"\x8e\x01\n" +
+	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\x12\x1e\n" +
+	"\n" +
+	"reconciled\x18\x15 \x01(\bR\n" +
+	"reconciled\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
@@ -1344,7 +1365,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x8b\x04\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xaf\x04\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1362,7 +1383,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"tombstones\x18\x18 \x01(\x04R\n" +
 	"tombstones\x121\n" +
 	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
-	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouchedB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\"\n" +
+	"\funreconciled\x18\x1f \x01(\bR\funreconciledB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once

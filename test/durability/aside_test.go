@@ -174,8 +174,9 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	l.mustGiveUp(c, "n1", "n2")
 	lost := l.lose(before)
 	l.restart(a, b, d)
+	l.awaitStatus(healthy)
 	l.undrain("n4")
-	l.drain("n1")
+	l.drain("n1") // So n4 gets a replica of every shard.
 	shelved := healthyWithNote("Node n4 has shelved 10 of its replicas", "ledgerline extract")
 	l.awaitStatus(shelved)
 	l.restart(d)

@@ -141,6 +141,6 @@ A calm p99 of 3 ms is other work on the machine, and flatters the ratio. So thes
 - A new session is read at full speed until its first refusals come back, so a flood seems to begin with about a thousand forged tokens at once. We suspect that, and the batches of 32, for what remains.
 - Forged tokens by HTTP or plain gRPC still wait one by one, and were not measured.
 - A flood of valid, ordinary lookups is only shed. The bystander is not refused, but waits in the same lane.
-- Many keys, or many addresses, together leave little: 1/(3k+1) for k of them. A flood from the caller's own address can evict it in mid-handshake.
+- Many keys, or many addresses, together leave little: room for [small calls only](bug-a-few-keys-take-everything.md). A flood from the caller's own address can evict it in mid-handshake.
 - Gets and scans of large records, and pages that are large by their included fields, have no rests.
 - A cancel between nodes is sent once. If it is lost, that shard's work runs to its deadline.

@@ -9,6 +9,9 @@ Each index shard watches the values that it has listed, and walks its entries ag
 
 An unindexable record failed the rebuild in the same way, since a backup from before the index can hold one. A base shard now scans again once those that it has listed are mended (`base/rescan.go`).
 
+If the index was restored along with the first owner's shard, it agreed with every source, took the second entry, and stayed ready with nothing said. An entry that comes without its claim,
+to a value that another holds, now has the shard walk its entries again. If two really share a value, it is rebuilt (`TestAReadyUniqueIndexNoticesAnEmailThatHasComeBack`). That costs two bytes in each new unique entry's change.
+
 **Tests.** `TestAUniqueRebuildNeverFails`, and the two scenarios `TestAUniqueRebuildWaitsFor…ToBeMended`. The simulation has lost its excuse, aims a disaster at this (`bringEmailBack`),
 and mends the listed records as an operator would. Its planted bug is `rebuild-stops-enforcing`.
 

@@ -39,7 +39,9 @@ type IndexCommand struct {
 	// With a claim: the leader knows that its value has no entry when this is applied.
 	Vacant bool `protobuf:"varint,15,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	// The crash vector under which the shard is known to have forgotten nothing. It is never empty.
-	Vouched       []*Incarnation `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched []*Incarnation `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// So many suspicions have proved groundless.
+	Cleared       uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *IndexCommand) GetVouched() []*Incarnation {
 	return nil
 }
 
+func (x *IndexCommand) GetCleared() uint64 {
+	if x != nil {
+		return x.Cleared
+	}
+	return 0
+}
+
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source.
@@ -164,15 +173,17 @@ type IndexState struct {
 	// The timeline of each checkpoint.
 	Timelines []uint64 `protobuf:"fixed64,12,rep,packed,name=timelines,proto3" json:"timelines,omitempty"`
 	// How many chunks have been applied.
-	Receipts      []uint64        `protobuf:"varint,13,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
-	ChunksAhead   []*ChunkAhead   `protobuf:"bytes,14,rep,name=chunks_ahead,json=chunksAhead,proto3" json:"chunks_ahead,omitempty"`
-	Intents       []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Spreads       []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	Validated     bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
-	Lost          bool            `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retired       bool            `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
-	Changes       uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
-	Vouched       []*Incarnation  `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Receipts    []uint64        `protobuf:"varint,13,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
+	ChunksAhead []*ChunkAhead   `protobuf:"bytes,14,rep,name=chunks_ahead,json=chunksAhead,proto3" json:"chunks_ahead,omitempty"`
+	Intents     []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Spreads     []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	Validated   bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
+	Lost        bool            `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retired     bool            `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	Changes     uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
+	Vouched     []*Incarnation  `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	// How many entries have come without their claims, to values that others held, since the last walk began that found no duplicate.
+	Suspicions    uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +323,13 @@ func (x *IndexState) GetVouched() []*Incarnation {
 	return nil
 }
 
+func (x *IndexState) GetSuspicions() uint64 {
+	if x != nil {
+		return x.Suspicions
+	}
+	return 0
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +387,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xa9\x03\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xc3\x03\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
 	"\x04feed\x18\x02 \x01(\v2\x15.ledgerline.wire.FeedR\x04feed\x12/\n" +
@@ -381,7 +399,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
 	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x126\n" +
-	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\"\xe0\x04\n" +
+	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x18\n" +
+	"\acleared\x18\x14 \x01(\x04R\acleared\"\x80\x05\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -399,7 +418,10 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x01(\x04R\achanges\x126\n" +
-	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\"X\n" +
+	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x1e\n" +
+	"\n" +
+	"suspicions\x18\x14 \x01(\x04R\n" +
+	"suspicions\"X\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x122\n" +

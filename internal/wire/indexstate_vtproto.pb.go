@@ -34,6 +34,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Lost = m.Lost
 	r.Retired = m.Retired
 	r.Vacant = m.Vacant
+	r.Cleared = m.Cleared
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -75,6 +76,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Lost = m.Lost
 	r.Retired = m.Retired
 	r.Changes = m.Changes
+	r.Suspicions = m.Suspicions
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -231,6 +233,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 				return false
 			}
 		}
+	}
+	if this.Cleared != that.Cleared {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -395,6 +400,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			}
 		}
 	}
+	if this.Suspicions != that.Suspicions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -456,6 +464,13 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cleared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cleared))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
@@ -622,6 +637,13 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspicions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspicions))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Vouched) > 0 {
 		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
@@ -959,6 +981,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Cleared != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cleared))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1055,6 +1080,9 @@ func (m *IndexState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Suspicions != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspicions))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1435,6 +1463,25 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cleared", wireType)
+			}
+			m.Cleared = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cleared |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2217,6 +2264,25 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspicions", wireType)
+			}
+			m.Suspicions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspicions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,6 +66,7 @@ func (c *client) verify(t *api.Table, x *api.Index) error {
 			from = reply.GetExpect().Next
 		}
 	}
+	held := map[string]bool{}
 	for _, r := range x.Ranges {
 		for from, more := []byte(nil), true; more; more = len(from) > 0 {
 			reply, err := c.ask(r.Shard, &wire.Request{Op: &wire.Request_Inspect{Inspect: &wire.Inspect{From: from}}})
@@ -73,6 +74,13 @@ func (c *client) verify(t *api.Table, x *api.Index) error {
 				return err
 			}
 			have.add(reply.GetInspect().Entries...)
+			for _, e := range reply.GetInspect().Entries {
+				value := string(e.Key[:e.RecordAt])
+				if x.Definition.Unique && held[value] {
+					return fmt.Errorf("it is ready, and has two entries for %q", value)
+				}
+				held[value] = true
+			}
 			from = reply.GetInspect().Next
 		}
 	}

@@ -98,6 +98,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	if stays && carried {
 		mark(put)
 	} else if !stays && b.Definition.Unique {
+		put.Claimed = true
 		w.claims = append(w.claims, put)
 	}
 	return nil

@@ -356,3 +356,25 @@ func TestAUniqueRebuildWaitsForUnindexableRecordsThatHaveComeBackToBeMended(t *t
 	}
 	x.finish().lookUp("a@x").shows("ann")
 }
+
+// The index agrees with both shards, so nothing but the second entry shows it.
+func TestAReadyUniqueIndexNoticesAnEmailThatHasComeBack(t *testing.T) {
+	for name, shared := range map[string]bool{"shared": true, "only passed on": false} {
+		t.Run(name, func(t *testing.T) {
+			s, x := annSignedUp(t)
+			s.Run(time.Second)
+			restoreAnn, restoreIndex := s.home("ann").BackUp(), x.shard().BackUp()
+			s.signUp("ann", "b@x").succeeds()
+			s.signUp("bob", "a@x").succeeds()
+
+			held := s.Hold(of(s.home("ann"), changes)) // So Bob's entry comes while Ann's is still there.
+			if restoreIndex(); shared {
+				restoreAnn()
+			}
+			s.Run(tick)
+			x.shard().FailOver()
+			held.Release()
+			x.expectLost(shared)
+		})
+	}
+}

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// maxHoldersListed bounds the entries that are read for one value. Only an unfinished build can have more than one.
+// maxHoldersListed bounds the entries that are read for one value. Only an unfinished build or a restored one can have more than one.
 const maxHoldersListed = 16
 
 // Holder is a record that has an entry or a claim for a unique value.
@@ -54,6 +54,20 @@ func (m *Machine) applyClaim(source int, claim *wire.Intent, vacant bool) Verdic
 	m.claims.Place(source, claim)
 	return Granted
 }
+
+// suspectUnclaimed notes an entry that has no claim here, and whose value another record holds. That takes a restore of this shard.
+// The other may be about to let go, in a change that has yet to come. But if its shard was restored too, it never will.
+func (m *Machine) suspectUnclaimed(put *wire.Mutation) {
+	if claim := m.ClaimOn(put.Key[:put.RecordAt]); claim != nil && bytes.Equal(claim.Key, put.Key) {
+		return
+	}
+	if len(m.Rivals(&wire.Intent{Key: put.Key, RecordAt: put.RecordAt})) > 0 {
+		m.saved.Suspicions++
+	}
+}
+
+// Suspicions returns how many such entries have come that no walk over the entries has cleared.
+func (s *State) Suspicions() uint64 { return s.saved.Suspicions }
 
 // ClaimOn returns the claim on a value, or nil.
 func (s *State) ClaimOn(value []byte) *wire.Intent { return s.claims.In(value) }

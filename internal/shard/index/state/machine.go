@@ -86,6 +86,8 @@ func (m *Machine) Apply(command []byte) any {
 		m.saved.Lost = true
 	case len(c.Vouched) > 0:
 		m.saved.Vouched = c.CloneVT().Vouched
+	case c.Cleared != 0:
+		m.saved.Suspicions -= c.Cleared
 	case c.Retired:
 		m.saved.Retired = true
 	default:
@@ -146,6 +148,9 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 		}
 		if !m.Scanned(source) {
 			m.recentWritesOf(source).noteChange(change)
+		}
+		if change.Claimed {
+			m.suspectUnclaimed(change)
 		}
 		m.mutate(source, change, change.Version < m.saved.Newest[source])
 		if change.Op == wire.Mutation_SPREAD {

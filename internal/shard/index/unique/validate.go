@@ -47,7 +47,7 @@ func (v *validation) walk() {
 	switch {
 	case atEnd || len(v.found) >= api.MaxListed:
 		v.done(v.found)
-		if len(v.found) > 0 && v.state.Index.Rebuild {
+		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Validated() {
 			v.awaitMending()
 		}
 	case suspect != nil:

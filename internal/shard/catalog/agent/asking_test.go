@@ -3,6 +3,7 @@ package agent
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -20,7 +21,7 @@ type asker struct {
 
 func (a asker) View() *topology.View                   { return a.view }
 func (a asker) Rand() *rand.Rand                       { return a.rng }
-func (asker) Reports() ([]*wire.Report, int)           { return nil, 0 }
+func (asker) Now() time.Duration                       { return 0 }
 func (a asker) Tell(to shard.Address, _ *wire.Request) { a.asked[to.Node] = true }
 
 func TestANodeThatAsksAroundPassesNobodyOver(t *testing.T) {

@@ -140,3 +140,32 @@ func TestARebuildKeepsOnlyTheWidestSpreads(t *testing.T) {
 		t.Errorf("the new build has %d spreads, and %d bytes", len(x.Frozen), x.SizeVT())
 	}
 }
+
+// A pause of a few bytes logs all of its table's definitions.
+func TestATableHasOneChangeUnderWayAndOthersDoNotWaitForIt(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.tamper = func(_ *api.Shard, r *wire.Report) {
+		if r.Index != nil {
+			r.Index.Covered = false
+		}
+	}
+	w.do(w.createIndex(false))
+	w.settlesAt("BUILDING")
+	var replies []**wire.Reply
+	for range 20 {
+		replies = append(replies,
+			w.send(w.request(&api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: byStatus}})),
+			w.send(w.request(&api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: byStatus}})))
+	}
+	l := w.leader.(*leader)
+	if underWay := l.ahead.Version - w.view().Version; underWay != 1 {
+		t.Fatalf("%d copies of the table are on their way through the log", underWay)
+	}
+	if w.send(w.createTable("other", 1)); l.ahead.TableNamed("other") == nil {
+		t.Error("another table's change has to wait")
+	}
+	for _, reply := range replies {
+		w.until("a reply", func() bool { return *reply != nil })
+		w.must((*reply).Error)
+	}
+}

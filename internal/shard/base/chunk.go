@@ -26,7 +26,9 @@ import (
 const (
 	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.
 	sliceRows     = 512
-	maxChunkBytes = 1 << 20 // for each build
+	maxChunkBytes = 1 << 20 // for all its builds together
+	// One large record can have such an entry in every build. Those that come after so many bytes are left to a later chunk.
+	cutChunkBytes = maxChunkBytes * 3 / 2
 	// A destination applies its part in one go, so no part has more entries than this.
 	maxPartEntries = 512
 	// Further parts wait while so many entries are on their way, for each job that the lane can spare.
@@ -43,9 +45,10 @@ type chunk struct {
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
 	rows          int
-	bytes         int // it ends once some build has so many
+	bytes         int // it ends once it has so many
 
 	read  int
+	size  int // of the entries that have been made
 	full  bool
 	atEnd bool // of the shard, or at the limit
 }
@@ -95,9 +98,16 @@ func (c *chunk) readSlice(space kv.Reader) {
 		}
 		c.read++
 		c.full = c.read == c.rows
-		for _, d := range c.deliveries {
-			c.full = d.add(c.table, key, stored) || d.size >= c.bytes || c.full
+		for i, d := range c.deliveries {
+			if c.size >= cutChunkBytes {
+				c.deliveries = slices.Delete(c.deliveries, i, len(c.deliveries))
+				break
+			}
+			before := d.size
+			c.full = d.add(c.table, key, stored) || c.full
+			c.size += d.size - before
 		}
+		c.full = c.full || c.size >= c.bytes
 		return true
 	})
 	c.cursor = next

@@ -58,6 +58,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -79,6 +80,8 @@ type Options struct {
 	MaxLogBytes int64
 	// ChunkRows is how many records a backfill sends at a time, at most.
 	ChunkRows int
+	// ChunkMemory is what the chunks of all of a node's backfills may hold. Tables share it.
+	ChunkMemory *quota.Pool
 	// MarkFirst treats every write like one that changes several index shards, so that tests with one index meet those rules.
 	MarkFirst bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.

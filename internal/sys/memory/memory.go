@@ -61,6 +61,9 @@ func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) 
 // Intake is what requests may hold before they are let in, or once they are refused.
 func Intake(memory int64) int { return Requests(memory) / 3 }
 
+// Chunks is what a node's backfills may have under way. Their destinations and logs copy it many times over.
+func Chunks(memory int64) int { return int(min(max(memory/32, 8<<20), 256<<20)) }
+
 // Connections is what clients' connections may hold when they are idle.
 func Connections(memory int64) int { return int(memory / 8) }
 

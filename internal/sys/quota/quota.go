@@ -36,6 +36,9 @@ type Account uint64
 // OfKey returns the account of the API key with an id. It is the same on every node.
 func OfKey(id uint32) Account { return Account(id) }
 
+// OfTable returns the account of the work that a table's shards do by themselves.
+func OfTable(id uint32) Account { return Account(id) | 1<<62 }
+
 // IsKey reports whether the account is an API key's.
 func (a Account) IsKey() bool { return a != 0 && a <= math.MaxUint32 }
 

@@ -20,11 +20,14 @@ const (
 	maxShare = 0.75
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
+	// Sources begin together, and send again after a timeout. So a shard refuses chunks while its log has so many bytes of them to apply.
+	maxOpenBytes = 4 << 20
 )
 
 // pace is a rate limiter whose currency is the log's time.
 type pace struct {
 	open    int           // chunks that are proposed and not yet applied
+	bytes   int           // of those
 	counted time.Duration // their time has been counted up to here
 	freeAt  time.Duration // when the pauses handed out so far are over
 }
@@ -47,9 +50,16 @@ func (p *pace) end(now time.Duration, share float64) time.Duration {
 
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
 func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk) {
+	if in.pace.bytes >= maxOpenBytes {
+		req.Fail(shard.Overloaded(in.term.Rand(), "the index has yet to log the chunks that it has been sent"))
+		return
+	}
+	size := chunk.SizeVT()
+	in.pace.bytes += size
 	in.pace.begin(in.term.Now())
 	in.log.Propose(&wire.IndexCommand{Source: uint32(source), Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
+		in.pace.bytes -= size
 		pause := in.pace.end(in.term.Now(), maxShare*min(in.term.Spare(), 1))
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
 		if chunk.Done {

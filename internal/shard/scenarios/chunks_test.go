@@ -1,0 +1,68 @@
+package scenarios
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// fillWithNotes gives each base shard some open orders with the largest of notes.
+func (s *scenario) fillWithNotes(each int) {
+	order := doc(`"merchant":1,"open":true,"at":1`).With("note", record.Text(strings.Repeat("x", 400_000)))
+	for _, home := range []string{"ann", "bob", "cat"} {
+		for _, id := range s.neighbours(home, each) {
+			s.write(id, &api.WriteRequest{Fields: order.With("id", record.Text(id))}).succeeds()
+		}
+	}
+}
+
+func TestManyBuildsOfLargeEntriesKeepWithinTheMemoryForChunks(t *testing.T) {
+	const room, builds, each = 4 << 20, 12, 2
+	pool := quota.NewPool(room)
+	s := begin(t, func(s *scenario) { s.baseOptions.ChunkMemory = pool })
+	s.fillWithNotes(each)
+	var all []build
+	for range builds {
+		all = append(all, s.define(openOrders()))
+		all[len(all)-1].State = api.Index_BUILDING
+	}
+	held := s.Hold(sent(chunk))
+	s.Publish(s.table)
+	s.Run(2 * time.Second)
+	underWay := 0
+	for _, step := range held.Steal() {
+		underWay += step.Request.SizeVT()
+	}
+	s.expect(underWay > 0 && underWay <= quota.Most(room), "chunks of %d bytes are under way", underWay)
+
+	s.home("ann").FailOver() // Its chunk ends with its term, and the others' at their timeouts.
+	for _, x := range all {
+		s.RunUntil(x.covered)
+		s.expect(x.shard().Stored('e') == 3*each, "build %d has %d entries", x.Build, x.shard().Stored('e'))
+	}
+	s.Run(time.Second)
+	s.expect(pool.Used() == 0, "%d bytes are still charged", pool.Used())
+}
+
+func TestAnIndexShardWhoseLogIsSlowTakesFewChunks(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.baseOptions.ChunkMemory = quota.NewPool(memory.Chunks(memory.MinMemory)) })
+	s.fillWithNotes(3)
+	orders := s.startBuild(openOrders())
+	s.RunUntil(func() bool { return orders.shard().Report().Index != nil })
+	held := s.Hold(func(step *shardtest.Step) bool { return commits(orders.shard())(step) && len(step.Command) > 400_000 })
+	s.Run(15 * time.Second) // The sources time out, and send again.
+	bytes := 0
+	for _, step := range held.Steal() {
+		bytes += len(step.Command)
+	}
+	s.expect(bytes > 0 && bytes < 6<<20, "%d bytes wait for its log", bytes)
+	orders.shard().FailOver()
+	orders.finish()
+	s.expect(orders.shard().Stored('e') == 9, "it has %d entries", orders.shard().Stored('e'))
+}

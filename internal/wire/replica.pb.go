@@ -461,7 +461,9 @@ type Group struct {
 	// The last change altered who votes, so a majority of those who voted before may still have acted since.
 	Unsealed bool `protobuf:"varint,7,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	// The last few replicas that were removed, voters or not. The catalog may still list them, but none can vote again.
-	Former        []api.ReplicaID `protobuf:"varint,8,rep,packed,name=former,proto3" json:"former,omitempty"`
+	Former []api.ReplicaID `protobuf:"varint,8,rep,packed,name=former,proto3" json:"former,omitempty"`
+	// The latest restarts, oldest first. Only the last has its vector.
+	Restarts      []*Restart `protobuf:"bytes,9,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,20 +554,153 @@ func (x *Group) GetFormer() []api.ReplicaID {
 	return nil
 }
 
+func (x *Group) GetRestarts() []*Restart {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
+}
+
+// Restart is a leader's note that its shard has gone on after two replicas had rebooted, and so perhaps without its latest entries.
+type Restart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the vector.
+	Id            uint64         `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index         uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Vector        []*Incarnation `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Restart) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Restart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Restart) GetVector() []*Incarnation {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+// Lineage says which history of its shard a replica's disk belongs to.
+type Lineage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Restarts []*Restart             `protobuf:"bytes,1,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// The nonces of the incarnations that this disk has lived through.
+	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	// The disk is known to be no old copy, or holds nothing.
+	Harmless      bool `protobuf:"varint,3,opt,name=harmless,proto3" json:"harmless,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Lineage) GetRestarts() []*Restart {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
+}
+
+func (x *Lineage) GetNonces() []uint64 {
+	if x != nil {
+		return x.Nonces
+	}
+	return nil
+}
+
+func (x *Lineage) GetHarmless() bool {
+	if x != nil {
+		return x.Harmless
+	}
+	return false
+}
+
 // GroupChange is the context of a Raft configuration change.
 type GroupChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Member           *api.Member            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	PlacementVersion uint64                 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// A membership.Change.
-	Kind          uint32 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind          uint32   `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Restart       *Restart `protobuf:"bytes,4,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +712,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +725,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupChange) GetMember() *api.Member {
@@ -614,6 +749,13 @@ func (x *GroupChange) GetKind() uint32 {
 	return 0
 }
 
+func (x *GroupChange) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
 // Applied is stored with a replica's keys, in the same batch.
 type Applied struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,7 +773,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +785,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +798,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -718,8 +860,8 @@ type ReplicaMeta struct {
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
 	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
-	// While it is rejoining: its crash vector when it was last normal.
-	NormalVector []*Incarnation `protobuf:"bytes,20,rep,name=normal_vector,json=normalVector,proto3" json:"normal_vector,omitempty"`
+	// The nonces of its latest incarnations, oldest first.
+	Nonces []uint64 `protobuf:"fixed64,20,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// It has begun to recover, and is not yet normal again.
 	Rejoining bool `protobuf:"varint,10,opt,name=rejoining,proto3" json:"rejoining,omitempty"`
 	// The space whose state it has given up. It is kept until a snapshot is installed.
@@ -740,7 +882,7 @@ type ReplicaMeta struct {
 
 func (x *ReplicaMeta) Reset() {
 	*x = ReplicaMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +894,7 @@ func (x *ReplicaMeta) String() string {
 func (*ReplicaMeta) ProtoMessage() {}
 
 func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +907,7 @@ func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMeta.ProtoReflect.Descriptor instead.
 func (*ReplicaMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaMeta) GetShard() api.ShardID {
@@ -824,9 +966,9 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 	return 0
 }
 
-func (x *ReplicaMeta) GetNormalVector() []*Incarnation {
+func (x *ReplicaMeta) GetNonces() []uint64 {
 	if x != nil {
-		return x.NormalVector
+		return x.Nonces
 	}
 	return nil
 }
@@ -890,7 +1032,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1044,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1057,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogEnd) GetTerm() api.Term {
@@ -951,7 +1093,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1105,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1118,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Discard) GetFrom() api.ReplicaID {
@@ -1044,7 +1186,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1198,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1211,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mend) GetFirst() uint64 {
@@ -1124,7 +1266,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1278,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1291,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -1195,7 +1337,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1349,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1362,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -1259,13 +1401,14 @@ type CrashVector struct {
 	Vector []*Incarnation         `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
 	// Once a replica has been given up: the sender's plan, since nobody goes without that replica's answer by an older one.
 	Plan          *api.Shard `protobuf:"bytes,9,opt,name=plan,proto3" json:"plan,omitempty"`
+	Lineage       *Lineage   `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1420,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1433,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1321,6 +1464,13 @@ func (x *CrashVector) GetPlan() *api.Shard {
 	return nil
 }
 
+func (x *CrashVector) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // RejoinQuery asks a replica to record the asker's new incarnation, and to say where it stands.
 type RejoinQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1331,14 +1481,15 @@ type RejoinQuery struct {
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Unless absent, the asker wants what the other has beyond this end of its own log.
-	Fetch         *LogEnd `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Fetch         *LogEnd  `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Lineage       *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1501,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1514,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1401,6 +1552,13 @@ func (x *RejoinQuery) GetFetch() *LogEnd {
 	return nil
 }
 
+func (x *RejoinQuery) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // RejoinAnswer is sent once all that it says is durable.
 type RejoinAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1428,14 +1586,15 @@ type RejoinAnswer struct {
 	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
 	Target *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
 	// Where the log ends of a replica that is no voter, and so cannot bring others up to it by leading.
-	Unled         *LogEnd `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
+	Unled         *LogEnd  `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
+	Lineage       *Lineage `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1606,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1619,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1575,6 +1734,13 @@ func (x *RejoinAnswer) GetUnled() *LogEnd {
 	return nil
 }
 
+func (x *RejoinAnswer) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 type SnapshotChunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	From     api.ReplicaID          `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1595,7 +1761,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1773,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1786,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -1700,7 +1866,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1878,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1891,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -1773,7 +1939,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1951,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1964,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -1873,7 +2039,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2051,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2064,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -2028,7 +2194,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
 	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\xc9\x02\n" +
+	"vectorHash\"\xff\x02\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -2037,18 +2203,28 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\x12'\n" +
 	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1a\n" +
 	"\bunsealed\x18\a \x01(\bR\bunsealed\x12%\n" +
-	"\x06former\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06former\"}\n" +
+	"\x06former\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06former\x124\n" +
+	"\brestarts\x18\t \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\"e\n" +
+	"\aRestart\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"s\n" +
+	"\aLineage\x124\n" +
+	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
+	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +
+	"\bharmless\x18\x03 \x01(\bR\bharmless\"\xb1\x01\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
-	"\x04kind\x18\x03 \x01(\rR\x04kind\"\xe2\x01\n" +
+	"\x04kind\x18\x03 \x01(\rR\x04kind\x122\n" +
+	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\"\xe2\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xa5\x05\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xfa\x04\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2057,8 +2233,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12A\n" +
-	"\rnormal_vector\x18\x14 \x03(\v2\x1c.ledgerline.wire.IncarnationR\fnormalVector\x12\x1c\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x16\n" +
+	"\x06nonces\x18\x14 \x03(\x06R\x06nonces\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +
 	"\fformer_space\x18\f \x01(\x04R\vformerSpace\x126\n" +
@@ -2095,18 +2271,21 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xaf\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xe3\x01\n" +
 	"\vCrashVector\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12(\n" +
-	"\x04plan\x18\t \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xe1\x01\n" +
+	"\x04plan\x18\t \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x122\n" +
+	"\alineage\x18\n" +
+	" \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\x95\x02\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12-\n" +
-	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\"\x89\x05\n" +
+	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x122\n" +
+	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xbd\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2126,7 +2305,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
 	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12-\n" +
-	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\"\xad\x02\n" +
+	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\x122\n" +
+	"\alineage\x18\x10 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +
@@ -2176,7 +2356,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
@@ -2184,63 +2364,71 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Asked)(nil),           // 3: ledgerline.wire.Asked
 	(*Leadership)(nil),      // 4: ledgerline.wire.Leadership
 	(*Group)(nil),           // 5: ledgerline.wire.Group
-	(*GroupChange)(nil),     // 6: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 7: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 8: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 9: ledgerline.wire.LogEnd
-	(*Discard)(nil),         // 10: ledgerline.wire.Discard
-	(*Mend)(nil),            // 11: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 12: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 13: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 14: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 15: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 16: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 17: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 18: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 19: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 20: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 21: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 22: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 23: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 24: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 25: ledgerline.v1.Disk.State
+	(*Restart)(nil),         // 6: ledgerline.wire.Restart
+	(*Lineage)(nil),         // 7: ledgerline.wire.Lineage
+	(*GroupChange)(nil),     // 8: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 9: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 10: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 11: ledgerline.wire.LogEnd
+	(*Discard)(nil),         // 12: ledgerline.wire.Discard
+	(*Mend)(nil),            // 13: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 14: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 15: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 16: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 17: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 18: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 19: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 20: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 21: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 22: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 23: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 24: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 25: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 26: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 27: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	21, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	21, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	21, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	21, // 5: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	5,  // 6: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	22, // 7: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	23, // 8: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 9: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	13, // 10: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	13, // 11: ledgerline.wire.ReplicaMeta.normal_vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 12: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	24, // 13: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	9,  // 14: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 15: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 16: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	13, // 17: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	24, // 18: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	13, // 19: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	9,  // 20: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	13, // 21: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 22: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	6,  // 23: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	9,  // 24: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	24, // 25: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	9,  // 26: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	9,  // 27: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	18, // 28: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	25, // 29: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	23, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	23, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	6,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
+	15, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
+	23, // 8: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	6,  // 9: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
+	5,  // 10: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	24, // 11: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	25, // 12: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 13: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	15, // 14: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 15: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 16: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	11, // 17: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	11, // 18: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 19: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	15, // 20: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	26, // 21: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	7,  // 22: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	15, // 23: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 24: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	7,  // 25: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	15, // 26: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 27: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	8,  // 28: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	11, // 29: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 30: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	11, // 31: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	11, // 32: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	7,  // 33: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	20, // 34: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	27, // 35: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2254,7 +2442,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,22 +110,39 @@ func (w *world) restoreMidMove() {
 }
 
 // returnLaterBackup restores every machine, and once they have gone on restores one of them again, from a backup of the history that they left.
+// That history may have had reboots of its own, and another machine may reboot beside it.
 func (w *world) returnLaterBackup() {
 	backups, m := w.copyDisks(w.machines), oneOf(w.schedule, w.machines...)
+	for _, other := range w.othersThan(nil)[:w.rand.IntN(3)] {
+		other.reboot()
+		w.awaitRejoined()
+	}
 	w.sleep(w.upTo(2 * time.Second))
-	later, version := m.copyDisk(), m.process.host.View().Version
+	later, version := m.copyDisk(), m.process.host.View().History()
 	w.putBack(backups)
 	w.bootAll(backups)
 	w.sleep(8 * time.Second)
-	w.await("every replica to rejoin", func() bool {
-		return !slices.ContainsFunc(w.processes(), func(p *process) bool { return p.host.Rejoining() > 0 })
-	})
+	w.awaitRejoined()
 	m.crash(true)
-	m.disk, m.astray = later, w.view.History().Skipped(version)
-	m.replaying = true
+	m.disk, m.astray, m.replaying = later, version.Diverged(w.view.History()), true
+	if !m.astray && w.chance(50) { // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
+		w.othersThan(m)[0].reboot()
+	}
 	m.boot()
 	w.sleep(5 * time.Second)
 	m.replaying = false
+}
+
+func (w *world) awaitRejoined() {
+	w.await("every replica to rejoin", func() bool {
+		return !slices.ContainsFunc(w.processes(), func(p *process) bool { return p.host.Rejoining() > 0 })
+	})
+	w.sleep(time.Second)
+}
+
+func (m *machine) reboot() {
+	m.crash(true)
+	m.boot()
 }
 
 // giveUpWhole keeps a machine down, and gives it up. It reports whether the cluster has gone on without it.
@@ -134,9 +151,16 @@ func (w *world) giveUpWhole(m *machine) bool {
 	m.held++
 	w.note("%s is given up", m)
 	w.givingUp = true
-	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
+	held, lost := w.view, &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
 	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
 	w.await("the give-up", func() bool { return !w.givingUp })
+	for _, s := range held.Shards() {
+		for _, member := range s.Members {
+			if member.Node == m.disk.node {
+				w.writtenOff = append(w.writtenOff, member.Replica)
+			}
+		}
+	}
 	w.sleep(w.upTo(4 * time.Second))
 	return w.err == nil
 }

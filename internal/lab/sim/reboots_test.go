@@ -24,11 +24,6 @@ func worldWithTables(t *testing.T, seed uint64, machines int) (*world, *workload
 	return w, load
 }
 
-func (m *machine) reboot() {
-	m.crash(true)
-	m.boot()
-}
-
 // A node that has just started has yet to find any peer down. If it promoted the absent voter, the next reboot would wait for that.
 func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
 	for seed := range uint64(6) {
@@ -185,7 +180,7 @@ func TestALastCopyThatHasMissedAMoveServes(t *testing.T) {
 // removeBehindOnesBack has a shard's leader and another voter commit that one's removal, and some writes, while the third hears
 // nothing. The shard has three voters then, since a fourth is down and demoted. It returns a copy of the leader's disk from before.
 func (w *world) removeBehindOnesBack(load *workload) (id api.ShardID, leader, behind *machine, old *disk) {
-	id, leader, followers := w.baseShardWith()
+	id, _, followers := w.baseShardWith()
 	followers[0].crash(true)
 	w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
 	leader, behind = w.truths[id].leader().machine, w.newMachine()

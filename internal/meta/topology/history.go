@@ -53,6 +53,11 @@ func (h History) Has(era, version uint64) bool {
 	return len(h.Eras) == MaxEras && version <= h.Eras[0].After
 }
 
+// Diverged reports whether each of two histories has something that the other lacks.
+func (h History) Diverged(other History) bool {
+	return !h.Has(other.Era(), other.Version) && !other.Has(h.Era(), h.Version)
+}
+
 // Skipped reports whether this history has passed over a version, so that only a lost branch can have had it.
 func (h History) Skipped(version uint64) bool {
 	return slices.ContainsFunc(h.Eras, func(e *api.Era) bool { return e.After < version && version < e.First })
@@ -127,9 +132,10 @@ func (h History) branchFrom(era uint64) branch {
 	return branch{next, next.After, h.Version>>givenUpBits > next.After>>givenUpBits}
 }
 
-// outranks reports whether a give-up began this branch, and the other has only what that lost.
+// outranks reports whether a give-up began this branch, and the other has only what that lost. One that has begun an era
+// of its own has more: it may be a restore of backups from before the give-up, and have taken writes since.
 func (b branch) outranks(other branch) bool {
-	return b.next.GetFirst()>>givenUpBits > b.reached>>givenUpBits && !other.gaveUp && b.reached <= other.reached
+	return b.next.GetFirst()>>givenUpBits > b.reached>>givenUpBits && other.next == nil
 }
 
 // Read returns the request for what the catalog has beyond this view.
@@ -137,10 +143,10 @@ func (v *View) Read() *api.CatalogRequest {
 	return &api.CatalogRequest{Since: v.Version, Era: v.History().Era()}
 }
 
-// Reset is Apply for a delta that the catalog's leader has confirmed. A whole one replaces a view that has forked from it, whatever its version.
+// Reset is Apply for a delta that the catalog's leader has confirmed. A whole one replaces a view that has diverged from it, whatever its version.
 func (v *View) Reset(d *api.Delta) *View {
 	if d.Since == 0 {
-		if whole := new(View).Apply(d); whole.History().Compare(v.History()) == Forked {
+		if whole := new(View).Apply(d); whole.History().Diverged(v.History()) {
 			return whole
 		}
 	}

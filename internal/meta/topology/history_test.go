@@ -44,7 +44,7 @@ func TestWhichHistoriesFork(t *testing.T) {
 		"two restores from one backup":           {at(10).then(7, jump), at(10).then(8, jump), Forked},
 		"a restore, and a later give-up":         {at(10).then(7, jump), at(11).then(8, givenUp), Forked},
 		"a give-up, and what it lost":            {at(10).then(7, givenUp), at(11), Ahead},
-		"a give-up, and an era that it lost":     {at(10).then(7, givenUp), at(10).then(8, jump), Ahead},
+		"a give-up, and a restore to before it":  {at(10).then(7, givenUp), at(10).then(8, jump), Forked},
 		"two sides that gave each other up":      {at(10).then(7, givenUp), at(11).then(8, 2*givenUp), Forked},
 		"a restore, a give-up, and what is lost": {at(10).then(7, jump).then(8, givenUp), at(11), Forked},
 	} {

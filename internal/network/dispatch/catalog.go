@@ -65,7 +65,7 @@ func (d *Dispatcher) Adopt(view *topology.View) { d.adopt(view, false) }
 func (d *Dispatcher) adopt(view *topology.View, confirmed bool) {
 	for {
 		old := d.catalog.view.Load()
-		if order := view.History().Compare(old.History()); order != topology.Ahead && (order != topology.Forked || !confirmed) {
+		if next, had := view.History(), old.History(); next.Compare(had) != topology.Ahead && (!confirmed || !next.Diverged(had)) {
 			return
 		}
 		if d.catalog.view.CompareAndSwap(old, view) {

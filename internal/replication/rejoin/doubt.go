@@ -36,7 +36,11 @@ func (s *State) mayBeOld(replica api.ReplicaID, f Facts) bool {
 	} else if replica != s.self {
 		return false
 	}
-	return !disk.Current && (disk.Target == nil || later(f.Last, s.target()).Before(positionOf(disk.Target)))
+	furthest := f.Last // Only a voter's log is sure to stay in the target.
+	for _, v := range s.NewestGroup(f).Voting() {
+		furthest = later(furthest, reported(s.recovery.answers[v.Replica]))
+	}
+	return !disk.Current && (disk.Target == nil || furthest.Before(positionOf(disk.Target)))
 }
 
 func positionOf(end *wire.LogEnd) Position { return Position{end.GetTerm(), end.GetIndex()} }
@@ -148,30 +152,9 @@ func (s *State) ToFetchFrom(f Facts) (lender api.ReplicaID) {
 	return lender
 }
 
-// Asked notes a question whose vector has been merged. The asker does not go on without this disk.
-// It is asked in turn while this replica is in doubt, since it may be of a group that no other disk remembers.
+// Asked notes a question. Its sender is asked in turn while this replica is in doubt, since it may be of a group that no other disk remembers.
 func (s *State) Asked(by *api.Member) {
-	if i := s.vector.of(by.Replica); i != nil && s.recovery != nil {
-		s.recovery.known, s.recovery.askers = s.recovery.known.with(i), s.union(s.recovery.askers, by)
+	if s.recovery != nil {
+		s.recovery.askers = s.union(s.recovery.askers, by)
 	}
-}
-
-// MissedRestart reports whether this disk may be a copy from a history that its shard has abandoned, and is not needed.
-// That is so if most voters have rebooted since it was written, and all the others are current and whole. They may have been
-// restored to before it, and have used its terms again.
-func (s *State) MissedRestart(f Facts) bool {
-	if s.phase != Recovering || s.recovery.Current || s.recovery.Target != nil || len(s.unanswered(f)) > 0 {
-		return false
-	}
-	voters, renewed := s.NewestGroup(f).Voting(), 0
-	for _, v := range voters {
-		switch a := s.recovery.answers[v.Replica]; {
-		case a == nil:
-		case !a.Current || a.Damaged:
-			return false
-		case compare(s.vector.of(v.Replica), s.recovery.known.of(v.Replica)) != 0:
-			renewed++
-		}
-	}
-	return renewed > len(voters)/2
 }

@@ -96,7 +96,6 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 			end := position(values["former-end"])
 			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
 		}
-		p.start.NormalVector = p.Vector()
 		p.Recover(p.start)
 	case "ask":
 		other := s.process(words[1])
@@ -234,9 +233,6 @@ func (p *process) deliver(at int) {
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
 func (p *process) advance() string {
-	if p.MissedRestart(p.Facts) {
-		return p.name + " has missed a restart, and is rebuilt"
-	}
 	term := p.Advance(p.Facts)
 	if p.Phase() == Normal {
 		p.start.Disk = Disk{Current: true}

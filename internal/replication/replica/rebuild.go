@@ -26,17 +26,29 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 	}
 	r.logger.Error("this replica gives up its state, and will be rebuilt from the others", "reason", reason)
 	r.abdicate()
+	r.markDamaged(r.knownEnd())
+	r.empty()
+	return true
+}
+
+// startAfresh makes a stale replica (rejoin/lineage.go) one whose disk is older than its first entry. Nothing that it knew is of this history.
+func (r *replica) startAfresh() {
+	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
+	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn = nil, nil, nil, 0
+	r.markWhole()
+	r.empty()
+}
+
+func (r *replica) empty() {
+	s, meta := r.set, r.meta
 	r.save()
 	r.close()
-
-	meta := r.meta
 	if meta.FormerSpace == 0 {
 		meta.FormerSpace = meta.Space
 	} else {
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
 	meta.Space, meta.Founders = s.newSpace(), nil
-	r.markDamaged(r.knownEnd())
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)
@@ -44,7 +56,6 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 
 	s.reopen(r)
 	s.Counters.Rebuilds.Add(1)
-	return true
 }
 
 // reopen puts a new replica, which must recover, in the place of a closed one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -163,7 +164,16 @@ func (a *agent) bind(nodes []api.NodeID) {
 	a.publish()
 }
 
-// unbind follows a new view. Either the era has begun, or some node that is heeded had a later copy, and the canvass begins again.
+// hearNews takes another node's copy. One that is bound takes only the era that it is bound for.
+func (a *agent) hearNews(whole *api.Delta) {
+	mine := a.env.View().History()
+	awaited := func(e *api.Era) bool { return e.Parent == mine.Era() && e.After == mine.Version }
+	if a.heeded == nil || slices.ContainsFunc(new(topology.View).Apply(whole).History().Eras, awaited) {
+		a.learn(whole)
+	}
+}
+
+// unbind follows a new view, which the catalog has gone on to.
 func (a *agent) unbind() {
 	a.heeded = nil
 	a.publish()

@@ -43,7 +43,7 @@ func (a *agent) vouchForKeys(to api.NodeID, run uint64) {
 }
 
 func (a *agent) hearKeysVouched(vouched *wire.KeysVouched) {
-	if vouched.Run == a.Run && vouched.Whole != nil {
+	if vouched.Run == a.Run && vouched.Whole != nil && a.heeded == nil {
 		a.takeKeys(vouched.Whole)
 	}
 }

@@ -1,0 +1,60 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A shard that goes on from old copies abandons the entries that those lack, and uses their terms again. A disk of the abandoned history
+// may come back later. Its log and its vector would then pass for this history's, and Raft could not tell them apart.
+//
+// So a leader logs a restart whenever two replicas have rebooted, with the vector. That names the incarnation of each replica on whose disk the shard
+// went on. A disk that has not lived through that incarnation is another copy, and stale: whoever has applied the restart has all that the
+// shard has kept of it. Nobody heeds it, and it empties itself. If two disks are each stale to the other they wait, for a third that is current or for an operator.
+
+// A replica remembers so many of its incarnations, and a group so many restarts.
+const maxNonces, maxRestarts = 32, 8
+
+// RestartDue returns the restart that a leader has to log, or nil.
+func (s *State) RestartDue(group *wire.Group) *wire.Restart {
+	if !s.MayHaveForgotten(lastOf(group.GetRestarts()).GetVector(), group) {
+		return nil
+	}
+	return &wire.Restart{Id: s.hash, Vector: s.vector}
+}
+
+// WithRestart returns a group's restarts once another has been applied at an index.
+func WithRestart(restarts []*wire.Restart, next *wire.Restart, index uint64) (all []*wire.Restart) {
+	for _, r := range restarts[max(len(restarts)+1-maxRestarts, 0):] {
+		all = append(all, &wire.Restart{Id: r.Id, Index: r.Index})
+	}
+	return append(all, &wire.Restart{Id: next.Id, Index: index, Vector: next.Vector})
+}
+
+// WithNonce returns the nonces of a replica's incarnations once it has begun another.
+func WithNonce(nonces []uint64, next uint64) []uint64 {
+	return append(slices.Clone(nonces[max(len(nonces)+1-maxNonces, 0):]), next)
+}
+
+// Stale reports whether a replica's disk is no part of the history that another's has.
+func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
+	restart, known := lastOf(other.GetRestarts()), disk.GetRestarts()
+	if disk == nil || disk.Harmless || restart == nil || slices.ContainsFunc(known, func(r *wire.Restart) bool { return r.Id == restart.Id }) {
+		return false
+	}
+	if len(known) == maxRestarts && restart.Index < known[0].Index {
+		return false // It may have forgotten that one.
+	}
+	// Any copy descends from the first incarnation. One that was given up is told so.
+	then := vector(restart.Vector).of(replica)
+	return then != nil && then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
+}
+
+func lastOf(restarts []*wire.Restart) *wire.Restart {
+	if len(restarts) == 0 {
+		return nil
+	}
+	return restarts[len(restarts)-1]
+}

@@ -1,0 +1,36 @@
+package rejoin
+
+import (
+	"testing"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func TestWhichDisksAreStale(t *testing.T) {
+	restartOn := func(earlier []*wire.Restart, nonce, index uint64) []*wire.Restart {
+		return WithRestart(earlier, &wire.Restart{Id: nonce, Vector: []*wire.Incarnation{{Replica: 1, Number: 1, Nonce: nonce}}}, index)
+	}
+	live := restartOn(nil, 7, 100)
+	longAfter := live
+	for i := range uint64(maxRestarts) {
+		longAfter = restartOn(longAfter, 20+i, 200+i)
+	}
+	for name, c := range map[string]struct {
+		disk  *wire.Lineage
+		stale bool
+	}{
+		"the disk that the shard went on from":         {&wire.Lineage{Nonces: []uint64{7, 8}}, false},
+		"one that has applied the restart":             {&wire.Lineage{Restarts: live}, false},
+		"one that has gone far beyond it":              {&wire.Lineage{Restarts: longAfter}, false},
+		"one that is current, or empty":                {&wire.Lineage{Harmless: true}, false},
+		"another copy":                                 {&wire.Lineage{Nonces: []uint64{6}}, true},
+		"another copy with a later restart of its own": {&wire.Lineage{Nonces: []uint64{6}, Restarts: restartOn(nil, 6, 150)}, true},
+	} {
+		if Stale(1, c.disk, &wire.Lineage{Restarts: live}) != c.stale {
+			t.Errorf("%s: stale is not %v", name, c.stale)
+		}
+	}
+	if Stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
+		t.Error("a copy of a disk that had never rebooted is stale")
+	}
+}

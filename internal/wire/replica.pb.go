@@ -860,6 +860,8 @@ type ReplicaMeta struct {
 	Vector []*Incarnation `protobuf:"bytes,8,rep,name=vector,proto3" json:"vector,omitempty"`
 	// The incarnation of its node in which it was last normal, or 0. While that lasts, its disk is no old copy.
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
+	// Only for the catalog: it has gone on by a canvass, and its node has yet to save a view that the leader has confirmed.
+	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
 	// The nonces of its latest incarnations, oldest first.
 	Nonces []uint64 `protobuf:"fixed64,20,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// It has begun to recover, and is not yet normal again.
@@ -966,6 +968,13 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 		return x.NormalIn
 	}
 	return 0
+}
+
+func (x *ReplicaMeta) GetCanvassed() bool {
+	if x != nil {
+		return x.Canvassed
+	}
+	return false
 }
 
 func (x *ReplicaMeta) GetNonces() []uint64 {
@@ -2233,7 +2242,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\x94\x05\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb2\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2242,7 +2251,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bfounders\x18\x06 \x01(\v2\x16.ledgerline.wire.GroupR\bfounders\x12\x18\n" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
-	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x16\n" +
+	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
+	"\tcanvassed\x18) \x01(\bR\tcanvassed\x12\x16\n" +
 	"\x06nonces\x18\x14 \x03(\x06R\x06nonces\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +

@@ -338,6 +338,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Founders = m.Founders.CloneVT()
 	r.Damaged = m.Damaged
 	r.NormalIn = m.NormalIn
+	r.Canvassed = m.Canvassed
 	r.Rejoining = m.Rejoining
 	r.FormerSpace = m.FormerSpace
 	r.FormerEnd = m.FormerEnd.CloneVT()
@@ -1251,6 +1252,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		return false
 	}
 	if this.Shelved != that.Shelved {
+		return false
+	}
+	if this.Canvassed != that.Canvassed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2641,6 +2645,18 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Canvassed {
+		i--
+		if m.Canvassed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Shelved {
 		i--
@@ -4242,6 +4258,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartialSpace))
 	}
 	if m.Shelved {
+		n += 3
+	}
+	if m.Canvassed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7061,6 +7080,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Shelved = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Canvassed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Canvassed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

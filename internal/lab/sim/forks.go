@@ -263,5 +263,8 @@ func (p *process) expel() {
 }
 
 func (p *process) outnumbered() {
-	p.fail("%s stops serving, for a fork in which it is on the larger side", p.machine)
+	if !p.splitting {
+		p.fail("%s stops serving, for a fork in which it is on the larger side", p.machine)
+	}
+	p.later(0, p.machine.reboot)
 }

@@ -268,3 +268,32 @@ func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
 		w.serves("after the give-up")
 	}
 }
+
+// Two of the catalog's processes restart just as its era begins, and then hear a node of the lost history before the third.
+// That may have taken writes by then, so the two must not go on without it, and make it give way.
+func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
+	for seed := range uint64(6) {
+		w, _ := worldWithTables(t, seed, 3)
+		backups, later := w.copyDisks(w.machines), w.newMachine()
+		later.boot()
+		w.rest()
+		later.crash(false)
+		later.astray, w.splitting = true, true
+		w.putBack(backups)
+		w.bootAll(backups)
+		var first *machine
+		w.await("the era", func() bool {
+			at := slices.IndexFunc(w.processes(), func(p *process) bool { return p.host.View().History().Era() != 0 })
+			if at >= 0 {
+				first = w.processes()[at].machine
+			}
+			return at >= 0
+		})
+		w.cut("the first in the era is cut off", 3*time.Second, func(from, to *machine) bool { return from == first || to == first })
+		for _, m := range w.othersThan(first) {
+			m.crash(false)
+			m.boot()
+		}
+		w.sleep(20 * time.Second)
+	}
+}

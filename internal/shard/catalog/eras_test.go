@@ -81,3 +81,31 @@ func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
 		}
 	}
 }
+
+// Its leader was lost before it could say so, and a give-up would otherwise take the shard for one that has no copy left.
+func TestAJoinerThatVotesIsBelievedWithoutALeader(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.rest()
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Kind == api.Shard_BASE {
+			*r = wire.Report{Shard: s.Id, Term: r.Term, HealthyReplicas: r.HealthyReplicas}
+		}
+	}
+	w.join("n4")
+	var moving *api.Shard
+	w.until("a move", func() bool {
+		for _, s := range w.view().Shards() {
+			if s.Kind == api.Shard_BASE && len(s.Joining) > 0 {
+				moving = s
+			}
+		}
+		return moving != nil
+	})
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Id == moving.Id {
+			*r = wire.Report{Shard: s.Id}
+		}
+	}
+	w.nodes[3].also = &wire.Report{Shard: moving.Id, Joined: moving.Joining}
+	w.until("the join to end", func() bool { return len(w.view().Shard(moving.Id).Joining) == 0 })
+}

@@ -25,7 +25,7 @@ const (
 	askInterval = 100 * time.Millisecond
 	// A binding round that some node has not answered in this time is called off.
 	bindWithin = 2 * time.Second
-	// boundFor outlasts an election. It ends at all because the catalog may fail again before it has begun its era.
+	// boundFor outlasts an election. It ends at all because the canvass may fail. A node whose own replica has gone on stays bound.
 	boundFor = 10 * time.Second
 )
 
@@ -42,6 +42,7 @@ type standing struct {
 	// heeded is nil unless the node is bound.
 	heeded     map[api.NodeID]bool
 	boundUntil time.Duration
+	wentOn     bool
 }
 
 // canvass is one round of asking the nodes whether they have a version.
@@ -54,7 +55,7 @@ type canvass struct {
 }
 
 func (a *agent) tickStanding() {
-	if a.heeded != nil && a.env.Now() >= a.boundUntil {
+	if a.heeded != nil && !a.wentOn && a.env.Now() >= a.boundUntil {
 		a.heeded = nil
 	}
 	reports, _ := a.env.Reports()
@@ -91,7 +92,7 @@ func (a *agent) confirm() {
 			return
 		}
 		if a.takeKeys(delta); doubts == a.doubts && a.has(delta) {
-			a.confirmed, a.heeded = true, nil
+			a.confirmed, a.heeded, a.wentOn = true, nil, false
 			clear(a.excused)
 			a.publish()
 		}
@@ -99,6 +100,7 @@ func (a *agent) confirm() {
 }
 
 func (a *agent) beginRound(binds []api.NodeID) {
+	a.wentOn = false
 	a.canvass = &canvass{
 		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
 		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: true},
@@ -175,7 +177,7 @@ func (a *agent) hearNews(whole *api.Delta) {
 
 // unbind follows a new view, which the catalog has gone on to.
 func (a *agent) unbind() {
-	a.heeded = nil
+	a.heeded, a.wentOn = nil, false
 	a.publish()
 }
 
@@ -184,6 +186,7 @@ func (a *agent) Excuse(nodes []api.NodeID) {
 	for _, node := range nodes {
 		a.excused[node] = true
 	}
+	a.wentOn = false
 	a.doubt()
 	a.publish()
 }
@@ -195,6 +198,7 @@ func (a *agent) publish() {
 	} else if c != nil && c.version == a.env.View().Version {
 		s.Unheard = a.unheard()
 		s.Canvassed = c.binds != nil && len(s.Unheard) == 0
+		a.wentOn = a.wentOn || s.Canvassed
 	}
 	a.env.SetStanding(s)
 }

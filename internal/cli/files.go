@@ -68,6 +68,17 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	return syncDirectoryOf(path)
 }
 
+// leadsTo reports whether a path names the file or stream that a writer has open.
+func leadsTo(path string, w io.Writer) bool {
+	file, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	open, err := file.Stat()
+	named, other := os.Stat(path)
+	return err == nil && other == nil && os.SameFile(open, named)
+}
+
 func directoryOf(path string) string {
 	dir, _ := filepath.Split(path)
 	return cmp.Or(dir, ".")

@@ -182,6 +182,19 @@ func transfer(s shell) {
 	if !slices.Equal(slices.Sorted(strings.FieldsSeq(string(out))), slices.Sorted(slices.Values(good))) {
 		s.Error("the export differs from what was imported")
 	}
+
+	// As in `export people /dev/stdout > file`.
+	file, err := os.Create(filepath.Join(s.dir, "redirected.jsonl"))
+	if err != nil {
+		s.Fatal(err)
+	}
+	defer file.Close()
+	export := s.command("export people /dev/stdout")
+	export.Stdout = file
+	err = export.Run()
+	if redirected, _ := os.ReadFile(file.Name()); err != nil || string(redirected) != string(out) {
+		s.Errorf("the export to standard output ended with %v, and begins %.80q", err, redirected)
+	}
 }
 
 func TestDrain(t *testing.T) {

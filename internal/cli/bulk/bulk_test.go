@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -27,6 +28,9 @@ type table struct {
 func (t *table) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if req.Op == api.WriteRequest_DELETE { // The import asks the time.
+		return nil, &api.Error{Code: api.Error_INVALID, ClusterTimeMs: time.Now().UnixMilli()}
+	}
 	value, _ := record.Doc(req.Fields).Get("id")
 	id, _ := value.Int()
 	if t.refuse != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // A line that is put twice can undo a later write, and only its request id keeps the cluster from putting it twice.
@@ -31,6 +34,8 @@ const (
 	writers = 1024
 	// setbackPause keeps a writer from hurrying from one refusal for overload to the next.
 	setbackPause = 20 * time.Millisecond
+	// maxTimeTries bounds the shards that are asked the time. One that is reached only by way of another node never tells it.
+	maxTimeTries = 3
 )
 
 // write deals with every line of a batch. It gives up on rounds that have long settled nothing.
@@ -59,7 +64,7 @@ func (r *importer) round(ctx context.Context, lines []*line) error {
 				marks[i] = sent
 			}
 		}
-		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs().UnixMilli(), Seed: rand.Uint64()}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64()}
 	}
 	if err := r.Reached(ahead); err != nil {
 		return err
@@ -78,12 +83,36 @@ func (r *importer) round(ctx context.Context, lines []*line) error {
 	return err
 }
 
-func (r *importer) timeForIDs() time.Time {
+// timeForIDs goes by the cluster's word. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
+func (r *importer) timeForIDs(ctx context.Context, lines []*line) time.Time {
+	runs := runsOf(lines, unwritten)
+	for try := 0; try < maxTimeTries && len(runs) > 0 && r.usable.IsZero(); try++ {
+		err := r.askTime(ctx, runs[try%len(runs)][0])
+		if usable, refused := idtime.Refused(err); refused {
+			r.usable, r.clockError = usable, time.Since(usable)
+		} else if !mayPass(err) {
+			break // The lines will meet the same error.
+		}
+	}
 	usable := r.usable
 	if r.usable = (time.Time{}); !usable.IsZero() {
 		return usable
 	}
 	return time.Now().Add(-r.clockError)
+}
+
+// askTime has a line's shard refuse an id of the last time that there is, and so name a usable one. The write's condition never holds.
+func (r *importer) askTime(ctx context.Context, l *line) error {
+	var key record.Doc
+	for _, name := range r.Table.Key {
+		value, _ := l.doc.Get(name)
+		key = key.With(name, value)
+	}
+	_, err := r.Cluster.Write(ctx, &api.WriteRequest{
+		Table: r.Table.Name, Op: api.WriteRequest_DELETE, Key: key, IfVersion: new(api.LSN(math.MaxUint64)),
+		RequestId: schema.NewRequestID(time.UnixMilli(1<<48-1), rand.Uint64()).Bytes(),
+	})
+	return err
 }
 
 func marksOf(lines []*line) []mark {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -39,6 +40,9 @@ type fickle struct {
 func (f *fickle) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if req.Op == api.WriteRequest_DELETE { // The import asks the time, and must do without it.
+		return nil, client.ErrOutcomeUnknown
+	}
 	if f.fuse--; f.fuse == 0 {
 		f.stop()
 	}
@@ -151,5 +155,41 @@ func TestCtrlCLeavesNoLineInDoubt(t *testing.T) {
 	at, _, err := into.load(ctx, `{"id":0,"n":1}`+"\n"+`{"id":0,"n":2}`+"\n"+`{"id":0,"n":3}`, Position{})
 	if !errors.Is(err, context.Canceled) || at.Written() != "1-2" || at.Unsettled() != "" || into.writes != 2 {
 		t.Errorf("stopped at %+v with %v, after %d writes", at, err, into.writes)
+	}
+}
+
+// slowClocks is a cluster whose time is an hour behind, and whose leader fails under each line's first try.
+type slowClocks struct {
+	table
+	tried sync.Map
+}
+
+func (c *slowClocks) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	now := time.Now().Add(-time.Hour)
+	millis := schema.RequestID(req.RequestId).Millis()
+	ahead := idtime.Ahead(millis, now, schema.MaxClockLead)
+	if req.Op == api.WriteRequest_PUT {
+		if _, again := c.tried.LoadOrStore(field(req.Fields, "id"), true); !again || ahead && req.Retry {
+			return nil, client.ErrOutcomeUnknown
+		}
+	}
+	if ahead {
+		return nil, idtime.Refusal(millis, now.UnixMilli(), "is ahead")
+	}
+	return c.table.Write(ctx, req)
+}
+
+func TestAFastClockAndAFailoverLeaveNoLineInDoubt(t *testing.T) {
+	into := &slowClocks{}
+	at, err := importInto(into).Run(t.Context(), strings.NewReader(`{"id":1}`+"\n"+`{"id":2}`), Position{})
+	if err != nil || at.Imported != 2 || into.writes != 2 {
+		t.Errorf("ended at %+v with %v, after %d writes", at, err, into.writes)
+	}
+}
+
+func importInto(cluster Cluster) Import {
+	return Import{
+		Cluster: cluster, Table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}},
+		Refused: func(int64, error) {}, Reached: func(Position) error { return nil },
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -212,11 +213,16 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 
 // put sends a line under its id until its outcome is known, and marks it by that.
 func (r *importer) put(ctx context.Context, l *line) error {
+	var strayed bool // Writes go to whichever table has the name.
 	write := func(retry bool) error {
 		// A write that is abandoned would be in doubt.
-		_, err := r.Cluster.Write(context.WithoutCancel(ctx), &api.WriteRequest{
+		reply, err := r.Cluster.Write(context.WithoutCancel(ctx), &api.WriteRequest{
 			Table: r.Table.Name, Fields: l.doc, RequestId: r.at.Batch.requestID(l), Retry: retry,
 		})
+		if err == nil {
+			t, _ := token.Parse(reply.Token)
+			strayed = slices.ContainsFunc(t.Positions, func(p token.Position) bool { return p.Table != r.Table.Id })
+		}
 		return err
 	}
 	var outcome error
@@ -241,6 +247,8 @@ func (r *importer) put(ctx context.Context, l *line) error {
 	}
 	if l.mark = written; outcome != nil {
 		l.mark = unwritten
+	} else if strayed {
+		return fmt.Errorf("table %s was dropped during the import, and the lines until then with it; the new table of that name has got this one, and perhaps others near it", r.Table.Name)
 	}
 	return outcome
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -191,5 +192,21 @@ func importInto(cluster Cluster) Import {
 	return Import{
 		Cluster: cluster, Table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}},
 		Refused: func(int64, error) {}, Reached: func(Position) error { return nil },
+	}
+}
+
+// madeAgain has another table of the name.
+type madeAgain struct{ table }
+
+func (c *madeAgain) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	_, err := c.table.Write(ctx, req)
+	return &api.WriteReply{Token: token.Encode(1, 2, 3, 0, 1)}, err
+}
+
+func TestAnImportStopsAtAnotherTableOfItsName(t *testing.T) {
+	into := &madeAgain{}
+	at, err := importInto(into).Run(t.Context(), strings.NewReader(strings.Repeat(`{"id":1}`+"\n", 10)), Position{})
+	if err == nil || into.writes != 1 {
+		t.Errorf("ended at %+v with %v, after %d writes", at, err, into.writes)
 	}
 }

@@ -194,3 +194,16 @@ func TestScanFillsPagesAcrossShards(t *testing.T) {
 	_, err = c.Scan(t.Context(), &api.ScanRequest{Table: "t", Cursor: cursors[0]})
 	wantError(t, err, ErrInvalid)
 }
+
+func TestOnlyTheCatalogsDecisionEndsTheDoubtAboutAChange(t *testing.T) {
+	for code, want := range map[api.Error_Code]error{
+		api.Error_OVERLOADED: ErrOutcomeUnknown, api.Error_UNAUTHENTICATED: ErrOutcomeUnknown, api.Error_FORBIDDEN: ErrOutcomeUnknown,
+		api.Error_NOT_FOUND: ErrNotFound, api.Error_INVALID: ErrInvalid,
+	} {
+		f := newFake(t)
+		f.with(func() { f.alterErrors = []*api.Error{api.AlterUnknown(&api.Error{}), api.Errorf(code, "no")} })
+		if err := f.dial(patient).Table("t").Drop(t.Context()); !errors.Is(err, want) {
+			t.Errorf("after a try in doubt, %v is told as %v", code, err)
+		}
+	}
+}

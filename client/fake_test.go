@@ -41,8 +41,10 @@ type fake struct {
 	frozen          map[api.NodeID]bool
 	// answer returns nil to leave a request unanswered.
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
-	seen   []seen
-	forget bool
+	// alterErrors are the answers to the next changes.
+	alterErrors []*api.Error
+	seen        []seen
+	forget      bool
 }
 
 type seen struct {
@@ -239,6 +241,8 @@ func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.Al
 	n.with(func() {
 		if n.catalogDown {
 			err = grpcutil.ToStatus(api.AlterUnknown(&api.Error{}))
+		} else if len(n.alterErrors) > 0 {
+			err, n.fake.alterErrors = grpcutil.ToStatus(n.alterErrors[0]), n.alterErrors[1:]
 		}
 	})
 	if err != nil {

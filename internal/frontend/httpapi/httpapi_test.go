@@ -156,3 +156,14 @@ func FuzzBody(f *testing.F) {
 		}
 	})
 }
+
+func TestOverloadDeniesNoEarlierTryOfAChange(t *testing.T) {
+	handler := New(&failing{err: api.Errorf(api.Error_OVERLOADED, "busy")})
+	for retry, want := range map[bool]int{false: 429, true: 504} {
+		body := fmt.Sprintf(`{"request_id":"019b8e2f-6c4a-7d21-9f3b-5a0c7e14d862","retry":%v}`, retry)
+		w := httptest.NewRecorder()
+		if handler.ServeHTTP(w, httptest.NewRequest(http.MethodDelete, "/v1/tables/t", strings.NewReader(body))); w.Code != want {
+			t.Errorf("%s: got %d %s", body, w.Code, w.Body)
+		}
+	}
+}

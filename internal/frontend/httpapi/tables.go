@@ -84,8 +84,8 @@ func (s server) alter(ctx context.Context, c change, req *api.AlterRequest) (don
 	if err == nil {
 		return done{}, nil
 	}
-	// A catalog that did not answer in time may still have logged the change. So may one that refuses the time in a retry's id.
-	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE || c.Retry && e.ClusterTimeMs != 0 {
+	// A catalog that did not answer in time may still have logged the change. So may one that refuses a retry for its id's time, or for overload.
+	if e := public(err, api.Error_UNAVAILABLE); e.Code == api.Error_UNAVAILABLE || c.Retry && (e.ClusterTimeMs != 0 || e.Code == api.Error_OVERLOADED) {
 		return done{}, api.AlterUnknown(e)
 	}
 	return done{}, err

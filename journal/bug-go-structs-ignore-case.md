@@ -8,6 +8,8 @@ another email than the one that the unique index guards.
 **Fix.** A tagged field takes only its own name. An untagged one takes its own name, or else the only one that differs in case, and two such are an error.
 Exact names alone would have left the fields of `struct{ Status string }` empty, without a word, for every application that reads `status` so today.
 
-**Test.** `TestAStructTakesNoNameForAnotherThatDiffersInCase`.
+The first fix listed a struct's fields by Go's rules of embedding, and so left some empty that `encoding/json` fills. It now goes by that package's rules.
+
+**Tests.** `TestAStructTakesNoNameForAnotherThatDiffersInCase` and `TestEmbeddedStructsTakeTheNamesThatEncodingJSONGivesThem`.
 
 **Cost.** A tag whose case differs from the records' no longer matches. Each decoding makes one more copy of the record.

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -25,17 +24,41 @@ type goField struct {
 // goFields has the []goField of each struct type that has been seen.
 var goFields sync.Map
 
+// fieldsOf goes by the rules of encoding/json, and not by Go's: a field is hidden by one of the same name in the record,
+// and an embedded struct is flattened only if it has no name in its tag.
 func fieldsOf(t reflect.Type) []goField {
 	if known, ok := goFields.Load(t); ok {
 		return known.([]goField)
 	}
 	var fields []goField
-	for _, f := range reflect.VisibleFields(t) {
-		tag := f.Tag.Get("json")
-		name, _, _ := strings.Cut(tag, ",")
-		if flattened := f.Anonymous && name == "" && pointee(f.Type).Kind() == reflect.Struct; f.IsExported() && tag != "-" && !flattened {
-			fields = append(fields, goField{cmp.Or(name, f.Name), name != "", f.Type})
+	for structs, seen := []reflect.Type{t}, map[reflect.Type]bool{}; len(structs) > 0; {
+		var tagged, untagged []goField
+		var embedded []reflect.Type
+		for _, s := range structs {
+			if seen[s] {
+				continue
+			}
+			seen[s] = true
+			for f := range s.Fields() {
+				tag := f.Tag.Get("json")
+				name, _, _ := strings.Cut(tag, ",")
+				switch embeds := f.Anonymous && pointee(f.Type).Kind() == reflect.Struct; {
+				case tag == "-" || !f.IsExported() && !embeds:
+				case name != "":
+					tagged = append(tagged, goField{name, true, f.Type})
+				case embeds:
+					embedded = append(embedded, pointee(f.Type))
+				default:
+					untagged = append(untagged, goField{f.Name, false, f.Type})
+				}
+			}
 		}
+		for _, f := range append(tagged, untagged...) {
+			if !slices.ContainsFunc(fields, func(other goField) bool { return other.name == f.name }) {
+				fields = append(fields, f)
+			}
+		}
+		structs = embedded
 	}
 	goFields.Store(t, fields)
 	return fields

@@ -3,8 +3,10 @@ package record_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -285,5 +287,53 @@ func TestTheLargestBytesSurviveJSON(t *testing.T) {
 	}
 	if _, err := record.FromJSON(doc.With("c", record.Null()).AppendJSON(nil)); err == nil {
 		t.Error("a larger one was accepted")
+	}
+}
+
+func TestEmbeddedStructsTakeTheNamesThatEncodingJSONGivesThem(t *testing.T) {
+	type (
+		Place struct{ City string }
+		Inner struct {
+			Status string
+			Email  string
+			Home   Place `json:"old_home"`
+		}
+		Twin struct {
+			Email string `json:"mail"`
+		}
+		Loop struct {
+			*Loop
+			Status string
+		}
+		hiddenInGoAlone struct {
+			*Inner
+			Twin
+			Status int   `json:"code"`
+			Home   Place `json:"home"`
+		}
+		named struct {
+			Twin `json:"twin"`
+			Mail string
+		}
+		leftOut struct {
+			Twin `json:"-"`
+			Mail string
+		}
+		deeper struct {
+			Twin
+			Place
+			Other Place `json:"mail"`
+		}
+	)
+	const text = `{"status":"open","code":1,"email":"e","twin":{"mail":"t"},"home":{"city":"a"},"old_home":{"city":"b"},"mail":%s}`
+	for kind, mail := range map[reflect.Type]string{
+		reflect.TypeFor[hiddenInGoAlone](): `"m"`, reflect.TypeFor[named](): `"m"`, reflect.TypeFor[leftOut](): `"m"`,
+		reflect.TypeFor[Loop](): `"m"`, reflect.TypeFor[deeper](): `{"city":"c"}`,
+	} {
+		text, got, want := fmt.Appendf(nil, text, mail), reflect.New(kind).Interface(), reflect.New(kind).Interface()
+		doc, err := record.FromJSON(text)
+		if err := errors.Join(err, record.Unmarshal(doc, got), json.Unmarshal(text, want)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%v: got %+v with %v, want %+v", kind, got, err, want)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
@@ -15,16 +16,22 @@ const clockCall = 2 * downAfter
 func (r *roll) readClock(c *contact, heartbeat *wire.Heartbeat) {
 	if now := r.env.Now(); !heartbeat.Whole && now-c.at < downAfter {
 		c.origin = time.UnixMilli(heartbeat.WallMs).Add(-now)
+		if c.told = (time.Time{}); heartbeat.ToldAheadMs != nil {
+			c.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-now)
+		}
 	}
 }
 
 // agreeOnTime takes the median of the clocks of the nodes that are up.
 func (r *roll) agreeOnTime() {
 	now := r.env.Now()
-	var origins []time.Time
+	var origins, told []time.Time
 	for node := range r.heard {
 		if c := r.contact(node); !c.origin.IsZero() {
 			origins = append(origins, c.origin)
+			if !c.told.IsZero() {
+				told = append(told, c.told)
+			}
 		}
 	}
 	if !r.complete || len(origins) == 0 || len(origins) < len(r.heard) && now-r.started < clockCall {
@@ -34,10 +41,22 @@ func (r *roll) agreeOnTime() {
 	// But they may be right, so a caller that agrees with them is not refused.
 	later := clustertime.Median(origins)
 	if len(origins)%2 == 0 {
-		origins = append(origins, r.env.ClusterTime().Add(-now))
+		origins = append(origins, r.castingVote(origins, told))
 	}
 	r.origin = clustertime.Median(origins)
 	r.dispute = later.Sub(r.origin)
+}
+
+// castingVote is the cluster's time so far. A new leader takes it from the nodes that were told it, since its own node may have
+// just started with a wrong clock. If none was, the earlier half wins: ids that are too old cost nothing later.
+func (r *roll) castingVote(origins, told []time.Time) time.Time {
+	switch {
+	case !r.origin.IsZero():
+		return r.origin
+	case len(told) > 0:
+		return clustertime.Median(told)
+	}
+	return slices.MinFunc(origins, time.Time.Compare)
 }
 
 // clusterMillis returns the median of the nodes' wall clocks, or 0 if it is not yet known.

@@ -36,6 +36,28 @@ func TestOneWrongClockOfTwoDoesNotMoveTheClustersTime(t *testing.T) {
 	}
 }
 
+func TestALeaderThatRestartsWithAWrongClockBesideADeadNodeDoesNotMoveTheTime(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -time.Hour} {
+		w := newWorld(t, 3)
+		w.run(3 * time.Second)
+		w.nodes[2].stop()
+		w.nodes[0].ahead, w.untoldError = off, off
+		w.nodes[0].restart()
+		w.failOver()
+		w.keepsTime(15 * time.Second)
+	}
+}
+
+func TestOfTwoClocksAloneTheEarlierIsTheClustersTime(t *testing.T) {
+	w := newWorld(t, 3)
+	w.nodes[2].stop()
+	w.nodes[0].ahead, w.untoldError = time.Hour, time.Hour
+	w.nodes[0].restart()
+	w.nodes[1].restart()
+	w.failOver()
+	w.keepsTime(15 * time.Second)
+}
+
 // delaying holds up every heartbeat that it gets, as the socket of a frozen node does.
 type delaying struct {
 	shard.Leader

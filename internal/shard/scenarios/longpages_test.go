@@ -151,3 +151,27 @@ func TestTheBucketsOfASpreadValueShareAPagesSize(t *testing.T) {
 	s.expect(len(page) == 27 && page[26] == "26", "the page has %q", page)
 	s.expect(s.scanned < 6*query.MaxPageBytes, "%d bytes were read for one page", s.scanned)
 }
+
+// Each bucket holds at least one row while it answers, so hundreds at once would take more than the caller's share of a node.
+func TestAWideSpreadAsksOnlySomeOfItsBucketsAtATime(t *testing.T) {
+	const width = 150
+	s := begin(t)
+	def := openOrders()
+	def.Shards = width
+	orders := s.ready(def)
+	orders.spread(width).succeeds()
+	s.Run(time.Second)
+	var want []string
+	for i := range 90 {
+		want = append(want, fmt.Sprint(i))
+		s.put(want[i], `"merchant":1,"open":true,"at":%d`, i).succeeds()
+	}
+	s.Run(time.Second)
+	asked := s.Hold(sent(bucketRead))
+	page := orders.list()
+	asked.Await()
+	s.Run(tick)
+	s.expect(asked.Count() <= 64, "%d buckets are asked at once", asked.Count())
+	asked.Release()
+	s.expect(slices.Equal(page.ids(), want), "found %q", page.ids())
+}

@@ -242,7 +242,7 @@ func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.Al
 		if n.catalogDown {
 			err = grpcutil.ToStatus(api.AlterUnknown(&api.Error{}))
 		} else if len(n.alterErrors) > 0 {
-			err, n.fake.alterErrors = grpcutil.ToStatus(n.alterErrors[0]), n.alterErrors[1:]
+			err, n.alterErrors = grpcutil.ToStatus(n.alterErrors[0]), n.alterErrors[1:]
 		}
 	})
 	if err != nil {

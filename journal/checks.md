@@ -3,6 +3,47 @@
 What was run against [the promises](../docs/promises.md), on which commit, and how it went. Each entry speaks of the code of its day. "Pledges" and "witnesses" were
 earlier forms of [the restart rule](restart-rule.md), and there are now far more planted bugs.
 
+## The outside check
+
+It runs every node as its own process, records what clients send and get back under load and faults, and holds that to the list of promises that was saved at `9fffcf1`.
+It shares no code with `internal/lab`. Whoever ran it, and made the attacks and the reviews below, wrote none of the code.
+
+| Commit | Seed | Plans | Calls | Result |
+|---|---|--:|--:|---|
+| `6096879` | 270105 | 33 | 1,632,729 | 28 held, and 5 **broke** the rule that only the last page is short. No write was lost, no row was wrong, and every plan was staged. |
+| `6096879` | 270105 | those 5 | 240,796 | held, by a copy of the check that takes a short page if it says `stopped_early`, and still demands every row of the walk |
+
+**The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
+One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds.
+
+### Attacks on the rule for restores
+
+These ran on real processes, once each.
+
+| Commit | History | Result |
+|---|---|---|
+| `6096879` | A node is given up after the backups. All are restored and take writes, and then one machine of the lost history starts. | **failed**: its view outranked the cluster's, and a new table was lost, or no shard had a leader again |
+| `6096879` | All are restored and take writes. A later backup then returns beside a demoted node, beside a reboot, with later crash vectors, or with a second one. | **failed** in all five forms: four left shards without a leader for good, and in one the new writes were denied |
+| `6246e3a` | The same, of a shard whose catalog is never restored | **failed** in both forms, in the same two ways |
+| `6096879` | A shelved replica's shard is placed on its node again, which then restarts | **failed**: the only copy was deleted |
+| `6246e3a` | A Go client outlives restores | **failed** if it had seen a give-up in the lost history: it denied a new table for good. Four other histories passed. |
+| `6096879` | Power cuts during moves, with five replicas, with restarts inside the canvass, with repeated give-ups, with full disks, and with links cut to a star or a chain | passed |
+| `6246e3a`, `c7711e0` | Ten random walks of up to 40 backups, restores, drains, give-ups, emptied disks and power cuts | 6 passed. 4 ended in a wait that is right, and that `status` named: a majority was restored, one of them to a store that had since been replaced. |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestWhereNobodyCanVouchTheOperatorDecides` | As strict. Where it demanded service after a second power cut, it demands the wait, the name in `status`, no answer meanwhile, and every write afterwards. The wait is the rule's price. |
+| `TestAnIndexThatIsAheadOfItsTableIsRebuilt` | Stricter: every overtaking write must succeed, and accounts must be withheld meanwhile. With the comparison of timelines taken out, the old form failed twice in two runs, and the new forms three times in three. |
+| `sim/restore.go`, `sim/watch.go` | Stricter. Restores across changes of the catalog are no longer skipped. More shards' truths are forgotten only in those, and each shard must still keep what any remaining disk had applied. |
+| `sim/operator.go` | Two more waits are excused, each for a named pair of histories, and only if most voters may be old. It does not check that the silent node is one for which the catalog must wait, so it would excuse a wait for a drained one. |
+| `former-group-is-not-revived` | As strict. It asks more replicas at one step, and ends as before, with no vote for the former group. |
+| `transport/fork_test.go`, and the fork in `detour_test.go` | `host/fence_test.go` replaces both, and tries more cases. The sender's stamp is held only by the simulation. |
+| `checker/pages.go` | As strict about rows: it demands progress, and every row up to the cursor. It is **looser** about length, for it takes any short page that says it stopped early, however little that examined. So it missed the short pages above. |
+| `TestRefusals` | As strict. Only the numbers of formats changed. |
+| `TestSessionNamesOnlyWhatItMust` | Its successor is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

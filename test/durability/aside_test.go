@@ -154,7 +154,11 @@ func TestStatusNamesTheSidesOfAFork(t *testing.T) {
 		return nil
 	})
 	l.verify()
-	l.regain(lost, l.Nodes()[b].Dir)
+	kept := filepath.Join(t.TempDir(), "kept")
+	must(t, os.Rename(l.Nodes()[b].Dir, kept))
+	l.restart(b)
+	l.awaitStatus(hasMembers(2))
+	l.regain(lost, kept)
 }
 
 // The last copy of the catalog has missed the move of every shard to n4, which later gets new replicas of some of those shards.

@@ -24,11 +24,6 @@ func worldWithTables(t *testing.T, seed uint64, machines int) (*world, *workload
 	return w, load
 }
 
-func (m *machine) reboot() {
-	m.crash(true)
-	m.boot()
-}
-
 // A node that has just started has yet to find any peer down. If it promoted the absent voter, the next reboot would wait for that.
 func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
 	for seed := range uint64(6) {
@@ -185,7 +180,7 @@ func TestALastCopyThatHasMissedAMoveServes(t *testing.T) {
 // removeBehindOnesBack has a shard's leader and another voter commit that one's removal, and some writes, while the third hears
 // nothing. The shard has three voters then, since a fourth is down and demoted. It returns a copy of the leader's disk from before.
 func (w *world) removeBehindOnesBack(load *workload) (id api.ShardID, leader, behind *machine, old *disk) {
-	id, leader, followers := w.baseShardWith()
+	id, _, followers := w.baseShardWith()
 	followers[0].crash(true)
 	w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
 	leader, behind = w.truths[id].leader().machine, w.newMachine()
@@ -271,5 +266,34 @@ func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
 		w.sleep(time.Second)
 		behind.parted = 0
 		w.serves("after the give-up")
+	}
+}
+
+// Two of the catalog's processes restart just as its era begins, and then hear a node of the lost history before the third.
+// That may have taken writes by then, so the two must not go on without it, and make it give way.
+func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
+	for seed := range uint64(6) {
+		w, _ := worldWithTables(t, seed, 3)
+		backups, later := w.copyDisks(w.machines), w.newMachine()
+		later.boot()
+		w.rest()
+		later.crash(false)
+		later.astray, w.splitting = true, true
+		w.putBack(backups)
+		w.bootAll(backups)
+		var first *machine
+		w.await("the era", func() bool {
+			at := slices.IndexFunc(w.processes(), func(p *process) bool { return p.host.View().History().Era() != 0 })
+			if at >= 0 {
+				first = w.processes()[at].machine
+			}
+			return at >= 0
+		})
+		w.cut("the first in the era is cut off", 3*time.Second, func(from, to *machine) bool { return from == first || to == first })
+		for _, m := range w.othersThan(first) {
+			m.crash(false)
+			m.boot()
+		}
+		w.sleep(20 * time.Second)
 	}
 }

@@ -34,8 +34,8 @@ type feed struct {
 	promptUntil time.Duration
 	pushed      int // bytes, since the last fetch
 	checkpoint  api.LSN
-	backlog     time.Duration
-	heardAt     time.Duration // when it told of that
+	backlog     time.Duration // stays 0 until its index is ready, and promises a lag
+	heardAt     time.Duration // when it last fetched
 	unlogged    unlogged
 	fullDisk    *wire.FullDisk
 	fullUntil   time.Duration
@@ -87,8 +87,8 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	}
 	if b.State == api.Index_READY {
 		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
-		f.heardAt = l.term.Now()
 	}
+	f.heardAt = l.term.Now()
 }
 
 func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {

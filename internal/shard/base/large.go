@@ -66,7 +66,7 @@ func (l *leader) followLarge(mutations []*wire.Mutation, release func()) {
 	}
 }
 
-// silent also holds for a shard of an index that is not ready, and so promises no lag.
+// silent reports whether an index shard has stopped fetching. One that is being built is waited for like any other, since its memory is at stake too.
 func (l *leader) silent(f *feed) bool { return f.heardAt == 0 || l.term.Now()-f.heardAt >= backlogTTL }
 
 // logged takes a checkpoint that has risen.

@@ -128,3 +128,23 @@ func TestSmallUpdatesOfLargeEntriesMakeNoLargeBatch(t *testing.T) {
 	documents.list().shows("ann")
 	s.expect(documents.shard().Stored('e') == 1, "it has %d entries", documents.shard().Stored('e'))
 }
+
+func TestLargeEntriesAreHeldBackForAnIndexThatIsBeingBuilt(t *testing.T) {
+	s := begin(t)
+	documents := s.define(&api.IndexDefinition{Partition: []string{"merchant"}, Sort: []string{"at"}, Include: []string{"body"}})
+	documents.Paused = true
+	documents.becomes(api.Index_BUILDING)
+	s.Run(2 * time.Second)
+	held := s.Hold(commits(documents.shard()))
+	taken := 0
+	for i, id := range s.neighbours("ann", 20) {
+		if s.putBody(id, i, 400_000).code() == ok {
+			taken++
+		}
+	}
+	s.expect(taken <= 11, "it took %d writes of 400 KB, of which the index has logged none", taken)
+	s.putBody("ann", 0, 100).succeedsAtOnce()
+	held.Release()
+	s.Run(time.Second)
+	s.putBody("ann", 1, 400_000).succeedsAtOnce()
+}

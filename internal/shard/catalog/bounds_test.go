@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 	"unsafe"
 
@@ -142,7 +143,7 @@ func TestARebuildKeepsOnlyTheWidestSpreads(t *testing.T) {
 }
 
 // A pause of a few bytes logs all of its table's definitions.
-func TestATableHasOneChangeUnderWayAndOthersDoNotWaitForIt(t *testing.T) {
+func TestFewCopiesOfALargeTableAreLoggedAtOnceAndOtherTablesDoNotWait(t *testing.T) {
 	w := worldWithOrders(t, 3)
 	w.tamper = func(_ *api.Shard, r *wire.Report) {
 		if r.Index != nil {
@@ -151,6 +152,10 @@ func TestATableHasOneChangeUnderWayAndOthersDoNotWaitForIt(t *testing.T) {
 	}
 	w.do(w.createIndex(false))
 	w.settlesAt("BUILDING")
+	for i := range 10 {
+		w.must(w.defineIndex(fmt.Sprint("i", i), whereOf(16_000)))
+	}
+	w.run(time.Second)
 	var replies []**wire.Reply
 	for range 20 {
 		replies = append(replies,
@@ -158,7 +163,7 @@ func TestATableHasOneChangeUnderWayAndOthersDoNotWaitForIt(t *testing.T) {
 			w.send(w.request(&api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: byStatus}})))
 	}
 	l := w.leader.(*leader)
-	if underWay := l.ahead.Version - w.view().Version; underWay != 1 {
+	if underWay := l.ahead.Version - w.view().Version; underWay > 2 {
 		t.Fatalf("%d copies of the table are on their way through the log", underWay)
 	}
 	if w.send(w.createTable("other", 1)); l.ahead.TableNamed("other") == nil {

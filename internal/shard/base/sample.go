@@ -13,6 +13,8 @@ import (
 const (
 	sampleRows   = 512
 	sampleValues = 16
+	// The lane waits for a sample, so each of its halves ends once it has read so much.
+	sampleBytes = 1 << 20
 )
 
 // sample counts the values of the shard's first and last records. Keys often
@@ -22,9 +24,9 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 	x, counts := schema.NewIndex(l.table, s.Definition), map[string]uint32{}
 	reply := &wire.SampleReply{Rows: l.state.Rows}
 	for _, reverse := range []bool{false, true} {
-		left := min(sampleRows, l.state.Rows) / 2
+		left, read := min(sampleRows, l.state.Rows)/2, 0
 		l.space.Scan([]byte{recordPrefix}, []byte{recordPrefix + 1}, reverse, func(key, value []byte) bool {
-			if left == 0 {
+			if left == 0 || read >= sampleBytes {
 				return false
 			}
 			if l.hasTombstone(key[1:], l.space.Get) {
@@ -38,6 +40,7 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 				reply.Entries++
 			}
 			reply.Sampled++
+			read += len(value)
 			left--
 			return true
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -65,4 +66,14 @@ func TestAnIndexShardWhoseLogIsSlowTakesFewChunks(t *testing.T) {
 	orders.shard().FailOver()
 	orders.finish()
 	s.expect(orders.shard().Stored('e') == 9, "it has %d entries", orders.shard().Stored('e'))
+}
+
+func TestASampleReadsFewLargeRecords(t *testing.T) {
+	s := begin(t)
+	for i, id := range s.neighbours("ann", 20) {
+		s.write(id, large(id, i)).succeeds()
+	}
+	request := &wire.Request{Op: &wire.Request_Sample{Sample: &wire.Sample{Definition: openOrders()}}}
+	sampled := s.submit(s.home("ann"), request).succeeds().reply.GetSample().Sampled
+	s.expect(sampled > 0 && sampled <= 6, "it read %d records of 400 KB while its lane waited", sampled)
 }

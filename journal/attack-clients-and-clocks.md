@@ -1,0 +1,46 @@
+# An attack on the fixes of the clients and of the clocks
+
+Bugs 10, 19 to 30 and 38 to 40, by someone who wrote none of their fixes. Runs were on three node processes of 256 MiB each.
+
+## What broke, and is fixed
+
+| | Seen |
+|---|---|
+| [`export` to `/dev/stdout` overwrote its first record](bug-export-overwrites-its-first-record.md), and exited 0. | On processes |
+| [Embedded structs](bug-go-structs-ignore-case.md) had fields left empty. The fix for names had caused this. | In a test |
+| [Overload or a revoked key denied a change](bug-overload-denies-a-change.md) that was in doubt. | In tests |
+| [A fast clock and a failover made `import` leave lines out](bug-import-with-a-fast-clock-and-a-failover.md). | On processes |
+| [`import` went on into the next table of the name](bug-import-goes-on-into-another-table.md). | In a test |
+| [Bug 38](bug-38-one-fast-clock.md) was back if the catalog's leader had restarted with a fast clock beside a dead node. | In a test |
+| [Bug 27](bug-27-spread-value-with-large-rows.md) was still there with 320 buckets of 390 KB rows. | On processes |
+
+## What held
+
+- `import` and `export` got SIGKILL, SIGINT and SIGTERM at random moments, while nodes were killed and frozen and a shop changed the imported records. The files had 30,000 keys,
+  6,000 lines of seven keys, or lines of 100 KB. No line was missing or put twice, no later write was undone, and no export was partial. Eight imports of 200 KB lines at once also ended right, though they met little overload.
+- From a clock an hour ahead, and through failovers, the commands and Python made 1,272 changes and 10,000 puts with `if_absent`. No redraw showed as a second effect: none was `condition_failed` or `not_found`.
+- 430 pages of a Python session, plain and spread, all had the session's record while another client kept moving it. Walks over pages that stopped early had every row that stood still. HTTP says `stopped_early` as OpenAPI describes it.
+- `TestWrongClockSchedules` passed seeds 1 to 320.
+- By reading only: a redraw follows only a refusal of a lone try or of the check, a late revocation is judged by its key's own times, more than 16 spans only widen what is refused,
+  and a flood blocks only its own table or, from an admin of the cluster, everything but a revocation. A restore or a give-up before a late try was not run.
+
+## What is left as it is
+
+- A client's or a command's first write from a wrong clock ends as `outcome_unknown` if it meets a failover: 330 of those 10,000 puts did. That is true, but a right clock would get an answer.
+- A row that moves between two pages may be in both or in neither, also with a token. That holds too for the pages that `query` and `Lookup` join after an early stop.
+- An import that is killed between removing its bookmark and exiting looks finished to the next. Any mark that it left would be bug 19 again.
+- An export that gets SIGKILL leaves its `.partial` file.
+- While half of the clocks are fast, callers with those clocks are believed. That leads to the README's known issue on ids that callers draw themselves.
+- During the pages of 320 buckets a node's peak resident memory rose from 285 to 486 MB. Where that went was not traced.
+
+## The changed tests, read a second time
+
+| Test | Verdict |
+|---|---|
+| `catalog/requests_test.go` | Stricter: it pins both ends of the span. |
+| `scenarios/requests_test.go` | As strict. It asks that the id is held, where it asked for a bound above it. |
+| `spans_test.go` | The same, moved. |
+| `mayBeUntimely` | Stricter: both changed excuses gained a condition. `misled` widens them only in the new schedules. |
+| The excuse of a near miss in `TestWrongClockSchedules` | Right. It allows a second draw only after clocks were 20 s fast, when the present is in a span, and the write must still succeed. |
+| The five plants for request ids | The same bugs, and all are caught. `name-free-too-soon` took until seed 861, since spans refuse fewer ids. |
+| `TestImportResumes` | Stricter: it allows no second write. |

@@ -217,9 +217,9 @@ A third review read the pledges, before any long run. These were found by argume
 
 ## A history that forks
 
-**Not mended.** An independent check found it on real processes. With three nodes: give c up, copy the disks of a and b, let c return and be filled, write, kill c, and set a and b back as after a reboot. Then start c and write again.
+**Mended since,** as [bug 3](bug-03-forks.md). An independent check found it on real processes. With three nodes: give c up, copy the disks of a and b, let c return and be filled, write, kill c, and set a and b back as after a reboot. Then start c and write again.
 After one `kill -9` of b, 9 of 30 of the last writes were gone for good. Three tries of four gave wrong answers, one of them without the kill. The cluster had not healed after 145 s.
 
-The first guess was that the restored catalog gives out c's replica ids again. But random ids did not help. The present guess, unproved, is that c keeps its old replicas because its copy of the catalog is later than the restored one,
+The first guess was that the restored catalog gives out c's replica ids again. But random ids did not help. The second, which was right, was that c keeps its old replicas because its copy of the catalog is later than the restored one,
 and that Raft then grants such a stranger a vote because its log is later. If so, a voter must refuse a candidate whose group is not an extension of its own, and nodes must compare the catalog's history and not only its version.
-The simulation misses it because it never restores a majority across a change of the catalog (`setAllBack`).
+The simulation missed it because it never restored a majority across a change of the catalog (`setAllBack`).

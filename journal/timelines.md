@@ -28,7 +28,7 @@ but a source does not know how far each has got, since followers and pushes feed
 - Until its first fetch is answered, an ordinary index shard goes by what it has. It trusts no row and reports no lag, but it may lack a row that a token names.
   A unique one [now waits](forgetful-indexes.md).
 - A token of a lost write is `invalid` until its LSN is used again, and then stands for the new write. The same goes for a version in `if_version`. Both are [now mended](bug-05-tokens-after-a-restore.md).
-- A catalog that is restored to another moment than its shards is not dealt with.
+- A catalog that is restored to another moment than its shards has [a rule of its own](restore-rule.md).
 
 **Tests.** Some of the simulation's schedules end with such a restore, under load, and hold fetches back for up to 8 s. The history has been judged by then, so what is asked
 is that emails stay unique, and that every index comes to have just its table's entries. With that drawn in every schedule, 1,300 schedules had 793 restores and no failure.

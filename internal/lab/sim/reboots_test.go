@@ -94,7 +94,7 @@ func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
 
 func TestAShardThatWasMadeBesideADeadNodeOutlivesAReboot(t *testing.T) {
 	for seed := range uint64(4) {
-		w := plainWorld(t, seed)
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
 		w.rest()
 		w.machines[2].crash(true)
 		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
@@ -104,8 +104,7 @@ func TestAShardThatWasMadeBesideADeadNodeOutlivesAReboot(t *testing.T) {
 			w.sleep(2 * time.Second)
 		}
 		newWorkload(w).createTables()
-		w.await("the tables", func() bool { return w.altering == 0 })
-		w.sleep(time.Second)
+		w.await("a new replica", func() bool { return len(w.machines[0].process.replicas) > 1 })
 		w.machines[0].reboot()
 		w.sleep(time.Second)
 		w.serves("after a reboot")

@@ -11,7 +11,7 @@ import (
 // on altogether. No voter that it knows of need remember that, be it one of one. But the catalog made every member, so
 // a replica that is in such doubt goes on only by the latest catalog, and only once every member there has answered.
 
-// inDoubt reports whether most voters of the newest group known may be old copies, or are no longer there to say.
+// inDoubt reports whether most voters of the newest group known may be old copies, or are no longer there to say. So is one that knows of no group.
 func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
@@ -22,7 +22,7 @@ func (s *State) inDoubt(f Facts) bool {
 			doubtful++
 		}
 	}
-	return doubtful > len(voters)/2
+	return doubtful > len(voters)/2 || len(voters) == 0
 }
 
 // LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// In each of these a connected majority waits, since its disks look the same as in a history where going on would lose a write.
+// The wait is the expected failure. That the dead machine is named, and that its return loses nothing, is demanded as usual.
+func TestAConnectedMajorityDoesNotWait(t *testing.T) {
+	const long = shard.DefaultAbsentAfter + 2*time.Second
+	for name, c := range map[string]struct {
+		machines int
+		after    func(w *world, dead *machine, others []*machine)
+	}{
+		"a reboot within ten seconds of a death": {3, func(w *world, dead *machine, others []*machine) {
+			dead.crash(true)
+			w.sleep(2 * time.Second)
+			others[0].reboot()
+		}},
+		"two reboots together beside a dead node": {3, func(w *world, dead *machine, others []*machine) {
+			dead.crash(true)
+			w.sleep(long)
+			others[0].reboot()
+			others[1].reboot()
+		}},
+		"a death while another is demoted": {3, func(w *world, dead *machine, others []*machine) {
+			others[0].crash(false)
+			w.sleep(long)
+			dead.crash(true)
+			others[0].boot()
+		}},
+		"a power cut beside a dead node that holds nothing": {4, func(w *world, dead *machine, others []*machine) {
+			dead.crash(true)
+			w.giveUp(dead)
+			w.await("its replicas to be rebuilt", func() bool { return !w.holds(dead) })
+			for _, m := range others {
+				m.reboot()
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, load := worldWithTables(t, 1, c.machines)
+			load.startClients()
+			dead := w.machines[c.machines-1]
+			c.after(w, dead, w.othersThan(dead))
+			w.sleep(long)
+			var waits error
+			if slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return slices.Contains(r.WaitingFor, dead.disk.node) }) {
+				waits = errors.New("shards wait for the dead machine")
+			}
+			xfail.Known(t, name, waits)
+			dead.boot()
+			w.serves("once the machine is back")
+		})
+	}
+}
+
+// The new replica and the one that it relieves stand for the two in one zone.
+func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	id, _, followers := w.baseShardWith()
+	drained, joiner, promoted := followers[0], w.newMachine(), false
+	w.onPromotion = func(shard api.ShardID, _ *machine) { promoted = promoted || shard == id }
+	joiner.boot()
+	w.await("the newcomer to join", func() bool { return joiner.process != nil })
+	w.drain(drained, time.Hour)
+	w.await("the promotion", func() bool { return promoted })
+	drained.crash(true)
+	joiner.crash(true)
+	w.sleep(shard.DefaultAbsentAfter)
+	var stopped error
+	if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }) {
+		stopped = errors.New("the shard has no leader")
+	}
+	xfail.Known(t, "bug 60", stopped)
+	drained.boot()
+	joiner.boot()
+	w.serves("once the zone is back")
+}

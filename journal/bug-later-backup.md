@@ -1,0 +1,11 @@
+# A backup of an abandoned history passed for a current disk
+
+**How it showed.** All machines were restored to Monday and took new writes. Then one got Tuesday's backup. Beside a second reboot, a demotion, or another such disk, shards had no leader for good, or lost the new writes. An outside attack on [the restore rule](restore-rule.md) found it.
+
+**Cause.** The shard had used Tuesday's terms again, and the catalog had not changed in between, so no view showed the fork. The first remedy rebuilt such a disk only if all the others were current.
+
+**Fix.** A leader logs a restart that names the disks which the shard went on from. Any other copy is stale (`rejoin/lineage.go`).
+
+**Tests.** `TestWhichDisksAreStale`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
+
+**Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.

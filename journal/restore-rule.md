@@ -1,0 +1,41 @@
+# One rule for restores
+
+**The problem.** A majority that has rebooted may be old copies, and may have handed its shard on since. The [restart rule](restart-rule.md) had it doubt its log, but not its group or its view. [The design](../docs/design.md#a-majority-of-old-disks) has the rule that we came to.
+
+| Option | Verdict |
+|---|---|
+| Fresh ids, or refusing a stranger's votes | Both were tried, and writes were still lost. |
+| Wait only for nodes that hold replicas | One that was away or given up may have been filled since. |
+| Let the eras decide every fork ([the refused work](refused-work.md)) | Intact nodes gave way to one old disk. |
+| Fence connections, at their handshakes | The simulation does not run the transport, and an era may begin just after a handshake. |
+| **Ask, name, count, keep, with the fence on each frame** (chosen) | It passes every history that we have. |
+
+**Why a canvass binds.** A node that calls just as the catalog goes on could win some replicas over to its history while the others leave it. So the last round has all who have spoken heed nobody else.
+That is kept in memory, so a replica of the catalog that restarts before its era is saved canvasses again. The nodes may then be split between two histories, and wait for an operator.
+
+## The price
+
+- A power cut costs about 2.5 s more, also for one node and for `dev`.
+- One listed node that stays dark then stops every shard, until it returns or is given up. It must be given up again after each power cut, until it is drained.
+  The two histories: in one it has been dead throughout, and in the other it came back, took writes, and these disks are backups from before that. They hold the same bytes.
+- A shard whose majority has rebooted cannot serve while the catalog is down.
+- A frame is 2 to 16 bytes longer. When an era begins, a node drops its peers' frames for a round trip.
+- A new replica waits for its node to save the view, and a dropped one for a member's answer.
+
+## What is left
+
+- An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
+- The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
+- A restart is logged within a tick of an election, and not before the first write. A backup of the abandoned history that returns in that moment, as the leader dies, is not known for stale. This is from reading.
+
+## Tests that the rule changed
+
+Someone who did not write them [checked these](checks.md).
+
+| Test | Before | Now |
+|---|---|---|
+| `TestWhereNobodyCanVouchTheOperatorDecides` | A give-up outlasted the next power cut. | It demands the wait, the name in `status`, and every write after a second give-up. |
+| `TestAnIndexThatIsAheadOfItsTableIsRebuilt` | Three nodes of four took writes while the index waited for the fourth. | It demands that all wait for the fourth, and keeps the index from its sources by a failpoint. Every account is rewritten. |
+| The simulation's operator | | It also gives up a silent node that the catalog waits for, if most of that has rebooted, and may act after a disaster. |
+| `former-group-is-not-revived`, `target-falls-when-its-entry-is-lost`, `give-up-drops-the-target-of-the-lost` | | The replica asks more of the others, or asks again. The scenarios' harness renews void answers, as a replica does. |
+| `TestOnlyErasCrossAFork`, and a case of the detours' | They tested the transport's fence. | `host/fence_test.go` tests the host's. |

@@ -10,3 +10,6 @@ Merely calling every block different where nothing is held stops the crash, but 
 **Tests.** `TestLateMessagesNeverSpoilACopy` and `TestAnswersFromALostCopyDoNotCountForTheNext`.
 
 **Cost.** A field in chunks and their answers, in format 3.
+
+**The script** passed with this fix. It can no longer be staged now that [a restart keeps the follower's part](bug-rebuild-after-a-receivers-restart.md).
+A copy that takes the part away by hand, by putting back the directory from before the transfer, crashes the old code and passes on the new.

@@ -11,6 +11,7 @@ import (
 
 // A machine hears nothing from the catalog, which places the leaders anew since a node has joined.
 func TestALeaderWithAnOlderViewDoesNotHandBack(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		w := plainWorld(t, seed)
 		w.rest()

@@ -40,6 +40,7 @@ func (w *world) statusNamesSlowCopy() bool {
 }
 
 func TestARebuildThatWritesOutrunEndsAllTheSame(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		w, _, _ := rebuilding(t, seed)
 		refused := w.outrun()
@@ -58,6 +59,7 @@ func TestARebuildThatWritesOutrunEndsAllTheSame(t *testing.T) {
 
 // Each of the few terms that follow may try once.
 func TestAHopelessRebuildStopsHoldingWritesUp(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(1) {
 		w, leader, target := rebuilding(t, seed)
 		leader.keepDown(0, false) // The next leader knows only the heavy writes.
@@ -75,6 +77,7 @@ func TestAHopelessRebuildStopsHoldingWritesUp(t *testing.T) {
 
 // The later the link slows, the more room the follower has earned.
 func TestALeaderNeverStoresItsShardTwiceForARebuild(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		w, leader, target := rebuilding(t, seed)
 		for w.err == nil && target.storedBytes() < rebuiltBytes*9/10 {

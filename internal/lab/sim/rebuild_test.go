@@ -141,6 +141,7 @@ func TestARebuildResumesAfterItsSenderHasCrashed(t *testing.T) {
 }
 
 func TestARebuildResumesAfterItsReceiverHasRestarted(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		w, _, target := rebuilding(t, seed)
 		w.sleep(time.Second)

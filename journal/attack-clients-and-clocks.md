@@ -42,5 +42,5 @@ Bugs 10, 19 to 30 and 38 to 40, by someone who wrote none of their fixes. Runs w
 | `spans_test.go` | The same, moved. |
 | `mayBeUntimely` | Stricter: both changed excuses gained a condition. `misled` widens them only in the new schedules. |
 | The excuse of a near miss in `TestWrongClockSchedules` | Right. It allows a second draw only after clocks were 20 s fast, when the present is in a span, and the write must still succeed. |
-| The five plants for request ids | The same bugs, and all are caught. `name-free-too-soon` took until seed 861, since spans refuse fewer ids. |
+| The five plants for request ids | The same bugs, and all are caught. `name-free-too-soon` took until seed 861, and 509 before. |
 | `TestImportResumes` | Stricter: it allows no second write. |

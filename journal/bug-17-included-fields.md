@@ -15,5 +15,4 @@ Shards let go of large scratch when they are saved, and a leader caches 1 MB of 
 
 **Cost.** A write whose entries pass 4 MiB is `invalid`, also for a record that is older than its indexes; it can still be deleted or made smaller. Large writes get `overloaded` sooner, and allocate their buffers anew.
 
-**What is left.** Under the heaviest load that is still taken, nodes of 256 MiB held under 290 MiB if built with `CGO_ENABLED=0`, and up to 610 if not.
-With cgo the engine takes its blocks from C's allocator, which the collector's limit does not see, and which keeps what is freed. So the README builds without.
+A build with cgo still took over twice its memory, which has [a fix of its own](bug-malloc-keeps-large-blocks.md).

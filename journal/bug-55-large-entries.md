@@ -6,7 +6,7 @@
 
 **Fix.** A shard logs at once what leaves it no room to fetch, and counts a source that has just said that it has more as a backlog. That alone left ten indexes 10 s behind, since a busy shard takes
 itself for stalled and reports nothing. So the source measures too (`base/large.go`). It follows each entry of 8 KB or more until the index shard's checkpoint has passed it, which that tells at once.
-The oldest one's age is the backlog of further large entries, and at 4 MB all are refused. An index shard that is silent, is being built, or has logged nothing for 2 s is not waited for.
+The oldest one's age is the backlog of further large entries, and at 4 MB all are refused. An index shard that is silent, or has logged nothing for 2 s is not waited for.
 With 10 indexes of 400 KB, or 31 of 120 KB, the lag stayed under 1.6 s on a busy machine. 31 of 400 KB are beyond the bound of bug 17.
 
 **Tests.** `TestLargeEntriesAreHeldBackBeforeTheirIndexLagsByTwoSeconds`, `TestAnIndexCatchesUpWithoutWaitingForTicks`, `TestAWriterIsChargedForLargeEntriesUntilALiveIndexHasLoggedThem` and `TestADeadIndexShardHoldsNoLargeEntriesBack`.

@@ -27,7 +27,7 @@ func (w *world) bringEmailBack(c *contest) {
 			c.setEmail(giver, "passed on")
 			w.sleep(time.Second)
 			w.restoreAllBut(behind, from.Shard, 0, func() {
-				w.wait(5*time.Second, func() bool { return w.leaderOf(from.Shard) != behind.disk.node })
+				w.unseat(behind, from.Shard)
 				c.setEmail(giver, "kept")
 				c.setEmail(taker, "passed on")
 			})
@@ -53,8 +53,8 @@ func (w *world) forgetEmailChange(c *contest) {
 		account, old, next := w.accountOn(r.Shard), c.emailOn(index.Id, "old"), c.emailOn(index.Id, "new")
 		c.setEmail(account, old)
 		w.sleep(time.Second)
-		w.restoreAllBut(behind, r.Shard, w.upTo(8*time.Second), func() {
-			w.wait(5*time.Second, func() bool { return w.leaderOf(r.Shard) != behind.disk.node })
+		w.restoreAllBut(behind, r.Shard, between(w.schedule, 2*time.Second, 8*time.Second), func() {
+			w.unseat(behind, r.Shard)
 			c.setEmail(account, next)
 			c.followEmail(c.newClient("follower"), account, old, next)
 		})
@@ -105,18 +105,19 @@ func (w *world) accountOn(shard api.ShardID) fields {
 	}
 }
 
-func (w *world) leaderOf(shard api.ShardID) api.NodeID {
-	if p := w.truths[shard].leader(); p != nil {
-		return p.node
+// unseat restarts a parted machine if it leads the shard, since callers would stay with it for good.
+func (w *world) unseat(parted *machine, shard api.ShardID) {
+	if p := w.truths[shard].leader(); p != nil && p.machine == parted {
+		w.restartLeader(shard)
+		w.sleep(time.Second)
 	}
-	return 0
 }
 
-// setEmail goes to the latest leader, since one that is parted from its fellows would hold the write for good.
+// setEmail returns once the write is answered, or has had its time.
 func (c *contest) setEmail(account fields, email string) {
-	by, answered, table := c.newClient("mover"), false, c.view.TableNamed(users)
-	by.timeout, by.first = 4*time.Second, c.leaderOf(schema.RecordShard(table, must(schema.ExactKey(table, account.Encode()))))
-	by.write(c.newWrite(api.WriteRequest_PUT, users, account, fields{"email": email}), func(*api.WriteReply) { answered = true })
+	by, answered, req := c.newClient("mover"), false, c.newWrite(api.WriteRequest_PUT, users, account, fields{"email": email})
+	by.timeout, req.IfAbsent = 4*time.Second, false
+	by.write(req, func(*api.WriteReply) { answered = true })
 	c.wait(by.timeout, func() bool { return answered })
 }
 

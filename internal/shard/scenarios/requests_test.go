@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 const (
@@ -144,6 +145,24 @@ func TestAWriteIsNotMadeAgainInTheNextTableOfItsName(t *testing.T) {
 				s.isUntimely(write(retried, retry), "created again")
 			}
 			write(s.newID(0), true).succeeds()
+		})
+	}
+}
+
+// Its answer would pass for one of the next table, which has no such record.
+func TestADeposedLeaderRepeatsNoResultOnceItsTableIsDropped(t *testing.T) {
+	absent := &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: putOf("ann", "").Fields}
+	for name, tries := range map[string][2]*api.WriteRequest{
+		"a write":   {putOf("ann", `"n":1`), putOf("ann", `"n":1`)},
+		"a refusal": {absent, absent},
+		"a used id": {putOf("ann", `"n":1`), putOf("ann", `"n":2`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.write("ann", try(tries[0], true)).code()
+			old := s.home("ann").Depose()
+			s.createAgain("id")
+			s.submit(old, &wire.Request{Op: &wire.Request_Write{Write: try(tries[1], true)}}).gets(api.Error_UNAVAILABLE)
 		})
 	}
 }

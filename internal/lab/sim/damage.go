@@ -124,6 +124,8 @@ func (w *world) damageTwoLogs() {
 
 // cutTwoLogs takes the ends of two logs that the third replicas have not got, in a loss of power. One may be an old copy instead.
 // Nothing may be served then, and no operator can help without losing writes. So the fault ends with the true disks back in place.
+// But a shard whose third replica has everything after all does go on, and for it those disks are then two old copies.
+// So they wait until another disk has all that was done meanwhile, or they would destroy every copy of that without a trace.
 func (w *world) cutTwoLogs() {
 	old := oneOf(w.schedule, nil, w.suspect.image())
 	others := w.othersThan(w.suspect)
@@ -133,9 +135,14 @@ func (w *world) cutTwoLogs() {
 		if len(w.machines) != 3 || slices.ContainsFunc(pair, func(m *machine) bool { return m.process == nil }) || !w.allHoldAll() {
 			return
 		}
+		whole, terms := map[*machine]*disk{}, map[api.ShardID]api.Term{}
+		for id, t := range w.truths {
+			terms[id] = t.term
+		}
 		for _, m := range pair {
 			m.keepDown(w.upTo(time.Second), true)
-			whole, names := m.image(), logNames(m.disk)
+			whole[m] = m.image()
+			names := logNames(m.disk)
 			if last := names[len(names)-1]; m == w.suspect && old != nil && old.node == m.disk.node {
 				w.note("the disk of %s is replaced by its copy", m)
 				m.disk = old
@@ -145,16 +152,45 @@ func (w *world) cutTwoLogs() {
 				writeFile(m.disk.files, last, content[:w.usedOffset(content)/2])
 				syncDir(m.disk.files, "log")
 			}
-			w.during(3*time.Second, func() {
+		}
+		var giveBack func()
+		giveBack = func() {
+			if w.aloneHaveNews(pair, terms) {
+				w.during(10*time.Millisecond, giveBack)
+				return
+			}
+			for _, m := range pair {
 				m.crash(true)
 				w.note("%s gets its whole disk back", m)
-				m.disk = whole
+				m.disk = whole[m]
 				m.boot()
-			})
+			}
 		}
+		w.during(3*time.Second, giveBack)
 		w.faultsUntil = max(w.faultsUntil, w.now+3*time.Second)
 	})
 	w.faultsUntil = max(w.faultsUntil, w.now+age+3*time.Second)
+}
+
+// aloneHaveNews reports whether a shard has gone on beyond a term, and only some machines have all that it has applied.
+func (w *world) aloneHaveNews(machines []*machine, since map[api.ShardID]api.Term) bool {
+	return slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+		t := w.truths[s.Id]
+		if t == nil || t.term <= since[s.Id] {
+			return false
+		}
+		applied := slices.Max(slices.Collect(maps.Keys(t.entries)))
+		hasAll := func(l *raftlog.Log) bool {
+			last := l.LastIndex()
+			term, _ := l.Term(last)
+			return last >= applied && api.Term(term) >= t.term
+		}
+		return !slices.ContainsFunc(w.processes(), func(p *process) bool {
+			return !slices.Contains(machines, p.machine) && slices.ContainsFunc(p.logs.Logs(), func(l *raftlog.Log) bool {
+				return slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Replica == api.ReplicaID(l.ID()) }) && hasAll(l)
+			})
+		})
+	})
 }
 
 // allHoldAll reports whether every machine has a settled replica of every shard.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -22,6 +23,22 @@ func TestALookupGoesOnFromAPageThatStoppedEarly(t *testing.T) {
 	if wantError(t, err, nil); version != 7 {
 		t.Errorf("got version %d", version)
 	}
+}
+
+// The session's record may move from ahead of the cursor to behind it, and then no page has it.
+func TestASessionsLookupDeniesNoRecordThatMovesBetweenPages(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if req.Query.Cursor == "" {
+			return &api.NativeReply{Query: &api.QueryReply{Cursor: "further", StoppedEarly: true}}
+		}
+		return &api.NativeReply{Query: &api.QueryReply{}}
+	}
+	c := f.dial(patient)
+	session := c.Session()
+	wantError(t, session.Add(token.Encode(c.view().Cluster, f.catalog.Tables[0].Id, 2, 0, 7)), nil)
+	_, err := session.Table("t").Index("x").Lookup(t.Context(), Fields{"id": 1}, &map[string]any{})
+	wantError(t, err, ErrNotCurrent)
 }
 
 const scanTimeout = 3 * time.Second

@@ -55,18 +55,27 @@ const (
 
 // Lookup fills in the record that has a value of a unique index and returns its
 // version, or fails with [ErrNotFound]. It is always current, and needs no token.
-// On any other index it reads the first record that matches.
+// On any other index it reads the first record that matches. If thousands of stale entries come before that, a session's
+// lookup fails with [ErrNotCurrent]: it would take several pages, and the session's record could move past them unseen.
 func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err error) {
-	for row, err := range x.Query(ctx, Query{Match: match, Limit: 1, Full: true}) {
-		if err != nil {
+	for q := (Query{Match: match, Limit: 1, Full: true}); ; {
+		page, err := x.Page(ctx, q)
+		switch {
+		case err != nil:
 			return 0, err
+		case len(page.Rows) > 0:
+			return page.Rows[0].Version, page.Rows[0].Decode(into)
+		case page.Cursor == "":
+			return 0, api.Errorf(api.Error_NOT_FOUND, "no record has that value in index %q", x.name)
+		case x.table.session != nil && x.table.session.tokenFor(x.table.name) != "":
+			return 0, api.Errorf(api.Error_NOT_CURRENT, "index %q has too many stale entries of that value for a lookup to reflect the session's writes", x.name)
 		}
-		return row.Version, row.Decode(into)
+		q.Cursor = page.Cursor
 	}
-	return 0, api.Errorf(api.Error_NOT_FOUND, "no record has that value in index %q", x.name)
 }
 
 // Query yields every row, a page at a time, and stops after the first error.
+// A row whose sort fields change between two pages may be in both or in neither, even with a token.
 func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
 	return paged(q.Cursor, func(cursor string) (Page, error) {
 		next := q

@@ -5,7 +5,7 @@
 **The cause.** A page could not be short, so the index read on until the deadline and threw its work away. A long stretch of stale entries did the same to a query without a filter, and so could large records, of which a round checks only a few.
 
 **The fix.** A page stops early once it has checked 4,096 rows or 16 MB, or made 64 rounds (`query/scan.go`). It says `stopped_early`, and its cursor is the last entry examined. Time is no bound, since that cut ordinary pages short.
-The clients' lookups in an ordinary index took an empty page for "not found", and now follow the cursor. `query` and `scan` join such pages into one.
+The clients' lookups in an ordinary index took an empty page for "not found", and now follow the cursor. `scan` joins such pages into one, which [`query` may not](bug-joined-pages.md).
 
 **The tests** are `TestAFilterThatFewRowsPassIsAnsweredInPagesOfBoundedWork`, `TestALongStretchOfStaleRowsIsPassedInSeveralPages`, `TestASpreadValuesPageStopsWhereItsFirstPartDoes`, `TestALookupGoesOnFromAPageThatStoppedEarly`,
 its like in Python's `test_pages.py`, and `TestACommandFillsItsPageFromThoseThatStopEarly`. Two schedules in eleven stop after one or three rows, and catch the planted `early-stop-skips-a-bucket`.

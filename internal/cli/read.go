@@ -26,12 +26,13 @@ type row struct {
 }
 
 type page struct {
-	Rows   []row  `json:"rows"`
-	Cursor string `json:"cursor,omitzero"`
+	Rows         []row  `json:"rows"`
+	Cursor       string `json:"cursor,omitzero"`
+	StoppedEarly bool   `json:"stopped_early,omitzero"`
 }
 
 func newPage(from client.Page) page {
-	shown := page{Cursor: from.Cursor}
+	shown := page{Cursor: from.Cursor, StoppedEarly: from.StoppedEarly}
 	for _, r := range from.Rows {
 		shown.Rows = append(shown.Rows, row(r))
 	}
@@ -99,7 +100,7 @@ func (r *remote) scanPage(ctx context.Context, table, cursor string, limit int) 
 	return result, nil
 }
 
-// fillPage goes on from pages that stop early, and joins them into one that does not.
+// fillPage goes on from pages of a scan that stop early, and joins them into one that does not. No record moves between them.
 func fillPage(cursor string, limit int, read func(cursor string, limit int) (client.Page, error)) (client.Page, error) {
 	all, err := read(cursor, limit)
 	for err == nil && all.StoppedEarly {
@@ -109,6 +110,19 @@ func fillPage(cursor string, limit int, read func(cursor string, limit int) (cli
 		all = next
 	}
 	return all, err
+}
+
+// queryPage passes over empty pages that stop early. It joins none, since a row that moves between two could be in both.
+// Such a row could also be in neither. The lag allows for that, but a token does not, so it gets its first page as that is.
+func queryPage(q client.Query, read func(client.Query) (client.Page, error)) (client.Page, error) {
+	last, err := read(q)
+	for err == nil && last.StoppedEarly && len(last.Rows) == 0 && len(q.Tokens) == 0 {
+		passed := last
+		q.Cursor = passed.Cursor
+		last, err = read(q)
+		last.Lag, last.LagKnown = max(passed.Lag, last.Lag), passed.LagKnown && last.LagKnown
+	}
+	return last, err
 }
 
 func queryCommand() *cobra.Command {
@@ -152,8 +166,7 @@ func queryCommand() *cobra.Command {
 			}
 			q.Filter = append(q.Filter, condition)
 		}
-		result, err := fillPage(q.Cursor, q.Limit, func(cursor string, limit int) (client.Page, error) {
-			q.Cursor, q.Limit = cursor, limit
+		result, err := queryPage(q, func(q client.Query) (client.Page, error) {
 			return r.Table(args[0]).Index(args[1]).Page(ctx, q)
 		})
 		if err != nil {
@@ -180,6 +193,9 @@ func (r *remote) bound(inclusive, exclusive []string) (client.Bound, error) {
 
 func (p printer) page(page client.Page, remark string) {
 	p.records(page.Rows)
+	if page.StoppedEarly {
+		remark += "; stopped early"
+	}
 	if page.Cursor != "" {
 		remark += fmt.Sprintf("; for more, add --cursor %s", page.Cursor)
 	}

@@ -6,6 +6,7 @@ from unittest import mock
 import ledgerline
 
 STOPPED = {"rows": [], "cursor": "further", "stopped_early": True, "lag_ms": 0}
+TOKEN = "AgAAAAAAAAABAQ0AAckOm5g"
 LAST = {"rows": [{"record": {"id": 1}, "version": 7}], "lag_ms": 0}
 
 
@@ -15,3 +16,8 @@ class PagesTest(unittest.TestCase):
         with mock.patch.object(ledgerline.Client, "_call", side_effect=[STOPPED, STOPPED, LAST]):
             self.assertTrue(index.query({"a": 1}).stopped_early)
             self.assertEqual(index.lookup({"a": 1}), ledgerline.Row({"id": 1}, 7))
+
+    def test_a_sessions_lookup_denies_no_record_that_moves_between_pages(self) -> None:
+        index = ledgerline.Client(["127.0.0.1:1"]).session(TOKEN).table("t").index("x")
+        with mock.patch.object(ledgerline.Client, "_call", side_effect=[STOPPED, {"rows": [], "lag_ms": 0}]):
+            self.assertRaises(ledgerline.NotCurrent, index.lookup, {"a": 1})

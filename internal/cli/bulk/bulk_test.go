@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -25,10 +27,21 @@ type table struct {
 	refuse func(id int64, req *api.WriteRequest) error
 }
 
+// asksTime reports whether a write is the import's question for the time. Only one that can never take effect passes for that.
+func asksTime(req *api.WriteRequest) bool {
+	if req.Op != api.WriteRequest_DELETE {
+		return false
+	}
+	if req.GetIfVersion() != math.MaxUint64 || schema.RequestID(req.RequestId).Millis() != 1<<48-1 {
+		panic("the import deletes a record")
+	}
+	return true
+}
+
 func (t *table) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if req.Op == api.WriteRequest_DELETE { // The import asks the time.
+	if asksTime(req) {
 		return nil, &api.Error{Code: api.Error_INVALID, ClusterTimeMs: time.Now().UnixMilli()}
 	}
 	value, _ := record.Doc(req.Fields).Get("id")

@@ -41,7 +41,7 @@ type fickle struct {
 func (f *fickle) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if req.Op == api.WriteRequest_DELETE { // The import asks the time, and must do without it.
+	if asksTime(req) { // It must do without an answer.
 		return nil, client.ErrOutcomeUnknown
 	}
 	if f.fuse--; f.fuse == 0 {

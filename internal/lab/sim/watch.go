@@ -91,7 +91,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
 	p.machine.disk.used[replica] = true
-	if p.strays() || slices.Contains(p.writtenOff, replica) {
+	if p.strays() || p.truths[id].partial && slices.Contains(p.writtenOff, replica) {
 		return
 	}
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()

@@ -133,7 +133,8 @@ func (l *leader) Report(r *wire.Report) {
 		r.Base.TakenIds = l.takenIDs()
 	}
 	for _, s := range l.state.Scans {
-		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: s.Unindexable})
+		unindexable := wire.Listed(s.Unindexable, len(l.table.GetRanges()))
+		r.Base.Scans = append(r.Base.Scans, &wire.ScanReport{Build: s.Build, Rows: s.Rows, Done: s.Done, Unindexable: unindexable})
 	}
 }
 

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +77,23 @@ func TestASampleReadsFewLargeRecords(t *testing.T) {
 	request := &wire.Request{Op: &wire.Request_Sample{Sample: &wire.Sample{Definition: openOrders()}}}
 	sampled := s.submit(s.home("ann"), request).succeeds().reply.GetSample().Sampled
 	s.expect(sampled > 0 && sampled <= 6, "it read %d records of 400 KB while its lane waited", sampled)
+}
+
+func TestEachShardReportsOnlyItsPartOfAFailedBuildsLists(t *testing.T) {
+	s := begin(t)
+	for i := range 120 {
+		s.put(fmt.Sprintf("%02000d", i), `"email":%d,"merchant":[1],"open":true,"at":1`, i/2).succeeds()
+	}
+	definition := unique("email")
+	definition.Shards = 4
+	emails := s.startBuild(definition)
+	s.startBuild(openOrders())
+	s.Run(5 * time.Second)
+	for what, ranges := range map[string][]*api.Range{"duplicates": emails.Ranges, "unindexable records": s.table.Ranges} {
+		bytes := 0
+		for _, r := range ranges {
+			bytes += s.Shard(r.Shard).Report().SizeVT()
+		}
+		s.expect(bytes > 16<<10 && bytes < 66<<10, "the reports of %s have %d bytes", what, bytes)
+	}
 }

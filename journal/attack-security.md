@@ -1,0 +1,39 @@
+# Attacking the fixes of bugs 8 to 18, 44, 46, 55 and 56
+
+Someone who wrote none of them ran each attack for 8 to 35 s against three nodes of `--memory 256MiB`, with TLS, on a busy machine. Meanwhile another key wrote to its own table.
+A figure is the highest resident memory of any node, in MiB, from one run. The bound is 512.
+
+## What broke
+
+| Attack | Before | After |
+|---|---|---|
+| [32 builds that include a field of 400 KB](bug-builds-of-large-entries.md) | killed at 1,200 | 254 |
+| [Large entries into ten paused builds](bug-large-entries-into-a-paused-build.md) | 996 | 257 |
+| [Pauses and resumes of a table with 1 MB of definitions](bug-pauses-copy-the-table.md) | 762 | 216 |
+| [32 unique builds that fail over keys of 2 KB](bug-reports-of-failing-builds.md) | 706 | 457 |
+| [Large entries, in a build with cgo](bug-malloc-keeps-large-blocks.md) | 551 | 322 |
+
+## What held
+
+| Attack | Peak |
+|---|---|
+| Large entries under 40 keys; or made of 64 fields of 6 KB | 265 |
+| Entries of 7.9 KB in 32 indexes, ready or paused | 250 |
+| Those, or large entries, or 32 builds, while nodes are paused in turn | 348 |
+| 32 unique indexes with values of 3 KB, under 16 keys | 438 |
+| 32 builds that fail over unindexable records with keys of 2 KB, in 200 shards | 262 |
+| Spreads of up to 4 KB, in 8 indexes of 24 shards | 146 |
+| Drops by a name of 2 MB, by gRPC under 4 keys | 248 |
+| Reads of a catalog of 1 MB by a key without rights, by HTTP, and by gRPC 900 at a time | 244 |
+| 48 keys that stall their messages and read no replies: native, gRPC, HTTP | 252, 198, 347 |
+| Strangers that stall a native hello or HTTP headers; and together with those 48 keys | 152, 297 |
+
+In these the other key's writes all succeeded. In some other runs with large entries, up to 7 of 99 were `overloaded`.
+Where the attacker's key was revoked under its own load, that took at most 4 s. It failed once, in a run that paused nodes, among them at times the one that was asked.
+
+A node with a disk from before a revocation refused the key by all three protocols in 344 tries: while the others were paused, after a kill and after a clean stop, and once they were back. An open native session was closed by the revocation.
+
+## Not attacked
+
+Bugs 10, 14, 18 and 46 only got their own scripts again, which pass. No attack ran for minutes, on more than three nodes, or from a client faster than Python.
+An index shard's queue of changes is bounded for each shard (32 MB) and not for the node. No load here filled several, once large entries were held back for builds too.

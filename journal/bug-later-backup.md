@@ -6,6 +6,6 @@
 
 **Fix.** A leader logs a restart that names the disks which the shard went on from. Any other copy is stale (`rejoin/lineage.go`).
 
-**Tests.** `TestWhichDisksAreStale`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
+**Tests.** `TestWhichDisksAreStale`, `TestAnEmptiedReplicaPassesNoAbandonedHistoryOn`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
 
 **Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.

@@ -862,6 +862,8 @@ type ReplicaMeta struct {
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
 	// Only for the catalog: it has gone on by a canvass, and its node has yet to save a view that the leader has confirmed.
 	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
+	// While it holds nothing: the restarts of a replica that it has found to be of the shard's present history.
+	Restarts []*Restart `protobuf:"bytes,42,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	// The nonces of its latest incarnations, oldest first.
 	Nonces []uint64 `protobuf:"fixed64,20,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// It has begun to recover, and is not yet normal again.
@@ -975,6 +977,13 @@ func (x *ReplicaMeta) GetCanvassed() bool {
 		return x.Canvassed
 	}
 	return false
+}
+
+func (x *ReplicaMeta) GetRestarts() []*Restart {
+	if x != nil {
+		return x.Restarts
+	}
+	return nil
 }
 
 func (x *ReplicaMeta) GetNonces() []uint64 {
@@ -1499,8 +1508,10 @@ type RejoinQuery struct {
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Unless absent, the asker wants what the other has beyond this end of its own log.
-	Fetch         *LogEnd  `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Lineage       *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Fetch   *LogEnd  `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// As in CrashVector.
+	Plan          *api.Shard `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1584,13 @@ func (x *RejoinQuery) GetFetch() *LogEnd {
 func (x *RejoinQuery) GetLineage() *Lineage {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *RejoinQuery) GetPlan() *api.Shard {
+	if x != nil {
+		return x.Plan
 	}
 	return nil
 }
@@ -2242,7 +2260,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xb2\x05\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xe8\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2252,7 +2270,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
 	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
-	"\tcanvassed\x18) \x01(\bR\tcanvassed\x12\x16\n" +
+	"\tcanvassed\x18) \x01(\bR\tcanvassed\x124\n" +
+	"\brestarts\x18* \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x14 \x03(\x06R\x06nonces\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +
@@ -2298,14 +2317,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12(\n" +
 	"\x04plan\x18\t \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x122\n" +
 	"\alineage\x18\n" +
-	" \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\x95\x02\n" +
+	" \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xbf\x02\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12-\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x122\n" +
-	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xbd\x05\n" +
+	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
+	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xbd\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2423,32 +2443,34 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	25, // 12: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
 	5,  // 13: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
 	15, // 14: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 15: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 16: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	11, // 17: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	11, // 18: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 19: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	15, // 20: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	26, // 21: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	7,  // 22: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	15, // 23: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 24: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	7,  // 25: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	15, // 26: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 27: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	8,  // 28: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	11, // 29: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 30: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	11, // 31: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	11, // 32: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	7,  // 33: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	20, // 34: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	27, // 35: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 15: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
+	11, // 16: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 17: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	11, // 18: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	11, // 19: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 20: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	15, // 21: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	26, // 22: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	7,  // 23: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	15, // 24: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 25: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	7,  // 26: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	26, // 27: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	15, // 28: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 29: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	8,  // 30: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	11, // 31: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 32: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	11, // 33: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	11, // 34: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	7,  // 35: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	20, // 36: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	27, // 37: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

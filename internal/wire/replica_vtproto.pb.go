@@ -353,6 +353,13 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.Restarts; rhs != nil {
+		tmpContainer := make([]*Restart, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Restarts = tmpContainer
+	}
 	if rhs := m.Nonces; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -533,6 +540,13 @@ func (m *RejoinQuery) CloneVT() *RejoinQuery {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Vector = tmpContainer
+	}
+	if rhs := m.Plan; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
+			r.Plan = vtpb.CloneVT()
+		} else {
+			r.Plan = proto.Clone(rhs).(*api.Shard)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1257,6 +1271,23 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 	if this.Canvassed != that.Canvassed {
 		return false
 	}
+	if len(this.Restarts) != len(that.Restarts) {
+		return false
+	}
+	for i, vx := range this.Restarts {
+		vy := that.Restarts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Restart{}
+			}
+			if q == nil {
+				q = &Restart{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1512,6 +1543,13 @@ func (this *RejoinQuery) EqualVT(that *RejoinQuery) bool {
 		return false
 	}
 	if !this.Lineage.EqualVT(that.Lineage) {
+		return false
+	}
+	if equal, ok := interface{}(this.Plan).(interface{ EqualVT(*api.Shard) bool }); ok {
+		if !equal.EqualVT(that.Plan) {
+			return false
+		}
+	} else if !proto.Equal(this.Plan, that.Plan) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2646,6 +2684,20 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Restarts) > 0 {
+		for iNdEx := len(m.Restarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Restarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.Canvassed {
 		i--
 		if m.Canvassed {
@@ -3230,6 +3282,28 @@ func (m *RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Plan != nil {
+		if vtmsg, ok := interface{}(m.Plan).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Plan)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.Lineage != nil {
 		size, err := m.Lineage.MarshalToSizedBufferVT(dAtA[:i])
@@ -4263,6 +4337,12 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.Canvassed {
 		n += 3
 	}
+	if len(m.Restarts) > 0 {
+		for _, e := range m.Restarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4451,6 +4531,16 @@ func (m *RejoinQuery) SizeVT() (n int) {
 	}
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Plan != nil {
+		if size, ok := interface{}(m.Plan).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Plan)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7100,6 +7190,40 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Canvassed = bool(v != 0)
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Restarts = append(m.Restarts, &Restart{})
+			if err := m.Restarts[len(m.Restarts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8202,6 +8326,50 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			if err := m.Lineage.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Plan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Plan == nil {
+				m.Plan = &api.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.Plan).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Plan); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

@@ -50,6 +50,8 @@ type Report struct {
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
 	// The replica has its answers, but they may all be from old copies, so it waits for its node's view to be confirmed.
 	InDoubt bool `protobuf:"varint,23,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The nodes that it waits for because their disks hold another history of the shard than its own.
+	OtherHistory []api.NodeID `protobuf:"varint,41,rep,packed,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// The node of the voter that the leader's group has demoted, or 0.
 	Demoted api.NodeID `protobuf:"varint,24,opt,name=demoted,proto3" json:"demoted,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
@@ -179,6 +181,13 @@ func (x *Report) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Report) GetOtherHistory() []api.NodeID {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return nil
 }
 
 func (x *Report) GetDemoted() api.NodeID {
@@ -469,7 +478,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xba\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xeb\x05\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -485,7 +494,9 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
 	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x19\n" +
-	"\bin_doubt\x18\x17 \x01(\bR\ainDoubt\x12$\n" +
+	"\bin_doubt\x18\x17 \x01(\bR\ainDoubt\x12/\n" +
+	"\rother_history\x18) \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\fotherHistory\x12$\n" +
 	"\ademoted\x18\x18 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\ademoted\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +

@@ -230,7 +230,7 @@ func (m *machine) applied() map[api.ShardID]uint64 {
 	if p := m.process; p != nil {
 		for id, r := range p.replicas {
 			if slices.ContainsFunc(p.host.View().Shard(id).GetMembers(), func(member *api.Member) bool {
-				return member.Node == p.node && !member.GivenUp && m.disk.used[member.Replica]
+				return member.Node == p.node && !member.GivenUp && !slices.Contains(m.writtenOff, member.Replica) && m.disk.used[member.Replica]
 			}) {
 				applied[id] = r.commands
 			}

@@ -296,3 +296,60 @@ func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
 		w.sleep(20 * time.Second)
 	}
 }
+
+// The first stale disk has emptied itself by the time that the second meets it, and must not pass that one's vector on.
+func TestAnEmptiedReplicaPassesNoAbandonedHistoryOn(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	live, first, second := w.machines[0], w.machines[1], w.machines[2]
+	monday := w.copyDisks(w.machines)
+	for range 3 {
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.awaitRejoined()
+	}
+	tuesday := w.copyDisks(w.machines)
+	for _, m := range w.machines[1:] { // No view is to show the fork.
+		tuesday[m].view = monday[m].view
+	}
+	w.putBack(monday)
+	w.bootAll(monday)
+	w.sleep(8 * time.Second)
+	process := live.process
+	for _, m := range w.machines[1:] {
+		m.crash(true)
+		m.disk, m.replaying = tuesday[m], true
+	}
+	first.boot()
+	w.sleep(time.Second / 3)
+	w.cut("the second meets the first alone", time.Second, func(from, to *machine) bool { return from == live || to == live })
+	second.boot()
+	w.sleep(10 * time.Second)
+	if w.serves("beside two abandoned disks"); live.process != process {
+		w.fail("%s has been superseded by its own abandoned past", live)
+	}
+}
+
+// The replica is unlisted by the time that it is found stale. If it stayed, it would keep its successor out, whose answer the others need.
+func TestAStaleReplicaThatIsUnlistedMakesWayForItsSuccessor(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 4)
+	m := w.homes[w.view.Shard(api.CatalogShard).Members[0].Node]
+	old := m.copyDisk()
+	for _, each := range w.machines {
+		each.reboot()
+	}
+	w.awaitRejoined()
+	w.drain(m, 15*time.Second)
+	w.await("the drain", func() bool { return !w.holds(m) })
+	w.await("the refill", func() bool { return w.holds(m) })
+	w.rest()
+	old.view = m.disk.view
+	m.crash(true)
+	m.disk = old
+	for _, each := range w.othersThan(m)[:2] {
+		each.reboot()
+	}
+	m.boot()
+	w.sleep(time.Second)
+	w.settle("beside the old disk")
+}

@@ -64,7 +64,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 	} else if r.normal() && now >= r.askAt {
 		r.askAt = now + askInterval
 		for _, m := range r.plan().GetMembers() {
-			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{Lineage: r.lineage(), From: r.id, To: m.Replica, Vector: r.rejoin.Vector()}}})
+			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{Lineage: r.lineage(), Plan: r.planOfGiveUps(), From: r.id, To: m.Replica, Vector: r.rejoin.Vector()}}})
 		}
 	}
 }

@@ -32,9 +32,9 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 }
 
 // startAfresh makes a stale replica (rejoin/lineage.go) one whose disk is older than its first entry. Nothing that it knew is of this history.
-func (r *replica) startAfresh() {
+func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
-	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn = nil, nil, nil, 0
+	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
 	r.markWhole()
 	r.empty()
 }
@@ -61,6 +61,7 @@ func (r *replica) empty() {
 // reopen puts a new replica, which must recover, in the place of a closed one.
 func (s *Set) reopen(closed *replica) *replica {
 	r := open(s, closed.log, closed.meta)
+	r.unlisted = closed.unlisted
 	s.byShard[r.shard], s.replicas[slices.Index(s.replicas, closed)] = r, r
 	return r
 }

@@ -102,6 +102,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.dropFormerSpace()
+	r.meta.Restarts = nil
 	r.meta.Space, r.meta.PartialSpace, r.meta.Founders = space, 0, nil
 	r.log.SetMeta(wire.Encode(r.meta))
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())

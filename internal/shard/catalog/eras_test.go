@@ -109,3 +109,14 @@ func TestAJoinerThatVotesIsBelievedWithoutALeader(t *testing.T) {
 	w.nodes[3].also = &wire.Report{Shard: moving.Id, Joined: moving.Joining}
 	w.until("the join to end", func() bool { return len(w.view().Shard(moving.Id).Joining) == 0 })
 }
+
+func TestStatusDoesNotAdviseGivingUpBothOfTwoHistories(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	waiting := func(nodes ...api.NodeID) Heard {
+		return Heard{Reports: []*wire.Report{{Shard: w.orders().Ranges[0].Shard, WaitingFor: nodes, OtherHistory: nodes}}}
+	}
+	said := strings.Join(Status(w.view(), true, map[api.NodeID]Heard{1: waiting(3), 2: waiting(3), 3: waiting(1, 2)}).Problems, "\n")
+	if strings.Contains(said, "ledgerline give-up") || !strings.Contains(said, "2 pairs (n1 - n3, n2 - n3) hold different histories") {
+		t.Error(said)
+	}
+}

@@ -26,6 +26,7 @@ That is kept in memory, so a replica of the catalog that restarts before its era
 
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
+- A stale disk is rebuilt in place, so what it had of the abandoned history is then only in the backup that it came from.
 - A restart is logged within a tick of an election, and not before the first write. A backup of the abandoned history that returns in that moment, as the leader dies, is not known for stale. This is from reading.
 - A new replica that hears a stale disk before any other may pass its vector on. A live node then starts again as after a reboot. This too is from reading.
 

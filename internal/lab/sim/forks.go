@@ -16,11 +16,9 @@ import (
 
 // forgettingOf returns the disaster that one seed in five ends with, or nil. It goes by the seed, so that a search can play one kind alone.
 func forgettingOf(seed uint64) func(*world) {
-	if seed%5 != 1 {
-		return nil
-	}
-	all := []func(*world){(*world).loseBranch, (*world).forgetMove, (*world).forgetReturn, (*world).restoreMidMove, (*world).returnLaterBackup}
-	return all[seed/5%uint64(len(all))]
+	return map[uint64]func(*world){
+		1: (*world).loseBranch, 6: (*world).forgetMove, 11: (*world).forgetReturn, 18: (*world).restoreMidMove, 21: (*world).returnLaterBackup,
+	}[seed%25]
 }
 
 // loseBranch sets every machine back to before another joined, while that one is down. Then it comes back.

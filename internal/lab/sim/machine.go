@@ -154,6 +154,8 @@ func (m *machine) join(run uint64) {
 			answered, m.joining, m.disk.node, m.disk.view = true, false, node, view
 			if m.held == 0 {
 				m.start(run)
+			} else { // Its replicas are assigned to a run that may, for all that the next knows, have started from a copy of the disk.
+				m.rebooted = append(m.rebooted, node)
 			}
 		}
 	}

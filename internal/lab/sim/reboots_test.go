@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -342,14 +343,41 @@ func TestAStaleReplicaThatIsUnlistedMakesWayForItsSuccessor(t *testing.T) {
 	w.drain(m, 15*time.Second)
 	w.await("the drain", func() bool { return !w.holds(m) })
 	w.await("the refill", func() bool { return w.holds(m) })
+	w.drain(w.machines[3], time.Hour)
 	w.rest()
-	old.view = m.disk.view
 	m.crash(true)
 	m.disk = old
-	for _, each := range w.othersThan(m)[:2] {
-		each.reboot()
-	}
+	w.machines[2].reboot()
 	m.boot()
 	w.sleep(time.Second)
 	w.settle("beside the old disk")
+}
+
+// The two were a majority, and the operator was wrong. One hears of the give-up, and the other only of what came of it.
+func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
+	w, load := worldWithTables(t, 1, 5)
+	id, leader, followers := w.baseShardWith()
+	last, late := followers[0], followers[1]
+	last.parted = id
+	load.startClients()
+	w.sleep(2 * time.Second)
+	load.stopped = true
+	late.crash(false)
+	w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+	w.truths[id].forked = true
+	w.giveUpReplicas(id, func(m *machine) bool { return m != last })
+	w.sleep(2 * time.Second)
+	last.parted = 0
+	w.sleep(20 * time.Second)
+	late.boot()
+	w.rest()
+	for _, m := range []*machine{leader, late} {
+		if !slices.ContainsFunc(m.process.logs.Logs()[1:], func(l *raftlog.Log) bool {
+			meta := &wire.ReplicaMeta{}
+			wire.MustDecode(meta, l.Meta())
+			return meta.Shard == id && meta.Shelved
+		}) {
+			w.fail("%s has deleted writes that no other replica had", m)
+		}
+	}
 }

@@ -71,6 +71,18 @@ func (s *State) maybePromoted(f Facts) []*api.Member {
 	})
 }
 
+// maybeAhead returns the voters that the catalog has dropped, though no log shows their removal to be sealed.
+// In doubt all those logs may be old, and such a voter's own the latest.
+func (s *State) maybeAhead(f Facts) []*api.Member {
+	if !s.inDoubt(f) {
+		return nil
+	}
+	group := s.NewestGroup(f)
+	return slices.DeleteFunc(append(slices.Clone(group.Voting()), group.Removed), func(v *api.Member) bool {
+		return v == nil || !dropped(f.Plan, v, group.PlacementVersion) || f.Lost(v.Node)
+	})
+}
+
 // droppedVoters returns the other voters that the catalog has dropped, although no log that has been heard of removes them.
 func (s *State) droppedVoters(f Facts) []*api.Member {
 	group := s.NewestGroup(f)

@@ -28,8 +28,10 @@ func (s *Set) Follow(saved *topology.View) {
 		case saved.Version <= r.meta.BornVersion: // Damage has taken the newer view that created it.
 		case r.applied.Group.Index > 0 && saved.History().Skipped(r.meta.BornVersion):
 			s.shelve(r)
-		case plan == nil || r.dispensable():
+		case plan == nil:
 			s.remove(r)
+		case r.dispensable():
+			s.partWith(r)
 		default:
 			r.unlisted = true
 		}
@@ -46,9 +48,18 @@ func lists(g *wire.Group, id api.ReplicaID) bool {
 	return membership.Find(g.GetVoters(), id) != nil || membership.Find(g.GetLearners(), id) != nil
 }
 
-// shelve keeps a replica that only a lost branch of the catalog made. It may be the only copy of some writes, and must take no part in its shard.
+// partWith deletes a replica, unless it has records and was given up with a majority. The rest may then have gone on without some writes.
+func (s *Set) partWith(r *replica) {
+	if r.meta.Kind == api.Shard_BASE && r.rejoin.Phase() == rejoin.GivenUp && r.majorityGivenUp() && !r.blank() {
+		s.shelve(r)
+	} else {
+		s.remove(r)
+	}
+}
+
+// shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of some writes, and must take no part in its shard.
 func (s *Set) shelve(r *replica) {
-	r.logger.Error("the catalog has lost the change that made this replica, so it is closed, and kept on disk")
+	r.logger.Error("this replica may have writes that its shard has gone on without, so it is closed, and kept on disk")
 	r.save()
 	r.meta.Shelved = true
 	r.log.SetMeta(wire.Encode(r.meta))
@@ -73,6 +84,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
 	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && !lists(a.Group, r.id)
 	if left {
+		r.merge(a.From, a.Vector, a.Plan) // It may have been given up.
 		r.removeSoon()
 	}
 	return left
@@ -81,7 +93,7 @@ func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
 func (r *replica) removeSoon() {
 	r.after(0, func() {
 		if r.unlisted {
-			r.set.remove(r)
+			r.set.partWith(r)
 			r.set.fill() // A new replica of the shard may have waited for this one to go.
 		}
 	})

@@ -35,7 +35,7 @@ func asideNotes(status *api.StatusReply) []string {
 	for _, n := range status.Nodes {
 		notes = note(notes, "Set aside, and kept until you delete it: %s."+advice, "store", onNode(n.OtherHistories.GetSetAside(), n.Node.Name))
 		if shelved := n.OtherHistories.GetShelved(); shelved > 0 {
-			notes = append(notes, fmt.Sprintf("Node %s has shelved %d of its replicas, since the catalog has lost the changes that made them.", n.Node.Name, shelved)+advice)
+			notes = append(notes, fmt.Sprintf("Node %s has shelved %d of its replicas, which may have writes that the cluster has gone on without.", n.Node.Name, shelved)+advice)
 		}
 	}
 	return notes

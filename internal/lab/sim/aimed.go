@@ -6,6 +6,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Some rules matter only in a coincidence that faults at random bring about once in thousands of schedules.
@@ -41,7 +43,7 @@ func aimOf(seed uint64) *aim {
 			aimAt(3, (*workload).tearSnapshots, (*workload).tearSnapshots),
 			aimAt(3, (*workload).loseLeaderAtRemoval),
 			aimAt(3, (*workload).cloneNewcomer, (*workload).cloneNewcomer),
-			aimAt(3, (*workload).loseLongestLog, (*workload).loseLongestLog),
+			aimAt(3, (*workload).loseLongestLog, (*workload).loseLongestLog, (*workload).loseTarget),
 			aimAt(5, (*workload).deposeBaseLeaders),
 		}
 		return rare[seed/25%uint64(len(rare))]
@@ -101,8 +103,38 @@ func (w *world) loseLeaderAtRemoval() {
 	}
 }
 
-// loseLongestLog lets the suspect's logs get ahead, and cuts all power. It is lost soon after it has told the others where they end.
+// loseLongestLog loses the suspect soon after it has told the others where its logs end.
 func (w *world) loseLongestLog() {
+	w.cutPowerWhileAhead(func(dark time.Duration) { w.inject(dark+w.upTo(time.Second/2), w.loseSuspect) })
+}
+
+// loseTarget loses it only once another is catching up, which after a power cut has to wait for the catalog's canvass.
+func (w *world) loseTarget() {
+	const within = 5 * time.Second
+	deadline := w.now + within
+	w.faultsUntil = max(w.faultsUntil, deadline)
+	catchesUp := func(p *process) bool {
+		return p.machine != w.suspect && slices.ContainsFunc(p.logs.Logs()[1:], func(l *raftlog.Log) bool {
+			var meta wire.ReplicaMeta
+			wire.MustDecode(&meta, l.Meta())
+			return meta.Rejoining && meta.Target.GetIndex() > l.LastIndex()
+		})
+	}
+	var watch func(time.Duration)
+	watch = func(after time.Duration) {
+		w.inject(after, func() {
+			if slices.ContainsFunc(w.processes(), catchesUp) {
+				w.loseSuspect()
+			} else if w.now < deadline {
+				watch(pollInterval / 2)
+			}
+		})
+	}
+	w.cutPowerWhileAhead(watch)
+}
+
+// cutPowerWhileAhead lets the suspect's logs get ahead, and cuts all power. Then it calls next, with how long that lasts.
+func (w *world) cutPowerWhileAhead(next func(dark time.Duration)) {
 	m, ahead := w.suspect, between(w.schedule, time.Second/10, time.Second/2)
 	w.cut("nothing leaves "+m.String(), ahead, func(from, _ *machine) bool { return from == m })
 	w.faultsUntil = max(w.faultsUntil, w.now+2*time.Second)
@@ -111,7 +143,7 @@ func (w *world) loseLongestLog() {
 		for _, each := range w.machines {
 			each.keepDown(dark, true)
 		}
-		w.inject(dark+w.upTo(time.Second/2), w.loseSuspect)
+		next(dark)
 	})
 }
 

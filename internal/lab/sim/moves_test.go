@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,35 @@ func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
 		}
 		behind.stranded = 0
 		w.await("the views to agree", func() bool { return behind.process.host.View().Version == newcomer.process.host.View().Version })
+	}
+}
+
+// No frame tells of a stranger here, so only asking around brings the view.
+func TestANodeGetsTheNewestViewFromOneThatItKnows(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		w.newMachine().boot()
+		w.await("the newcomer to join", func() bool { return len(w.processes()) == len(w.machines) })
+		w.rest()
+		leader, holders := w.truths[api.CatalogShard].leader().machine, w.holders(api.CatalogShard)
+		behind := holders[slices.IndexFunc(holders, func(m *machine) bool { return m != leader })]
+		other := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(holders, m) })]
+		behind.stranded = api.CatalogShard
+		create := &api.CreateTable{Name: "news", Key: []string{"id"}, Shards: 1}
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, nil)
+		knows := func(m *machine) bool { return m.process.host.View().TableNamed(create.Name) != nil }
+		w.await("the table", func() bool { return knows(other) })
+		for _, m := range holders {
+			if m != behind {
+				m.crash(true)
+			}
+		}
+		if w.sleep(time.Second); knows(behind) {
+			w.fail("%s has heard of the table too soon", behind)
+		}
+		behind.stranded = 0
+		w.await("the views to agree", func() bool { return knows(behind) })
 	}
 }
 

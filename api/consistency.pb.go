@@ -26,7 +26,10 @@ type CheckReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard ShardID                `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Empty at first, and then that of the last reply.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Unless 0, nothing is compared. It is an operator's word that this node's replica is right, in a shard where no
+	// majority agrees. All the others are rebuilt from it, and the reply lists them as differing.
+	Trust         NodeID `protobuf:"varint,3,opt,name=trust,proto3" json:"trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +78,13 @@ func (x *CheckReplicasRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *CheckReplicasRequest) GetTrust() NodeID {
+	if x != nil {
+		return x.Trust
+	}
+	return 0
+}
+
 // CheckReplicasReply names replicas by their nodes.
 type CheckReplicasReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -86,7 +96,7 @@ type CheckReplicasReply struct {
 	Absent []NodeID `protobuf:"varint,4,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// Those that differ from the majority. They stop answering, and are rebuilt.
 	Differing []NodeID `protobuf:"varint,5,rep,packed,name=differing,proto3" json:"differing,omitempty"`
-	// The checksums differ, and no majority of the voters shares one. Nobody is rebuilt.
+	// The checksums differ, and no majority of the voters shares one. Nobody is rebuilt, and the shard refuses requests.
 	NoMajority    bool `protobuf:"varint,6,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,10 +258,12 @@ var File_api_consistency_proto protoreflect.FileDescriptor
 
 const file_api_consistency_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/consistency.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"Q\n" +
+	"\x15api/consistency.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"s\n" +
 	"\x14CheckReplicasRequest\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xd9\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12 \n" +
+	"\x05trust\x18\x03 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x05trust\"\xd9\x01\n" +
 	"\x12CheckReplicasReply\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12&\n" +

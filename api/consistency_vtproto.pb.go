@@ -25,6 +25,7 @@ func (m *CheckReplicasRequest) CloneVT() *CheckReplicasRequest {
 	}
 	r := new(CheckReplicasRequest)
 	r.Shard = m.Shard
+	r.Trust = m.Trust
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -114,6 +115,9 @@ func (this *CheckReplicasRequest) EqualVT(that *CheckReplicasRequest) bool {
 		return false
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if this.Trust != that.Trust {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -244,6 +248,11 @@ func (m *CheckReplicasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trust != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Trust))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
@@ -466,6 +475,9 @@ func (m *CheckReplicasRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Trust != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Trust))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -619,6 +631,25 @@ func (m *CheckReplicasRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trust", wireType)
+			}
+			m.Trust = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Trust |= NodeID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

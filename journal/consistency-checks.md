@@ -13,7 +13,7 @@ of the voters decides, and the verdict is logged. A replica that applies a verdi
 | One span of keys for each command, with the cursor in replicated state | A whole shard under one snapshot | Under load a lane hashes about 5 MB/s, so a shard of 10 GB takes over half an hour. All of a node's shards share one engine, which keeps every deleted key that a snapshot can see, and "open orders" has to step over those. A change of leader would also start it again. |
 | Reading the state | A running hash, kept up by each write | That costs every write a read of the old value, and shows only what was written, not what the disk has now. |
 | The verdict is logged | A message to the odd replica | It cannot be lost, and the findings outlast restarts and leaders. That is how a fault run's audit learns of a difference that was mended minutes ago. |
-| The majority decides | The leader is right | The replica of the first paragraph was the leader. With no majority nobody is rebuilt: each copy may be the only good one. |
+| The majority decides | The leader is right | The replica of the first paragraph was the leader. With no majority nobody is rebuilt: each copy may be the only good one. The shard then [refuses requests](bug-no-checksums-agree.md). |
 | Rebuilding under the same id, behind the gate | The catalog removes the replica and adds another | It needs no catalog, which may itself be the odd shard, and no spare node. The price is one election, since a leader never lowers its count of what a follower has. |
 | xxHash, 64 bits | SHA-256 | Nodes do not lie, so only accidents have to be told apart. |
 

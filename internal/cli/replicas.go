@@ -18,7 +18,7 @@ import (
 )
 
 func replicasCommand() *cobra.Command {
-	return group("replicas", "Choose how many replicas there are, and compare them", replicasSetCommand(), replicasVerifyCommand())
+	return group("replicas", "Choose how many replicas there are, and compare them", replicasSetCommand(), replicasVerifyCommand(), replicasTrustCommand())
 }
 
 func replicasSetCommand() *cobra.Command {
@@ -104,6 +104,36 @@ rebuilt. The exit code is 1 if any differed, or could not be compared.`,
 	})
 }
 
+func replicasTrustCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trust SHARD NODE",
+		Short: "Choose the right replica of a shard where no majority agrees",
+		Long: `A shard whose replicas differ, with no majority for any, refuses requests. If one of them is
+down, bring it back, and it decides. Otherwise this command has the shard go on from NODE's
+replica. All the others are rebuilt from it, so copy their nodes' directories first.`,
+		Example: "  ledgerline replicas trust 17 n2",
+		Args:    argsFrom(2, 2),
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		shard, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("usage: %s\nFor example:\n%s", cmd.UseLine(), cmd.Example)
+		}
+		view := r.view(ctx)
+		members := view.Shard(api.ShardID(shard)).GetMembers()
+		at := slices.IndexFunc(members, func(m *api.Member) bool { return view.Node(m.Node).GetName() == args[1] })
+		if at < 0 {
+			return fmt.Errorf("shard %d has no replica on %s; `ledgerline status --shards` lists them", shard, args[1])
+		}
+		if _, err := r.CheckReplicas(ctx, &api.CheckReplicasRequest{Shard: api.ShardID(shard), Trust: members[at].Node}); err != nil {
+			return err
+		}
+		return r.show(struct{}{}, func() {
+			r.say("Shard %d goes on from its replica on %s. Run `ledgerline index verify` on its table's indexes.", shard, args[1])
+		})
+	})
+}
+
 func (r *remote) compare(ctx context.Context, view *topology.View, shards []api.ShardID) (c replicasReport, err error) {
 	named := func(nodes []api.NodeID) (names []string) {
 		for _, id := range nodes {
@@ -131,7 +161,7 @@ func (p printer) replicasReport(c replicasReport) {
 			p.say("Shard %d: the replica on %s differs from the majority, and is being rebuilt.", f.Shard, list(f.Differing))
 		}
 		if f.NoMajority {
-			p.say("Shard %d: the replicas differ and no majority agrees, so none is rebuilt.", f.Shard)
+			p.say("Shard %d: the replicas differ and no majority agrees, so none is rebuilt. See `ledgerline replicas trust --help`.", f.Shard)
 		}
 		if len(f.Absent) > 0 {
 			p.say("Shard %d: the replica on %s is down or behind, and was not wholly compared.", f.Shard, list(f.Absent))

@@ -34,6 +34,25 @@ func checkRequest(shard api.ShardID, cursor []byte) *wire.Request {
 	return &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: &api.CheckReplicasRequest{Shard: shard, Cursor: cursor}}}
 }
 
+// settleDisputes trusts any replica that runs, in a shard where no majority agrees. Only a stray key can differ.
+func (w *world) settleDisputes(reports []*wire.Report) {
+	for _, r := range reports {
+		if !r.Consistency.GetNoMajority() || w.trusting || w.view.Shard(r.Shard) == nil {
+			continue
+		}
+		if m := oneOf(w.schedule, w.view.Shard(r.Shard).Members...); w.runs(m) {
+			w.note("the replica of shard %d on node %d is trusted", r.Shard, m.Node)
+			c := w.newClient("judge")
+			w.trusting, c.timeout = true, 2*time.Second
+			c.call(r.Shard, trustRequest(r.Shard, m.Node), func(history.Call, *wire.Reply, error) { w.trusting = false })
+		}
+	}
+}
+
+func trustRequest(shard api.ShardID, node api.NodeID) *wire.Request {
+	return &wire.Request{Op: &wire.Request_CheckReplicas{CheckReplicas: &api.CheckReplicasRequest{Shard: shard, Trust: node}}}
+}
+
 // watchVerdicts fails the schedule at a difference that no fault made, though the cluster would mend it.
 func (p *process) watchVerdicts(id api.ShardID, e *raftpb.Entry) {
 	for data := e.Data; len(data) > 0 && e.GetType() == raftpb.EntryNormal; {

@@ -23,6 +23,7 @@ func (w *world) settle(when string) bool {
 		if w.now > deadline-settleTimeout+patience {
 			problem = cmp.Or(w.playOperator(reports), problem)
 			w.mendDuplicates()
+			w.settleDisputes(reports)
 		}
 		if w.now > deadline {
 			w.tellReplicas(reports)
@@ -118,6 +119,8 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 	switch {
 	case leader == nil:
 		return "has no leader"
+	case leader.Consistency.GetNoMajority():
+		return "is in dispute"
 	case int(leader.HealthyReplicas) < min(s.WantedReplicas(), len(w.processes())):
 		return fmt.Sprint("has only ", leader.HealthyReplicas, " healthy replicas")
 	case len(w.processes()) > s.WantedReplicas() && // Otherwise a replica may have nowhere to go.

@@ -155,6 +155,8 @@ type world struct {
 	losses int
 	// mending counts the operator's deletes of duplicates that are under way.
 	mending int
+	// trusting is set while the operator's choice of a replica is under way.
+	trusting bool
 	// splitting says that the nodes may be split between two histories so that only an operator can choose.
 	splitting bool
 	// writtenOff holds the replicas that were given up before some backups were made. Nobody asks them for what the others lose.

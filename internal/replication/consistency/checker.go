@@ -20,6 +20,8 @@ const (
 	maxSpanBytes = 16 << 20
 	spanTime     = 4 * time.Second
 	askInterval  = 500 * time.Millisecond
+	// A shard in dispute serves nobody, so it soon looks again whether a voter has returned to decide.
+	disputeRest = 5 * time.Second
 )
 
 // Leader is what a Checker needs of the replica that it checks for.
@@ -34,6 +36,9 @@ type Leader interface {
 	CanHash(replica api.ReplicaID) bool
 	ProposeCheck(command *wire.CheckCommand, applied func())
 	AskChecksum(node api.NodeID, index uint64)
+	Alive(replica api.ReplicaID) bool
+	// LeadFrom reports whether a voter is this leader, which then stays so for a while. Otherwise it hands over to that voter.
+	LeadFrom(voter *api.Member) bool
 }
 
 // Checker runs the checks of one leader's term.
@@ -44,9 +49,9 @@ type Checker struct {
 	open   *comparison
 	// Operators' requests, which the replica bounds.
 	requests []*shard.Request
-	// No routine check begins before this.
-	notBefore time.Duration
-	spanBytes int
+	// No routine check begins before the one, but for that of a difference. No dispute is checked again before the other.
+	notBefore, disputeRestsUntil time.Duration
+	spanBytes                    int
 }
 
 // comparison is the check of one span.
@@ -75,6 +80,8 @@ func (k *Checker) Tick(now time.Duration) {
 	switch {
 	case k.open != nil:
 		k.gather(k.open, now)
+	case len(k.requests) > 0 && k.requests[0].GetCheckReplicas().Trust != 0:
+		k.trust(k.requests[0])
 	case len(k.requests) > 0:
 		k.begin(&comparison{from: bytes.Clone(k.requests[0].GetCheckReplicas().Cursor), beganAt: now})
 	case k.site.isTurnOf(k.shard, now) && k.isDue(now):
@@ -89,11 +96,11 @@ func (k *Checker) Tick(now time.Duration) {
 func (k *Checker) isDue(now time.Duration) bool {
 	applied := k.leader.Applied()
 	found := applied.Consistency
-	repaired := len(found.GetDiffering()) > 0 && !found.GetNoMajority()
-	if now < k.notBefore && !repaired {
+	differed := len(found.GetDiffering()) > 0 || found.GetNoMajority()
+	if now < k.notBefore && !differed || now < k.disputeRestsUntil && found.GetNoMajority() {
 		return false
 	}
-	unfinished := len(applied.CheckCursor) > 0 || repaired || found.GetNoMajority()
+	unfinished := len(applied.CheckCursor) > 0 || differed
 	if !unfinished && k.site.Lane.Wall().Sub(time.Unix(found.GetCheckedAt(), 0)).Abs() < k.site.interval() {
 		return false
 	}
@@ -160,10 +167,10 @@ func (k *Checker) conclude(c *comparison, now time.Duration) {
 	k.leader.ProposeCheck(&wire.CheckCommand{Verdict: verdict}, func() {
 		k.open = nil
 		if result.NoMajority {
-			k.notBefore = k.site.Lane.Now() + k.site.delay()
+			k.disputeRestsUntil = k.site.Lane.Now() + disputeRest
 		}
 		for _, req := range k.requests {
-			if bytes.Equal(req.GetCheckReplicas().Cursor, c.from) {
+			if asked := req.GetCheckReplicas(); asked.Trust == 0 && bytes.Equal(asked.Cursor, c.from) {
 				req.Reply(&wire.Reply{Result: &wire.Reply_CheckReplicas{CheckReplicas: result}})
 			}
 		}

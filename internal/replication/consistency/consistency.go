@@ -7,6 +7,9 @@
 //     whether or not it is the leader's own. With no majority nobody is known to be wrong (verdict.go).
 //  3. It logs the verdict. A replica that applies a verdict against itself is rebuilt.
 //
+// A shard without such a majority is in dispute. Any copy may be the wrong one, so none answers or is
+// copied, until an absent voter has returned and decided, or an operator has said which to trust (trust.go).
+//
 // Verdicts also keep the check's cursor and its findings, so both outlast leaders and restarts.
 // The cursor passes a span only once all voters agree on it, so every repair is checked too.
 package consistency

@@ -29,6 +29,21 @@ func (t *term) ProposeCheck(command *wire.CheckCommand, applied func()) {
 	t.Propose(wire.Append([]byte{checkCommand}, command), func(any) { applied() })
 }
 
+func (t *term) LeadFrom(voter *api.Member) bool {
+	if voter.Replica != t.r.id {
+		t.handOver(t.Now(), voter)
+		return false
+	}
+	t.handOverAt = t.Now() + settleTime
+	return true
+}
+
+// disputed reports whether the replicas differ and nobody knows which is right. The catalog goes on
+// even so: it holds no record, and without it nobody would learn of the dispute, or could give a node up.
+func (r *replica) disputed() bool {
+	return r.applied.Consistency.GetNoMajority() && r.shard != api.CatalogShard
+}
+
 // applyCheck returns the span that the command names, if any. It must be hashed once the
 // whole entry is applied, because state is never saved in the middle of one.
 func (r *replica) applyCheck(data []byte) *wire.CheckSpan {

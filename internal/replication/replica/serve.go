@@ -70,6 +70,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
+	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the replicas of shard %d differ, and none is known to be right: see `ledgerline status`", r.shard))
 	case r.term != nil && r.term.leader != nil:
 		r.served = append(r.served, req)
 		r.term.serve(req)
@@ -79,7 +81,7 @@ func (r *replica) serve(req *shard.Request) {
 		refusal := notLeader(r.shard, req.Leader)
 		refusal.Avoid = true
 		req.Fail(refusal)
-	case r.reader.Read(req):
+	case !r.disputed() && r.reader.Read(req):
 		r.followed = append(r.followed, req)
 	case r.leader != 0 && r.leader != r.id:
 		req.Fail(notLeader(r.shard, req.Leader))

@@ -37,6 +37,10 @@ func (t *term) sendSnapshot(to api.ReplicaID) {
 		t.SnapshotEnded(to, false) // It would take no chunk, and keep other replicas waiting for their turn.
 		return
 	}
+	if r.disputed() && t.leader != nil { // Before the term's first commit, there may be no majority without it.
+		t.SnapshotEnded(to, false) // A copy would pass for a second witness.
+		return
+	}
 	r.commitToEngine()
 	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
 }

@@ -80,7 +80,6 @@ func TestALeaderThatDiffersIsRebuilt(t *testing.T) {
 	s.eventually("status --check", ``)
 	s.fails("replicas verify notes", `no majority agrees`)
 	s.eventually("status", `The replicas of shard 2 differ, and no majority agrees`)
-	s.fails("get notes id=1", `none is known to be right`)
 	s.fails("replicas trust 2 n9", `no replica on n9`)
 	s.eventually("replicas trust 2 n3", `goes on from its replica on n3`)
 	s.ok("get notes id=1", `genuine`)

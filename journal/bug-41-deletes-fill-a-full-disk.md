@@ -10,5 +10,5 @@ A disk with room still gets the undo record, because a scan has to step over hid
 
 **The test.** `TestADeleteOnAFullDiskWritesLittleThoughARetryStillGetsItsRecord`, and the three after it in `scenarios/diskfull_test.go`.
 
-**The cost.** Format 3 has the tombstone and the purge. While a shard has any tombstone, a read that misses the cache makes one more, and scans step over the hidden rows.
+**The cost.** Format 3 has the tombstone and the purge. While a shard has any tombstone, a read that misses the cache makes one more, and scans step over the hidden rows, about a thousand in one go (`TestAScanStepsOverOnlySoManyHiddenRowsAtATime`).
 Such a record's room comes back only with the expiry of its update's result, after 10 to 15 minutes, since a retry must get the record until then.

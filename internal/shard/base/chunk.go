@@ -89,12 +89,15 @@ func (l *leader) readChunk(c *chunk, done func()) {
 }
 
 func (c *chunk) readSlice(space kv.Reader) {
-	sliceEnd, next := c.read+sliceRows, c.limit
+	left, next := sliceRows, c.limit
 	c.atEnd = true
 	recordReader{space: space, patched: true, tombstones: true}.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
-		if c.full || c.read == sliceEnd {
+		if c.full || left == 0 {
 			next, c.atEnd = bytes.Clone(key), false
 			return false
+		}
+		if left--; stored.Version == 0 {
+			return true
 		}
 		c.read++
 		c.full = c.read == c.rows

@@ -154,9 +154,12 @@ func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
 			reply.Cursor = last
 			return false
 		}
+		if last = append(last[:0], key...); stored.Version == 0 {
+			size += hiddenRowBytes
+			return true
+		}
 		reply.Records = append(reply.Records, bytes.Clone(stored.Record))
 		reply.Versions = append(reply.Versions, stored.Version)
-		last = append(last[:0], key...)
 		size += len(stored.Record)
 		withheld = l.withheld(key, stored.Record)
 		return withheld == nil

@@ -166,7 +166,8 @@ func (m *machine) recordReader() recordReader {
 	return recordReader{m.space, m.state.Patches > 0, m.state.Tombstones > 0}
 }
 
-// scan stops before a key, unless that is nil.
+// scan stops before a key, unless that is nil. It visits a hidden record as one that is absent,
+// with version 0, so that the caller can bound its work however many there are.
 func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *wire.Stored) bool) {
 	var stored wire.Stored
 	end := []byte{recordPrefix + 1}
@@ -176,10 +177,9 @@ func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *w
 	patches := rowCursor{space: r.space, prefix: patchPrefix, atEnd: !r.patched}
 	tombstones := rowCursor{space: r.space, prefix: tombstonePrefix, atEnd: !r.tombstones}
 	r.space.Scan(append([]byte{recordPrefix}, from...), end, false, func(key, value []byte) bool {
-		if tombstones.find(key[1:]) != nil {
-			return true
+		if stored = (wire.Stored{}); tombstones.find(key[1:]) != nil {
+			return visit(key[1:], &stored)
 		}
-		stored = wire.Stored{}
 		if wire.MustReread(&stored, value); stored.Patchable {
 			applyPatch(&stored, patches.find(key[1:]))
 		}
@@ -290,6 +290,6 @@ func (l *leader) remember(c *wire.Commit) {
 func Records(of shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
 	m := of.(*machine)
 	return m.table, func(yield func(record.Doc) bool) {
-		m.scanRecords(nil, func(_ []byte, stored *wire.Stored) bool { return yield(stored.Record) })
+		m.scanRecords(nil, func(_ []byte, stored *wire.Stored) bool { return stored.Version == 0 || yield(stored.Record) })
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// The leader looks at so many tombstones in a tick, and rests after the last one.
 	purgeRows = 256
 	purgeRest = time.Second
+	// A hidden row counts as so many bytes of a reply, which thus ends after about a thousand.
+	hiddenRowBytes = 1 << 10
 )
 
 // purging is a leader's way through the tombstones.

@@ -37,7 +37,11 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 				reply.Next = bytes.Clone(key)
 				return false
 			}
-			add(key, stored)
+			if stored.Version == 0 {
+				size += hiddenRowBytes
+			} else {
+				add(key, stored)
+			}
 			return true
 		})
 	}

@@ -82,6 +82,9 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 				left--
 			case result.GetNoMajority() && len(result.Absent) > 0 && !slices.ContainsFunc(result.Absent, runs):
 				left-- // Only the replica that is gone could have decided.
+			case result.GetNoMajority():
+				w.settleDisputes(w.reports())
+				w.after(time.Second, func() { check(id, cursor) })
 			case err != nil || result.Differs() || slices.ContainsFunc(result.Absent, runs):
 				w.after(pollInterval, func() { check(id, cursor) })
 			case len(result.Cursor) > 0:

@@ -17,9 +17,12 @@ const checkCommand = 0
 
 // A term is its Checker's consistency.Leader.
 
-func (t *term) Applied() *wire.Applied        { return t.r.applied }
-func (t *term) Voters() []*api.Member         { return t.r.voters() }
-func (t *term) CanHash(id api.ReplicaID) bool { return t.alive(id) && !t.snapshots.Sending(id) }
+func (t *term) Applied() *wire.Applied { return t.r.applied }
+func (t *term) Voters() []*api.Member  { return t.r.voters() }
+
+func (t *term) CanHash(id api.ReplicaID) bool {
+	return t.alive(id) && !t.snapshots.Sending(id) && !(t.r.disputed() && t.needsSnapshot(id))
+}
 
 func (t *term) AskChecksum(node api.NodeID, index uint64) {
 	t.r.sendChecksum(node, &wire.Checksum{Index: index})

@@ -37,12 +37,23 @@ func (t *term) sendSnapshot(to api.ReplicaID) {
 		t.SnapshotEnded(to, false) // It would take no chunk, and keep other replicas waiting for their turn.
 		return
 	}
-	if r.disputed() && t.leader != nil { // Before the term's first commit, there may be no majority without it.
+	if r.disputed() && t.logReachesMajority(to) {
 		t.SnapshotEnded(to, false) // A copy would pass for a second witness.
 		return
 	}
 	r.commitToEngine()
 	t.snapshots.Begin(to, r.space.Snapshot(), r.applied.Index, r.applied.Term)
+}
+
+// logReachesMajority reports whether the shard can commit, if only an operator's verdict, without any snapshot and without one follower.
+func (t *term) logReachesMajority(without api.ReplicaID) bool {
+	return t.majority(func(id api.ReplicaID) bool { return id == t.r.id || id != without && !t.needsSnapshot(id) })
+}
+
+func (t *term) needsSnapshot(id api.ReplicaID) bool {
+	first, _ := storage{t.r}.FirstIndex() // It never fails.
+	p := t.r.raft.Status().Progress[uint64(id)]
+	return p.State == tracker.StateSnapshot || p.Next < first
 }
 
 // A term is its Sender's snapshot.Leader.

@@ -190,3 +190,29 @@ func TestARestoredShardWithholdsARecordUntilItsUniqueIndexHasCaughtUp(t *testing
 	s.get("ann").succeedsAtOnce()
 	emails.lookUp("a@x").shows("ann")
 }
+
+func TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss(t *testing.T) {
+	login := func(emails build, token string) *call {
+		return emails.query(&api.QueryRequest{Match: doc(`"email":"a@x"`), Tokens: []string{token}})
+	}
+	t.Run("the index has the write", func(t *testing.T) {
+		s := begin(t)
+		emails := s.ready(unique("email"))
+		restore := s.home("ann").BackUp()
+		lost := s.signUp("ann", "a@x").token()
+		s.Run(tick)
+		s.Hold(changes)
+		restore()
+		s.Run(wire.SourceLeaseTime)
+		login(emails, lost).gets(api.Error_INVALID)
+	})
+	t.Run("the index is restored too", func(t *testing.T) {
+		s := begin(t)
+		emails := s.ready(unique("email"))
+		restoreTable, restoreIndex := s.home("ann").BackUp(), emails.shard().BackUp()
+		lost := s.signUp("ann", "a@x").token()
+		restoreTable()
+		restoreIndex()
+		login(emails, lost).gets(api.Error_INVALID)
+	})
+}

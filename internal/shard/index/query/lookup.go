@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -25,7 +24,16 @@ import (
 // doubtPause is how often a lookup that has found no owner looks whether the doubt has ended.
 const doubtPause = 20 * time.Millisecond
 
-func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
+// A lookup is always current, so it waits only for tokens that may be of lost writes.
+func (s *Server) lookUp(req *shard.Request, p plan) {
+	if s.state.FitsEras(p.positions) {
+		s.lookUpNow(req, p)
+	} else {
+		s.entries.Await(req, p.positions, func() { s.lookUpNow(req, p) })
+	}
+}
+
+func (s *Server) lookUpNow(req *shard.Request, p plan) {
 	afterBarrier := func() {
 		s.term.Barrier(req, func() {
 			if err := s.state.Refusal(s.env.View()); err != nil {
@@ -52,7 +60,8 @@ func (s *Server) lookUp(req *shard.Request, p *schema.Plan) {
 	}
 }
 
-func (s *Server) outwaitDoubt(req *shard.Request, p *schema.Plan) {
+// outwaitDoubt has the tokens judged again, since the shard learns of its sources' eras as its doubt ends.
+func (s *Server) outwaitDoubt(req *shard.Request, p plan) {
 	s.env.After(doubtPause, func() {
 		if !req.Answered() {
 			s.lookUp(req, p)
@@ -66,7 +75,7 @@ func (s *Server) answers(h state.Holder) bool {
 }
 
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.
-func (s *Server) lookUpHit(req *shard.Request, p *schema.Plan) bool {
+func (s *Server) lookUpHit(req *shard.Request, p plan) bool {
 	holders := s.state.Holders(p.Value)
 	if len(holders) == 0 {
 		return false
@@ -78,15 +87,18 @@ func (s *Server) lookUpHit(req *shard.Request, p *schema.Plan) bool {
 }
 
 // findOwner answers with the holder whose record has the value, or else calls missed.
-func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.Holder, missed func()) {
+func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, missed func()) {
 	if len(holders) == 0 {
 		missed()
 		return
 	}
 	h := holders[0]
 	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must vouch for the build too.
-	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
-	s.readRecords(req, s.state.SourceOf(h.RecordKey()), read, func(reply *wire.ReadReply) {
+	// Nor may it have heard that the base shard has lost a token's write.
+	source := s.state.SourceOf(h.RecordKey())
+	named := p.latestOf(s.state.Table.Ranges[source].Shard)
+	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build, TokenEra: named.Era, TokenLsn: named.LSN}
+	s.readRecords(req, source, read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
 		now, indexed := s.entryOf(doc, version, h.RecordKey())
 		if indexed && bytes.Equal(now.Key, h.Key) {
@@ -98,7 +110,7 @@ func (s *Server) findOwner(req *shard.Request, p *schema.Plan, holders []state.H
 }
 
 // replyIfAccepted answers with a value's owner, unless the query's filter refuses it.
-func (s *Server) replyIfAccepted(req *shard.Request, p *schema.Plan, doc []byte, version api.LSN) {
+func (s *Server) replyIfAccepted(req *shard.Request, p plan, doc []byte, version api.LSN) {
 	if !p.Accepts(doc) {
 		doc, version = nil, 0
 	}

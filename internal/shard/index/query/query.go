@@ -154,7 +154,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	case s.relayable(p):
 		s.relay(req, q, p)
 	case s.state.Unique():
-		return s.state.FitsEras(p.positions) && s.lookUpHit(req, p.Plan)
+		return s.state.FitsEras(p.positions) && s.lookUpHit(req, p)
 	default:
 		return false
 	}
@@ -164,12 +164,7 @@ func (s *Server) Read(req *shard.Request) bool {
 // serveValue answers a query at its value's first bucket.
 func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	if s.state.Unique() {
-		// A lookup is always current, so it waits only for tokens that may be of lost writes.
-		if s.state.FitsEras(p.positions) {
-			s.lookUp(req, p.Plan)
-		} else {
-			s.entries.Await(req, p.positions, func() { s.lookUp(req, p.Plan) })
-		}
+		s.lookUp(req, p)
 		return
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))

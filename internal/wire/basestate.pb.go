@@ -1128,7 +1128,9 @@ type BaseState struct {
 	// The crash vector of the last Vouch.
 	Vouched []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// Since the last Vouch that began an era, nobody has logged `reconciled`.
-	Unreconciled  bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
+	Unreconciled bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
+	// The term of the last commit that took effect, or else of the first definition.
+	WrittenIn     api.Term `protobuf:"varint,32,opt,name=written_in,json=writtenIn,proto3" json:"written_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1270,13 @@ func (x *BaseState) GetUnreconciled() bool {
 	return false
 }
 
+func (x *BaseState) GetWrittenIn() api.Term {
+	if x != nil {
+		return x.WrittenIn
+	}
+	return 0
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
@@ -1365,7 +1374,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xaf\x04\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xd8\x04\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1384,7 +1393,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"tombstones\x121\n" +
 	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
 	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\"\n" +
-	"\funreconciled\x18\x1f \x01(\bR\funreconciledB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\funreconciled\x18\x1f \x01(\bR\funreconciled\x12'\n" +
+	"\n" +
+	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenInB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once

@@ -422,6 +422,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Patches = m.Patches
 	r.Tombstones = m.Tombstones
 	r.Unreconciled = m.Unreconciled
+	r.WrittenIn = m.WrittenIn
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
 		for k, v := range rhs {
@@ -1131,6 +1132,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 		}
 	}
 	if this.Unreconciled != that.Unreconciled {
+		return false
+	}
+	if this.WrittenIn != that.WrittenIn {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2201,6 +2205,13 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenIn))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unreconciled {
 		i--
 		if m.Unreconciled {
@@ -2815,6 +2826,9 @@ func (m *BaseState) SizeVT() (n int) {
 	}
 	if m.Unreconciled {
 		n += 3
+	}
+	if m.WrittenIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5669,6 +5683,25 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unreconciled = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenIn", wireType)
+			}
+			m.WrittenIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenIn |= api.Term(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

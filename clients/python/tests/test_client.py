@@ -129,7 +129,8 @@ class ClientTest(unittest.TestCase):
 
     def test_merged_tokens_keep_a_position_for_each_era(self) -> None:
         first = base64.urlsafe_b64decode(self.table.put({"id": 0}).token + "==")[:-4]
-        head, place = first[:9], first[9:-2]  # It ends in the era and the LSN, of a byte each.
+        ends = [i + 1 for i in range(9, len(first)) if first[i] < 0x80]  # Of the table, the shard, the era and the LSN.
+        head, place = first[:9], first[9 : ends[1]]
 
         def token(*positions: tuple[int, int]) -> str:
             body = head + b"".join(place + bytes(era_and_lsn) for era_and_lsn in positions)

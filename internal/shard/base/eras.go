@@ -26,6 +26,8 @@ const (
 	skippedLSNs = 1 << 32
 	// randomLSNs leaves room for 200,000 eras below 2^53, up to which any reader of JSON keeps a version exact.
 	randomLSNs = 1 << 36
+	// termLSNs is more than a leader can have proposed and not yet committed. Terms jump by more than maxSkippedTerms only with an era.
+	termLSNs, maxSkippedTerms = 1 << 14, 1 << 10
 )
 
 // vouchIfRebooted logs the crash vector if that has changed. A leader does so before any other command, and
@@ -68,6 +70,13 @@ func (m *machine) beginEra(id, timeline uint64, skipped api.LSN) {
 	m.timelines.Eras = append(m.timelines.Eras, &wire.Era{Id: id, After: m.state.Lsn})
 	m.set([]byte{timelinesPrefix}, &m.timelines)
 	m.state.Lsn += skipped
+}
+
+// skipForTerm goes before a commit. A backup may end in commits that the next leader abandoned, and a restore then
+// makes them good, ahead of the new era. So each term has LSNs of its own, beyond those that an earlier one may have proposed.
+func (m *machine) skipForTerm(term api.Term) {
+	m.state.Lsn += termLSNs * api.LSN(min(term-m.state.WrittenIn, maxSkippedTerms))
+	m.state.WrittenIn = term
 }
 
 // nameEras has a feed list the eras that begin within it.

@@ -227,6 +227,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 	if c.Timeline != 0 {
 		m.enterTimeline(c.Timeline)
 	}
+	m.skipForTerm(resolved.Term)
 	m.state.Lsn++
 	switch c.Op {
 	case wire.Commit_CREATE:
@@ -263,6 +264,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 func (m *machine) define(table *api.Table) {
 	if table.Version <= m.table.GetVersion() {
 		return
+	}
+	if m.table == nil {
+		m.state.WrittenIn = m.state.Resolved.GetTerm()
 	}
 	m.set([]byte{tablePrefix}, table)
 	m.adopt(table)

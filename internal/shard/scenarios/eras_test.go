@@ -216,3 +216,39 @@ func TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss(t *t
 		login(emails, lost).gets(api.Error_INVALID)
 	})
 }
+
+// The backup has a commit that its leader had logged, and that the next leader abandoned.
+func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *testing.T) {
+	for name, before := range map[string]func(*scenario){
+		"the shard's first":  func(*scenario) {},
+		"its leader's first": func(s *scenario) { s.open("ann", 0).succeeds(); s.home("ann").FailOver() },
+		"a later one":        func(s *scenario) { s.open("ann", 0).succeeds() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			home, x := s.home("ann"), s.ready(openOrders())
+			before(s)
+			s.Run(time.Second)
+			held := s.Hold(func(step *shardtest.Step) bool {
+				var c wire.BaseCommand
+				if commits(home)(step) {
+					wire.MustDecode(&c, step.Command)
+				}
+				return c.Commit != nil
+			})
+			s.open("ann", 1)
+			restores := []func(){home.BackUpWith(held.Await()), x.shard().BackUp()}
+			held.Steal()
+			home.FailOver()
+			lost := s.open("ann", 2).succeeds()
+
+			for _, restore := range restores {
+				restore()
+			}
+			x.list(lost.token()).gets(api.Error_INVALID)
+			stale := putOf("ann", `"n":4`)
+			stale.IfVersion = new(lost.version())
+			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
+		})
+	}
+}

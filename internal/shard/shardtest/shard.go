@@ -130,11 +130,17 @@ func (sh *Shard) FailOver() {
 }
 
 // BackUp returns a function that sets all of the shard's replicas back to now, terms included, and elects a leader.
-func (sh *Shard) BackUp() (restore func()) {
+func (sh *Shard) BackUp() (restore func()) { return sh.BackUpWith() }
+
+// BackUpWith is BackUp of a log that ends in some proposals, which are committed only by the restore.
+func (sh *Shard) BackUpWith(proposals ...*Step) (restore func()) {
 	entries, terms := len(sh.log), sh.terms
 	return func() {
 		sh.Crash()
 		sh.log = slices.Clip(sh.log[:entries])
+		for _, p := range proposals {
+			sh.log = append(sh.log, func(m shard.Machine) any { return m.Apply(p.Command) })
+		}
 		sh.terms = terms
 		sh.follower = nil
 		sh.vector = []*wire.Incarnation{{Nonce: sh.stage.rand.Uint64()}}

@@ -21,7 +21,7 @@ func (t *term) Applied() *wire.Applied { return t.r.applied }
 func (t *term) Voters() []*api.Member  { return t.r.voters() }
 
 func (t *term) CanHash(id api.ReplicaID) bool {
-	return t.alive(id) && !t.snapshots.Sending(id) && !(t.r.disputed() && t.needsSnapshot(id))
+	return t.alive(id) && !t.snapshots.Sending(id) && (!t.r.disputed() || !t.needsSnapshot(id))
 }
 
 func (t *term) AskChecksum(node api.NodeID, index uint64) {
@@ -44,7 +44,7 @@ func (t *term) LeadFrom(voter *api.Member) bool {
 // disputed reports whether the replicas differ and nobody knows which is right. The catalog goes on
 // even so: it holds no record, and without it nobody would learn of the dispute, or could give a node up.
 func (r *replica) disputed() bool {
-	return r.applied.Consistency.GetNoMajority() && r.shard != api.CatalogShard
+	return r.applied.GetConsistency().GetNoMajority() && r.shard != api.CatalogShard
 }
 
 // applyCheck returns the span that the command names, if any. It must be hashed once the

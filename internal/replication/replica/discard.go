@@ -76,7 +76,7 @@ func (t *term) considerDiscard(from api.NodeID, question *wire.Discard) {
 	r, f := t.r, t.follower(question.From)
 	first, _ := storage{r}.FirstIndex() // It never fails.
 	outdated := question.Applied+1 < first || r.rows() < question.Rows
-	if !outdated || !t.goesOnWithout(from) || f.proving {
+	if !outdated || !t.goesOnWithout(from) || f.proving || r.disputed() {
 		return
 	}
 	answer, vector := &wire.Discard{From: r.id, To: question.From, Run: question.Run, AskedAt: question.AskedAt}, r.rejoin.Hash()

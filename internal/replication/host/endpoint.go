@@ -197,9 +197,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		}
 		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
 		answer.Urgent = req.Priority() == wire.Urgent
-		if reply.Error == nil {
-			answer.Leadership = req.Leadership
-		}
+		answer.Leadership = req.Leadership // A refusal may rest on an outdated state too.
 		p.Send(from, answer)
 	})
 	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory

@@ -12,13 +12,16 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 |---|---|--:|--:|---|
 | `6096879` | 270105 | 33 | 1,632,729 | 28 held, and 5 **broke** the rule that only the last page is short. No write was lost, no row was wrong, and every plan was staged. |
 | `6096879` | 270105 | those 5 | 240,796 | held, by a copy of the check that takes a short page if it says `stopped_early`, and still demands every row of the walk |
+| `b9548b1` | 270106 | 33 | 1,552,034 | held, by the unchanged check |
+| `68c0214` | 270107 | 33 | 1,672,610 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
-One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds.
+One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
+Such a page would still break the saved rule, but none was seen. The check exercises 55 of the 90 promises, and leaves the rest to other tests.
 
 ### Attacks on the rule for restores
 
-These ran on real processes, once each.
+These ran on real processes, once each unless a count is given.
 
 | Commit | History | Result |
 |---|---|---|
@@ -29,6 +32,14 @@ These ran on real processes, once each.
 | `6246e3a` | A Go client outlives restores | **failed** if it had seen a give-up in the lost history: it denied a new table for good. Four other histories passed. |
 | `6096879` | Power cuts during moves, with five replicas, with restarts inside the canvass, with repeated give-ups, with full disks, and with links cut to a star or a chain | passed |
 | `6246e3a`, `c7711e0` | Ten random walks of up to 40 backups, restores, drains, give-ups, emptied disks and power cuts | 6 passed. 4 ended in a wait that is right, and that `status` named: a majority was restored, one of them to a store that had since been replaced. |
+| `029cd71` | The shelved replica again; five runs in which a node stays dark through reboots and drains, and the operator does what `status` says; 20 power cuts just after a disk was emptied | passed |
+| `b9548b1` | The other histories that had failed | passed |
+| `b9548b1` | A later backup, of a history with reboots of its own, returns beside a demoted node, or beside a reboot | passed |
+| `b9548b1` | Two such backups return beside a live node | **failed** 4 times in 4: one emptied itself and passed the other's vector on. The shard stopped, and `status` advised giving up its only good copy. |
+| `b9548b1` | One returns while both others reboot | The wait was right, but `status` advised giving up all three |
+| `b9548b1` | An old disk with replicas that have since been dropped returns beside a reboot | **failed** twice in two: every shard waited until that process was restarted |
+| `b9548b1` | Ten more walks, also with backups of uneven age | 5 passed, and 3 ended by an error of the script. 2 **failed** to heal: one as in the row above, and one that looked like it. |
+| `68c0214` | Those three histories, the seeds of those two walks, and four of the first histories | passed. Where the wait is right, doing as `status` says ended it, with every write. |
 
 ### Changed tests
 
@@ -36,7 +47,7 @@ These ran on real processes, once each.
 |---|---|
 | `TestWhereNobodyCanVouchTheOperatorDecides` | As strict. Where it demanded service after a second power cut, it demands the wait, the name in `status`, no answer meanwhile, and every write afterwards. The wait is the rule's price. |
 | `TestAnIndexThatIsAheadOfItsTableIsRebuilt` | Stricter: every overtaking write must succeed, and accounts must be withheld meanwhile. With the comparison of timelines taken out, the old form failed twice in two runs, and the new forms three times in three. |
-| `sim/restore.go`, `sim/watch.go` | Stricter. Restores across changes of the catalog are no longer skipped. More shards' truths are forgotten only in those, and each shard must still keep what any remaining disk had applied. |
+| `sim/restore.go`, `sim/watch.go` | Stricter. Restores across changes of the catalog are no longer skipped. More shards' truths are forgotten only in those, and each shard must still keep what any remaining disk had applied. Replicas of a lost history, and those given up before the backups, are not compared entry by entry. |
 | `sim/operator.go` | Two more waits are excused, each for a named pair of histories, and only if most voters may be old. It does not check that the silent node is one for which the catalog must wait, so it would excuse a wait for a drained one. |
 | `former-group-is-not-revived` | As strict. It asks more replicas at one step, and ends as before, with no vote for the former group. |
 | `transport/fork_test.go`, and the fork in `detour_test.go` | `host/fence_test.go` replaces both, and tries more cases. The sender's stamp is held only by the simulation. |

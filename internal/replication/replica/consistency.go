@@ -17,9 +17,12 @@ const checkCommand = 0
 
 // A term is its Checker's consistency.Leader.
 
-func (t *term) Applied() *wire.Applied        { return t.r.applied }
-func (t *term) Voters() []*api.Member         { return t.r.voters() }
-func (t *term) CanHash(id api.ReplicaID) bool { return t.alive(id) && !t.snapshots.Sending(id) }
+func (t *term) Applied() *wire.Applied { return t.r.applied }
+func (t *term) Voters() []*api.Member  { return t.r.voters() }
+
+func (t *term) CanHash(id api.ReplicaID) bool {
+	return t.alive(id) && !t.snapshots.Sending(id) && (!t.r.disputed() || !t.needsSnapshot(id))
+}
 
 func (t *term) AskChecksum(node api.NodeID, index uint64) {
 	t.r.sendChecksum(node, &wire.Checksum{Index: index})
@@ -27,6 +30,21 @@ func (t *term) AskChecksum(node api.NodeID, index uint64) {
 
 func (t *term) ProposeCheck(command *wire.CheckCommand, applied func()) {
 	t.Propose(wire.Append([]byte{checkCommand}, command), func(any) { applied() })
+}
+
+func (t *term) LeadFrom(voter *api.Member) bool {
+	if voter.Replica != t.r.id {
+		t.handOver(t.Now(), voter)
+		return false
+	}
+	t.handOverAt = t.Now() + settleTime
+	return true
+}
+
+// disputed reports whether the replicas differ and nobody knows which is right. The catalog goes on
+// even so: it holds no record, and without it nobody would learn of the dispute, or could give a node up.
+func (r *replica) disputed() bool {
+	return r.applied.GetConsistency().GetNoMajority() && r.shard != api.CatalogShard
 }
 
 // applyCheck returns the span that the command names, if any. It must be hashed once the

@@ -190,3 +190,65 @@ func TestARestoredShardWithholdsARecordUntilItsUniqueIndexHasCaughtUp(t *testing
 	s.get("ann").succeedsAtOnce()
 	emails.lookUp("a@x").shows("ann")
 }
+
+func TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss(t *testing.T) {
+	login := func(emails build, token string) *call {
+		return emails.query(&api.QueryRequest{Match: doc(`"email":"a@x"`), Tokens: []string{token}})
+	}
+	t.Run("the index has the write", func(t *testing.T) {
+		s := begin(t)
+		emails := s.ready(unique("email"))
+		restore := s.home("ann").BackUp()
+		lost := s.signUp("ann", "a@x").token()
+		s.Run(tick)
+		s.Hold(changes)
+		restore()
+		s.Run(wire.SourceLeaseTime)
+		login(emails, lost).gets(api.Error_INVALID)
+	})
+	t.Run("the index is restored too", func(t *testing.T) {
+		s := begin(t)
+		emails := s.ready(unique("email"))
+		restoreTable, restoreIndex := s.home("ann").BackUp(), emails.shard().BackUp()
+		lost := s.signUp("ann", "a@x").token()
+		restoreTable()
+		restoreIndex()
+		login(emails, lost).gets(api.Error_INVALID)
+	})
+}
+
+// The backup has a commit that its leader had logged, and that the next leader abandoned.
+func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *testing.T) {
+	for name, before := range map[string]func(*scenario){
+		"the shard's first":  func(*scenario) {},
+		"its leader's first": func(s *scenario) { s.open("ann", 0).succeeds(); s.home("ann").FailOver() },
+		"a later one":        func(s *scenario) { s.open("ann", 0).succeeds() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			home, x := s.home("ann"), s.ready(openOrders())
+			before(s)
+			s.Run(time.Second)
+			held := s.Hold(func(step *shardtest.Step) bool {
+				var c wire.BaseCommand
+				if commits(home)(step) {
+					wire.MustDecode(&c, step.Command)
+				}
+				return c.Commit != nil
+			})
+			s.open("ann", 1)
+			restores := []func(){home.BackUpWith(held.Await()), x.shard().BackUp()}
+			held.Steal()
+			home.FailOver()
+			lost := s.open("ann", 2).succeeds()
+
+			for _, restore := range restores {
+				restore()
+			}
+			x.list(lost.token()).gets(api.Error_INVALID)
+			stale := putOf("ann", `"n":4`)
+			stale.IfVersion = new(lost.version())
+			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
+		})
+	}
+}

@@ -55,6 +55,26 @@ These ran on real processes, once each unless a count is given.
 | `TestRefusals` | As strict. Only the numbers of formats changed. |
 | `TestSessionNamesOnlyWhatItMust` | Its successor is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
 
+A second reader, who had made none of these changes, took the rest. Where a verdict names a fault, that was put in to see the test fail.
+
+| Test | Verdict |
+|---|---|
+| `TestAnIndexThatIsAheadOfItsTableIsRebuilt`, as it now is | Stricter. It fails if timelines are not compared. |
+| `TestAUniqueRebuildNeverFails` | Stricter. It begins with all that the former test asked, and goes on to `READY`. |
+| `settle` deletes listed duplicates after a loss | As strict. It took a failed index before, and now demands a ready one that verifies. It deletes no contested account. It does not check that the loss was of that table. |
+| `TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf` | Its staging is as strict. But a stranger's frame now brings the view too, so it had become **looser**: it passed without asking around. `TestANodeGetsTheNewestViewFromOneThatItKnows` fails without that. |
+| The fakes in `cli/bulk` | They were **looser**: any delete passed for the question of the time, even one without a condition. Now only one that cannot take effect does. |
+| `askAgain` in the scenarios of `rejoin` | It does what a replica does, and the scenarios still fail if answers outlive their vector. It **hid** whether a late answer under an older vector counts, which `late-answer-of-an-older-vector-does-not-count` now shows. |
+| `target-falls-when-its-entry-is-lost`, `give-up-drops-the-target-of-the-lost` | As strict. Each asks again, and ends as before: normal, without the lost entry. The second fails under the plant below. |
+| The plant `target-outlives-its-replica` | The same bug, but 100 of its aimed schedules **no longer caught it**: the loss came before the canvass had ended. A third act now waits until a replica is catching up, and catches it in 4 of 27. |
+| `writtenOff` in `sim/watch.go` | Needed: a replica may follow its leader until it hears that it was given up, and replays that after the others are restored (seed 511). It was **wider** than that, and now holds only for a shard that may have lost writes. |
+| `settle` in `maybeDisaster` | As strict. The operator may act before the clients have finished, but only with the same excuses, and the cluster must settle sooner. |
+| The copy of `late_snapshot_answer_crashes_the_follower` | As strict. It crashes `9fffcf1` and passes now, once each. |
+
+**The fault `cutTwoLogs` was wrong** (seed 881002444 at `f752518`: two leaders of the catalog in one term). It took it that no shard goes on while two logs are cut, and so put the earlier disks back after 3 s.
+But the third replica had everything, and the catalog rightly went on. The two then elected a leader while the third was cut off, and were both set back: every copy of that term was destroyed without a trace.
+The disks now go back only when a third has all that was applied meanwhile. No check changed, and that seed passes at that commit with this change alone.
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

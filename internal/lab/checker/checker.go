@@ -47,6 +47,8 @@ type Options struct {
 	// Audited demands an audit: a scan of each table, and for each index the
 	// pages of every value in it.
 	Audited bool
+	// WholePages says that no page had so much to examine that it may stop early.
+	WholePages bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
 	// minute. A search that runs out of time is a violation.
 	Timeout time.Duration

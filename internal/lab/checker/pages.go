@@ -131,6 +131,9 @@ func (p *page) checkShape() {
 		p.rows[l], previous = row.Record, position
 		p.first, p.last = cmp.Or(p.first, position), position
 	}
+	if p.StoppedEarly && p.c.WholePages {
+		p.c.violate(Paging, p.Op, "the page stopped early, though it had little to examine")
+	}
 	if p.StoppedEarly {
 		// It answers for every row up to its cursor, which must have got further.
 		end := cursorPosition(p.Cursor)

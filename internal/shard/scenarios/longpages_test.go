@@ -175,3 +175,14 @@ func TestAWideSpreadAsksOnlySomeOfItsBucketsAtATime(t *testing.T) {
 	asked.Release()
 	s.expect(slices.Equal(page.ids(), want), "found %q", page.ids())
 }
+
+// One large record makes each round small. That is no reason to cut short a page that has left nothing out.
+func TestAPageThatLeavesNoRowOutDoesNotStopEarly(t *testing.T) {
+	s := begin(t)
+	s.openWithDisputes(400, func(i int) int { return 390_000 * (1 - min(i, 1)) })
+	def := openOrders()
+	def.CheckOnRead = true
+	if found := s.ready(def).query(&api.QueryRequest{Limit: 400}).ids(); len(found) != 400 {
+		t.Errorf("the page has %d rows", len(found))
+	}
+}

@@ -12,6 +12,7 @@
 
 **Why a canvass binds.** A node that calls just as the catalog goes on could win some replicas over to its history while the others leave it. So the last round has all who have spoken heed nobody else.
 That is kept in memory, so a replica of the catalog that restarts before its era is saved canvasses again. The nodes may then be split between two histories, and wait for an operator.
+At first a bound node took only an era that followed the very version that it had shown. But the log may have one change more, and the catalog then stayed without a leader (seed 2886 at b9c91ba).
 
 ## The price
 
@@ -26,7 +27,7 @@ That is kept in memory, so a replica of the catalog that restarts before its era
 
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
-- A stale disk is rebuilt in place, so what it had of the abandoned history is then only in the backup that it came from.
+- A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
 - A restart is logged within a tick of an election, and not before the first write. A backup of the abandoned history that returns in that moment, as the leader dies, is not known for stale. This is from reading.
 - A new replica that hears a stale disk before any other may pass its vector on. A live node then starts again as after a reboot. This too is from reading.
 

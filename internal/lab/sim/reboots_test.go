@@ -372,12 +372,75 @@ func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
 	late.boot()
 	w.rest()
 	for _, m := range []*machine{leader, late} {
-		if !slices.ContainsFunc(m.process.logs.Logs()[1:], func(l *raftlog.Log) bool {
-			meta := &wire.ReplicaMeta{}
-			wire.MustDecode(meta, l.Meta())
-			return meta.Shard == id && meta.Shelved
-		}) {
+		if !m.hasShelved(id) {
 			w.fail("%s has deleted writes that no other replica had", m)
 		}
+	}
+}
+
+func (m *machine) hasShelved(shard api.ShardID) bool {
+	return slices.ContainsFunc(m.process.logs.Logs()[1:], func(l *raftlog.Log) bool {
+		meta := &wire.ReplicaMeta{}
+		wire.MustDecode(meta, l.Meta())
+		return meta.Shard == shard && meta.Shelved
+	})
+}
+
+// All start once from old snapshots, by mistake, and then get their own disks back, one at a time.
+func TestAStaleReplicaKeepsWhatItGivesUp(t *testing.T) {
+	w, load := worldWithTables(t, 1, 3)
+	id, snapshots := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
+	load.startClients()
+	w.sleep(2 * time.Second)
+	load.stopped = true
+	w.await("the clients to finish", func() bool { return load.running == 0 })
+	own := w.copyDisks(w.machines)
+	w.putBack(snapshots)
+	w.bootAll(snapshots)
+	w.sleep(8 * time.Second)
+	for _, m := range w.machines {
+		m.crash(true)
+		m.disk, m.replaying = own[m], true
+		m.boot()
+		w.sleep(5 * time.Second)
+		m.replaying = false
+		m.reboot()
+		if w.rest(); !m.hasShelved(id) {
+			w.fail("%s has deleted writes that the shard has gone on without", m)
+		}
+	}
+}
+
+// The middle one is emptied by the last. The first and the last are then a pair of which only an operator can choose.
+func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	intact, oldest, abandoned := w.machines[0], w.machines[1], w.machines[2]
+	id, monday := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
+	for _, m := range w.machines {
+		m.reboot()
+	}
+	w.awaitRejoined()
+	tuesday := abandoned.copyDisk()
+	restored := map[*machine]*disk{}
+	for _, m := range w.machines {
+		m.crash(true)
+		m.disk = monday[m]
+		restored[m] = m.image()
+	}
+	w.putBack(restored)
+	w.bootAll(restored)
+	w.sleep(8 * time.Second)
+	for _, m := range w.machines {
+		m.crash(true)
+		m.replaying = true
+	}
+	tuesday.view = monday[abandoned].view // No view is to show the fork.
+	oldest.disk, abandoned.disk = monday[oldest], tuesday
+	oldest.boot()
+	abandoned.boot()
+	w.sleep(time.Second)
+	intact.boot()
+	if w.sleep(10 * time.Second); intact.hasShelved(id) {
+		w.fail("%s has given up the history that the shard went on with", intact)
 	}
 }

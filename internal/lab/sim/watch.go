@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	replication "github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
@@ -90,6 +91,9 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 }
 
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
+	if replica >= replication.FirstCopyID {
+		return
+	}
 	p.machine.disk.used[replica] = true
 	if p.strays() || p.truths[id].partial && slices.Contains(p.writtenOff, replica) {
 		return

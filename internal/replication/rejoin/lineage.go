@@ -15,7 +15,7 @@ import (
 // shard has kept of it. Nobody heeds it, and it empties itself. If two disks are each stale to the other they wait, for a third that is current or for an operator.
 
 // A replica remembers so many of its incarnations, and a group so many restarts.
-const maxNonces, maxRestarts = 32, 8
+const maxNonces, maxRestarts = 512, 256
 
 // RestartDue returns the restart that a leader has to log, or nil.
 func (s *State) RestartDue(group *wire.Group) *wire.Restart {
@@ -44,8 +44,8 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	if disk == nil || disk.Harmless || restart == nil || slices.ContainsFunc(known, func(r *wire.Restart) bool { return r.Id == restart.Id }) {
 		return false
 	}
-	if len(known) == maxRestarts && restart.Index < known[0].Index {
-		return false // It may have forgotten that one.
+	if len(known) == maxRestarts && len(disk.Nonces) == maxNonces && restart.Index < known[0].Index {
+		return false // It may have forgotten both that restart and its own part in it.
 	}
 	// Any copy descends from the first incarnation. One that was given up is told so.
 	then := vector(restart.Vector).of(replica)

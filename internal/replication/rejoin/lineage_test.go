@@ -21,7 +21,8 @@ func TestWhichDisksAreStale(t *testing.T) {
 	}{
 		"the disk that the shard went on from":         {&wire.Lineage{Nonces: []uint64{7, 8}}, false},
 		"one that has applied the restart":             {&wire.Lineage{Restarts: live}, false},
-		"one that has gone far beyond it":              {&wire.Lineage{Restarts: longAfter}, false},
+		"one that has gone far beyond it":              {&wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, false},
+		"another copy that has had many restarts":      {&wire.Lineage{Restarts: longAfter, Nonces: []uint64{6}}, true},
 		"one that is current, or empty":                {&wire.Lineage{Harmless: true}, false},
 		"another copy":                                 {&wire.Lineage{Nonces: []uint64{6}}, true},
 		"another copy with a later restart of its own": {&wire.Lineage{Nonces: []uint64{6}, Restarts: restartOn(nil, 6, 150)}, true},

@@ -68,6 +68,28 @@ func (s *Set) shelve(r *replica) {
 	s.Counters.Shelved.Add(1)
 }
 
+// FirstCopyID is beyond the ids that the catalog gives out. A shelved copy has one from here on, since its replica goes on under its own.
+const FirstCopyID = 1 << 62
+
+// shelveCopy gives the state of a closed replica, and the entries that it has yet to apply, to a log of their own.
+func (s *Set) shelveCopy(r *replica) {
+	s.Engine.Flush() // The copy's log begins where the state ends.
+	log := s.Logs.Create(FirstCopyID | s.Lane.Rand().Uint64()>>2)
+	log.Reset(r.applied.Index, uint64(r.applied.Term))
+	for log.LastIndex() < r.log.LastIndex() {
+		entries, err := r.log.Entries(log.LastIndex()+1, r.log.LastIndex()+1, 1<<20)
+		if err != nil {
+			s.Fatal(err)
+		}
+		log.Append(entries)
+	}
+	term, _, commit := r.log.HardState()
+	log.SetHardState(term, 0, max(commit, r.applied.Index))
+	log.SetMeta(wire.Encode(&wire.ReplicaMeta{Shard: r.shard, Kind: r.meta.Kind, Space: r.meta.Space, BornVersion: r.meta.BornVersion, Shelved: true}))
+	s.shelved = append(s.shelved, &replica{log: log})
+	s.Counters.Shelved.Add(1)
+}
+
 // tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.
 func (r *replica) tickUnlisted(now time.Duration) {
 	if r.dispensable() {

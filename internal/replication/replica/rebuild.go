@@ -27,7 +27,7 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 	r.logger.Error("this replica gives up its state, and will be rebuilt from the others", "reason", reason)
 	r.abdicate()
 	r.markDamaged(r.knownEnd())
-	r.empty()
+	r.empty(false)
 	return true
 }
 
@@ -36,16 +36,20 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
 	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
-	r.empty()
+	r.empty(r.meta.Kind == api.Shard_BASE)
 }
 
-func (r *replica) empty() {
+// empty shelves what the replica had if keep is set.
+func (r *replica) empty(keep bool) {
 	s, meta := r.set, r.meta
 	r.save()
 	r.close()
-	if meta.FormerSpace == 0 {
+	switch {
+	case keep:
+		s.shelveCopy(r)
+	case meta.FormerSpace == 0:
 		meta.FormerSpace = meta.Space
-	} else {
+	default:
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
 	meta.Space, meta.Founders = s.newSpace(), nil

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+)
+
+// viewer is as much of a node as an agent needs to take a view.
+type viewer struct {
+	shard.AgentEnv
+	view *topology.View
+}
+
+func (v *viewer) View() *topology.View        { return v.view }
+func (v *viewer) SetView(view *topology.View) { v.view = view }
+func (*viewer) Now() time.Duration            { return 0 }
+func (*viewer) SetStanding(*shard.Standing)   {}
+func (*viewer) Offload(_, _ func())           {}
+
+func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {
+	const member, other, canvassed = 2, 3, 43
+	whole := func(version uint64, eras ...*api.Era) *api.Delta {
+		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: member}}, Eras: eras}
+		return &api.Delta{Version: version, Nodes: []*api.Node{{Id: 1}, {Id: member}, {Id: other}}, Shards: []*api.Shard{catalog}}
+	}
+	era := func(after uint64) *api.Delta { return whole(1000, &api.Era{Id: 7, After: after, First: 1000}) }
+	for name, c := range map[string]struct {
+		from  api.NodeID
+		news  *api.Delta
+		taken bool
+	}{
+		"the era": {other, era(canvassed), true},
+		"the era, after a change that only the log had": {member, era(canvassed + 1), true},
+		"an era of a lost history":                      {other, era(canvassed + 1), false},
+		"a later copy":                                  {member, whole(canvassed + 1), false},
+	} {
+		node := &viewer{view: new(topology.View).Apply(whole(canvassed))}
+		a := New(node, Config{Node: &api.Node{Id: 1}}).(*agent)
+		a.bind([]api.NodeID{1, member, other})
+		if a.hearNews(c.from, c.news); (node.view.Version != canvassed) != c.taken {
+			t.Errorf("%s: taken is not %v", name, c.taken)
+		}
+	}
+}

@@ -410,37 +410,3 @@ func TestAStaleReplicaKeepsWhatItGivesUp(t *testing.T) {
 		}
 	}
 }
-
-// The middle one is emptied by the last. The first and the last are then a pair of which only an operator can choose.
-func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
-	w, _ := worldWithTables(t, 1, 3)
-	intact, oldest, abandoned := w.machines[0], w.machines[1], w.machines[2]
-	id, monday := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
-	for _, m := range w.machines {
-		m.reboot()
-	}
-	w.awaitRejoined()
-	tuesday := abandoned.copyDisk()
-	restored := map[*machine]*disk{}
-	for _, m := range w.machines {
-		m.crash(true)
-		m.disk = monday[m]
-		restored[m] = m.image()
-	}
-	w.putBack(restored)
-	w.bootAll(restored)
-	w.sleep(8 * time.Second)
-	for _, m := range w.machines {
-		m.crash(true)
-		m.replaying = true
-	}
-	tuesday.view = monday[abandoned].view // No view is to show the fork.
-	oldest.disk, abandoned.disk = monday[oldest], tuesday
-	oldest.boot()
-	abandoned.boot()
-	w.sleep(time.Second)
-	intact.boot()
-	if w.sleep(10 * time.Second); intact.hasShelved(id) {
-		w.fail("%s has given up the history that the shard went on with", intact)
-	}
-}

@@ -41,15 +41,22 @@ func WithNonce(nonces []uint64, next uint64) []uint64 {
 // Stale reports whether a replica's disk is no part of the history that another's has.
 func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	restart, known := lastOf(other.GetRestarts()), disk.GetRestarts()
-	if disk == nil || disk.Harmless || restart == nil || slices.ContainsFunc(known, func(r *wire.Restart) bool { return r.Id == restart.Id }) {
+	if disk == nil || disk.Harmless || restart == nil || includes(known, restart) {
 		return false
 	}
-	if len(known) == maxRestarts && len(disk.Nonces) == maxNonces && restart.Index < known[0].Index {
+	then := vector(restart.Vector).of(replica)
+	if len(known) == maxRestarts && restart.Index < known[0].Index && (then == nil || len(disk.Nonces) == maxNonces) {
 		return false // It may have forgotten both that restart and its own part in it.
 	}
-	// Any copy descends from the first incarnation. One that was given up is told so.
-	then := vector(restart.Vector).of(replica)
-	return then != nil && then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
+	if then == nil { // Any copy descends from the first incarnation. But two that each have a restart which the other lacks have parted.
+		return len(known) > 0 && !includes(other.Restarts, lastOf(known))
+	}
+	// One that was given up is told so.
+	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
+}
+
+func includes(restarts []*wire.Restart, restart *wire.Restart) bool {
+	return slices.ContainsFunc(restarts, func(r *wire.Restart) bool { return r.Id == restart.Id })
 }
 
 func lastOf(restarts []*wire.Restart) *wire.Restart {

@@ -31,6 +31,9 @@ func TestWhichDisksAreStale(t *testing.T) {
 			t.Errorf("%s: stale is not %v", name, c.stale)
 		}
 	}
+	if !Stale(2, &wire.Lineage{Restarts: restartOn(nil, 6, 150)}, &wire.Lineage{Restarts: live}) {
+		t.Error("a replica that only an abandoned history has had is not stale")
+	}
 	if Stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
 		t.Error("a copy of a disk that had never rebooted is stale")
 	}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// abandon has every machine reboot some times, and then sets all back. It returns their disks from before and after the reboots.
+func (w *world) abandon(rounds int) (monday, tuesday map[*machine]*disk) {
+	monday = w.copyDisks(w.machines)
+	for range rounds {
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.awaitRejoined()
+	}
+	tuesday = w.copyDisks(w.machines)
+	again := map[*machine]*disk{}
+	for _, m := range w.machines { // No view is to show the fork.
+		tuesday[m].view = monday[m].view
+		disk := m.disk
+		m.crash(true)
+		m.disk = monday[m]
+		again[m], m.disk = m.image(), disk
+	}
+	w.putBack(monday)
+	w.bootAll(monday)
+	w.sleep(8 * time.Second)
+	return again, tuesday
+}
+
+func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	_, tuesday := w.abandon(10)
+	live, m := w.machines[0], w.machines[2]
+	process := live.process
+	m.crash(true)
+	m.disk, m.replaying = tuesday[m], true
+	m.boot()
+	w.sleep(10 * time.Second)
+	if live.process != process {
+		w.fail("%s has been superseded by its own abandoned past", live)
+	}
+	w.serves("beside an abandoned disk")
+}
+
+// An abandoned disk empties an old one. The intact one must not take the emptied one's word against itself.
+func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	monday, tuesday := w.abandon(1)
+	intact, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
+	for _, m := range w.machines {
+		m.crash(true)
+	}
+	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
+	old.boot()
+	abandoned.boot()
+	w.sleep(time.Second / 3)
+	intact.boot()
+	w.sleep(5 * time.Second)
+	if rebuilds := intact.process.host.Stats().Rebuilds; rebuilds > 0 {
+		w.fail("%s has emptied %d intact replicas", intact, rebuilds)
+	}
+}

@@ -1,0 +1,45 @@
+# An attack on the rule for restores
+
+Someone who wrote none of [the rule](restore-rule.md) attacked its newest parts, from `ad1a9f0` on. The first question was whether an intact disk could be taken for stale, and emptied. It could, in four ways.
+"Monday" is the backup that a shard was restored to, and "Tuesday" is one of the history that it thereby abandoned. The scripts ran real processes, and most ran once before a fix and once or twice after it.
+
+## What broke
+
+| Script | What happened | Cause | Outcome |
+|---|---|---|---|
+| `many_restarts` | One Tuesday disk returned beside two live nodes. Both emptied themselves, 30 of 30 new writes were gone, and `status` was healthy. | Its history had had more restarts than a group remembered, so it was excused for not knowing the live one. | Passes at `29162ab`. It now takes 256 restarts and 512 incarnations. |
+| `emptied_condemns` | After a power cut one disk was intact, one Monday's and one Tuesday's. The intact one was emptied, with the same loss. | Tuesday's emptied Monday's, which then showed those restarts as its own, and could not be found stale in turn. | Passes at `29162ab`: the pair waits, and a give-up of Tuesday's node keeps every write. |
+| `stranger_condemns` | A replica that only the abandoned history had had returned beside three live ones, with the same loss. | No restart named it, so it was never stale. | Passes at `29162ab`. |
+| `swap_back` | A cluster started once from old snapshots, and then got its own volumes back, one at a time. Each was emptied, though no other disk had its writes. | A stale replica was rebuilt in place. | At `29162ab` they are shelved, and `extract` gave every record. |
+| `equal_forks idle` | Of two sides of four nodes, each with a drained one that ran, one set all its stores aside. | All rivals were counted against only those of its own nodes that held replicas. | Passed on that fix just before `29162ab`. |
+| `emptied_supersedes` | As the second, but the intact node was only paused. `status` advised giving it up, though it had the only good copy. Once that was its only advice. | An emptied replica kept the restarts of a disk that might itself be old, and refused the intact one by them. | The advice was still there at `29162ab`. With a trial fix, which keeps only a current disk's restarts, it was gone. |
+| An aimed simulation | The power failed again just after a restored shard's first election, and one machine came back on Tuesday's disk. Both intact replicas were emptied: in 8 of 8 runs at 20 ms, 3 of 8 at 100 ms, and none from 150 ms on. | The restart was not yet logged. | Open. The writes of that moment are at stake. By reading they are now shelved, and not deleted. |
+
+A random simulation restored three machines up to three times, and then put two disks from any of the backups beside an intact one. That one was emptied in 8 of 160 runs before the fixes, and in none of 700 with their sketch.
+In 17 of those a live node still started again as after a reboot. In 6 the node of an old disk set its store aside, which the simulation had not been told to expect.
+
+## What held
+
+- Twelve power cuts and then forty reboots in a loop, of one, two or three machines under load, emptied nothing.
+- Two intact replicas that started beside Tuesday's disk with 4, 12 or 30 MB to replay were not emptied.
+- A fork of three nodes against three stopped both sides, and `status` named them. By the operating guide either side served again within 5 s, with all its writes.
+- A disk of 40 shards that was stale twice, with 700 MB of writes and some reboots in between, kept its shelved copies, and its log was no larger than another node's.
+
+## From reading only
+
+- A shelved copy is never discarded. So a stale disk that is over half full cannot be rebuilt until an operator empties it.
+- A fetch from a replica without a vote could stall if the asker ends in a term that the lender never had, and the lender's applied entry is compacted at the asker, or over 256 KB before the logs part. No loss follows.
+- A node that was drained while it was off does not know that. It could vouch for a revoked key to a node with an old disk, while the catalog is down.
+- Nothing was found in `Deleted`, `LostBy`, `maybeAhead`, or the shelving of a majority that was given up.
+
+Twins, discards, five replicas and damage to a replica's meta were read, and not run. Nor was anything run against API keys.
+
+## The changed tests, read a second time
+
+| Change | Verdict |
+|---|---|
+| `sim/operator.go` | Accepted. It gives up a silent node only for a catalog most of whose voters have rebooted and not rejoined, and never a drained one. Any other such wait fails the schedule. |
+| `rebooted` in `admit` | Accepted. That run never starts, so the next must recover as after a reboot. It excuses a wait only while the replica is still rejoining. |
+| `writtenOff` in `applied` | Accepted. It leaves out only replicas whose give-up is in the backups, and which nobody may therefore ask. |
+| `checker/pages.go` | Accepted. A page that stops early must say so, move its cursor on, and answer for every row up to it. Schedules with the usual limits allow none. Chaos does not check that a page had cause to stop. |
+| `TestEveryPromiseHoldsUnderEveryKindOfFault` | Accepted. Its seed, length and faults are as before, and the new fault has a test of its own. The two are not mixed in CI. Its operator now also gives up an emptied disk for which a rebooted majority waits, as the rule demands. |

@@ -12,8 +12,8 @@ Someone who wrote none of [the rule](restore-rule.md) attacked its newest parts,
 | `stranger_condemns` | A replica that only the abandoned history had had returned beside three live ones, with the same loss. | No restart named it, so it was never stale. | Passes at `29162ab`. |
 | `swap_back` | A cluster started once from old snapshots, and then got its own volumes back, one at a time. Each was emptied, though no other disk had its writes. | A stale replica was rebuilt in place. | At `29162ab` they are shelved, and `extract` gave every record. |
 | `equal_forks idle` | Of two sides of four nodes, each with a drained one that ran, one set all its stores aside. | All rivals were counted against only those of its own nodes that held replicas. | Passed on that fix just before `29162ab`. |
-| `emptied_supersedes` | As the second, but the intact node was only paused. `status` advised giving it up, though it had the only good copy. Once that was its only advice. | An emptied replica kept the restarts of a disk that might itself be old, and refused the intact one by them. | The advice was still there at `29162ab`. With a trial fix, which keeps only a current disk's restarts, it was gone. |
-| An aimed simulation | The power failed again just after a restored shard's first election, and one machine came back on Tuesday's disk. Both intact replicas were emptied: in 8 of 8 runs at 20 ms, 3 of 8 at 100 ms, and none from 150 ms on. | The restart was not yet logged. | Open. The writes of that moment are at stake. By reading they are now shelved, and not deleted. |
+| `emptied_supersedes` | As the second, but the intact node was only paused. `status` advised giving it up, though it had the only good copy. Once that was its only advice. | An emptied replica kept the restarts of a disk that might itself be old, and refused the intact one by them. | The advice was still there at `29162ab`. Now only a current disk's restarts are kept, and it is gone. |
+| An aimed simulation | The power failed again just after a restored shard's first election, and one machine came back on Tuesday's disk. Both intact replicas were emptied: in 8 of 8 runs at 20 ms, 3 of 8 at 100 ms, and none from 150 ms on. | The restart was not yet logged. | [Fixed](bug-restart-logged-late.md). Nobody has attacked that fix. |
 
 A random simulation restored three machines up to three times, and then put two disks from any of the backups beside an intact one. That one was emptied in 8 of 160 runs before the fixes, and in none of 700 with their sketch.
 In 17 of those a live node still started again as after a reboot. In 6 the node of an old disk set its store aside, which the simulation had not been told to expect.

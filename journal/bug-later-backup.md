@@ -7,6 +7,6 @@
 **Fix.** A leader logs a restart that names the disks which the shard went on from. Any other copy is stale (`rejoin/lineage.go`). A table's stale replica is shelved before it is rebuilt.
 [A second attack](attack-restores.md) had intact disks emptied by the first form of this: by an abandoned history with more restarts than were remembered, and on the word of a replica that had itself been emptied. A replica that only the abandoned history had had did the same, since no live restart named it. Now 256 are remembered, such a word counts for nothing, and a replica that is not named is stale if it has a restart which the other lacks.
 
-**Tests.** `TestWhichDisksAreStale`, `TestAnAbandonedHistoryOfManyRestartsSupersedesNobody`, `TestAnEmptiedReplicaCondemnsNobody`, `TestAStaleReplicaKeepsWhatItGivesUp`, `TestAnEmptiedReplicaPassesNoAbandonedHistoryOn`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
+**Tests.** `TestWhichDisksAreStale`, `TestAnAbandonedHistoryOfManyRestartsSupersedesNobody`, `TestAnEmptiedReplicaCondemnsNobody`, `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk`, `TestAStaleReplicaKeepsWhatItGivesUp`, `TestAnEmptiedReplicaPassesNoAbandonedHistoryOn`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
 
-**Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up, and its shelved copy takes room until the directory is emptied. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.
+**Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up, and its shelved copy takes room until the directory is emptied. So a stale disk that is over half full cannot be rebuilt unaided. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.

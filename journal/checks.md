@@ -75,6 +75,9 @@ A second reader, who had made none of these changes, took the rest. Where a verd
 But the third replica had everything, and the catalog rightly went on. The two then elected a leader while the third was cut off, and were both set back: every copy of that term was destroyed without a trace.
 The disks now go back only when a third has all that was applied meanwhile. No check changed, and that seed passes at that commit with this change alone.
 
+**The fault `forgetReturn` could stage the case that the promises leave out** (seed 436, once a fix had shifted the seeds). The one machine that knew better was drained in the backups, and silent while the others started.
+Such a machine now starts with the others, and every write that it has is still demanded. No check changed.
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

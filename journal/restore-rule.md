@@ -28,8 +28,7 @@ At first a bound node took only an era that followed the very version that it ha
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
-- A restart is logged within a tick of an election, and not before the first write. A backup of the abandoned history that returns in that moment, as the leader dies, is not known for stale. This is from reading.
-- A new replica that hears a stale disk before any other may pass its vector on. A live node then starts again as after a reboot. This too is from reading.
+- A new or emptied replica that hears a stale disk before any other may pass its vector on. A live node then starts again as after a reboot, and the shard may wait until the stale disk's node is given up.
 
 ## Tests that the rule changed
 

@@ -60,6 +60,7 @@ func (w *world) forgetReturn() {
 	w.putBack(backups)
 	later.crash(w.chance(50))
 	w.bootAll(backups)
+	w.bootDrained(backups)
 	w.sleep(w.upTo(6 * time.Second))
 	later.boot()
 	w.sleep(3 * time.Second)
@@ -84,6 +85,7 @@ func (w *world) forgetMove() {
 		}
 	}
 	w.bootAll(backups)
+	w.bootDrained(backups)
 	w.sleep(w.upTo(4 * time.Second))
 	for _, m := range w.machines {
 		m.boot()
@@ -176,6 +178,21 @@ func (w *world) bootAll(backups map[*machine]*disk) {
 		if backups[m] != nil {
 			m.boot()
 		}
+	}
+}
+
+// bootDrained starts the others, if every backup has them all drained and empty. Nobody waits for such a machine, so its silence is the
+// case that the promises leave out. One that speaks must be heard.
+func (w *world) bootDrained(backups map[*machine]*disk) {
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] != nil })
+	for _, d := range backups {
+		view := new(topology.View).Apply(d.view)
+		if slices.ContainsFunc(others, func(m *machine) bool { return isAwaited(view, m.disk.node) }) {
+			return
+		}
+	}
+	for _, m := range others {
+		m.boot()
 	}
 }
 

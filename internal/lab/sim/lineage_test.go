@@ -62,3 +62,55 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 		w.fail("%s has emptied %d intact replicas", intact, rebuilds)
 	}
 }
+
+// If the emptied one refused the intact one, the operator would be told to give up the only good copy.
+func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	id, _, _ := w.baseShardWith()
+	monday, tuesday := w.abandon(1)
+	old, abandoned := w.machines[1], w.machines[2]
+	for _, m := range w.machines {
+		m.crash(true)
+	}
+	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
+	old.boot()
+	abandoned.boot()
+	w.await("the old replica to be emptied", func() bool { return old.hasShelved(id) })
+	meta, _, _ := old.process.stored(id)
+	if len(meta.Restarts) > 0 {
+		w.fail("%s holds others to the restarts of %s, whose history was abandoned", old, abandoned)
+	}
+}
+
+// The power fails again as a restored shard begins to serve, and one machine comes back on a disk of the abandoned history.
+func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
+	for _, served := range []time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+		w, _ := worldWithTables(t, 1, 3)
+		id, _, _ := w.baseShardWith()
+		monday := w.copyDisks(w.machines)
+		for _, m := range w.machines {
+			m.reboot()
+			w.awaitRejoined()
+		}
+		abandoned := w.machines[2]
+		tuesday := abandoned.copyDisk()
+		tuesday.view = monday[abandoned].view // No view is to show the fork.
+		w.putBack(monday)
+		w.bootAll(monday)
+		for began := w.now; w.truths[id].leader() == nil && w.now < began+time.Minute; {
+			w.sleep(time.Millisecond)
+		}
+		w.sleep(served)
+		for _, m := range w.machines {
+			m.crash(true)
+			m.replaying = true
+		}
+		abandoned.disk = tuesday
+		for _, m := range w.machines {
+			m.boot()
+		}
+		if w.sleep(5 * time.Second); w.machines[0].hasShelved(id) && w.machines[1].hasShelved(id) {
+			w.fail("both intact replicas have been emptied, after %v of service", served)
+		}
+	}
+}

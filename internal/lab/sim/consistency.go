@@ -37,7 +37,7 @@ func checkRequest(shard api.ShardID, cursor []byte) *wire.Request {
 // settleDisputes trusts any replica that runs, in a shard where no majority agrees. Only a stray key can differ.
 func (w *world) settleDisputes(reports []*wire.Report) {
 	for _, r := range reports {
-		if !r.Consistency.GetNoMajority() || w.trusting || w.view.Shard(r.Shard) == nil {
+		if !r.Consistency.GetNoMajority() || w.trusting || w.view.Shard(r.Shard) == nil || w.mustDecide(w.view.Shard(r.Shard)) {
 			continue
 		}
 		if m := oneOf(w.schedule, w.view.Shard(r.Shard).Members...); w.runs(m) {
@@ -47,6 +47,13 @@ func (w *world) settleDisputes(reports []*wire.Report) {
 			c.call(r.Shard, trustRequest(r.Shard, m.Node), func(history.Call, *wire.Reply, error) { w.trusting = false })
 		}
 	}
+}
+
+// mustDecide reports whether the last verdict had every checksum of an odd number of members.
+// With or without the stray key, most of those agree, so the shard gets no help.
+func (w *world) mustDecide(s *api.Shard) bool {
+	v := w.truths[s.Id].verdict
+	return len(v.GetAbsent()) == 0 && len(v.GetCompared()) == len(s.Members) && len(s.Members)%2 == 1 && len(s.Joining) == 0
 }
 
 func trustRequest(shard api.ShardID, node api.NodeID) *wire.Request {
@@ -63,8 +70,12 @@ func (p *process) watchVerdicts(id api.ShardID, e *raftpb.Entry) {
 		}
 		check := &wire.CheckCommand{}
 		wire.MustDecode(check, command[1:])
-		if result := check.Verdict.GetResult(); result.Differs() && !p.truths[id].altered {
+		t, result := p.truths[id], check.Verdict.GetResult()
+		if result.Differs() && !t.altered {
 			p.fail("checksums of shard %d differ: %v", id, result)
+		}
+		if result.Differs() && e.GetIndex() > t.verdictAt {
+			t.verdict, t.verdictAt = result, e.GetIndex()
 		}
 	}
 }

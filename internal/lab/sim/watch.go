@@ -33,6 +33,9 @@ type truth struct {
 	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
 	// altered says that a fault has made a replica differ.
 	altered bool
+	// verdict is the latest that found a difference, and verdictAt its index.
+	verdict   *api.CheckReplicasReply
+	verdictAt uint64
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
 	// witnessed is how many commands some disk that is left had applied, when others were set back.

@@ -22,6 +22,7 @@ func TestWhichDisksAreStale(t *testing.T) {
 		"the disk that the shard went on from":         {&wire.Lineage{Nonces: []uint64{7, 8}}, false},
 		"one that has applied the restart":             {&wire.Lineage{Restarts: live}, false},
 		"one that has gone far beyond it":              {&wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, false},
+		"that disk, once it has forgotten the restart": {&wire.Lineage{Restarts: longAfter, Nonces: []uint64{7, 8}}, false},
 		"another copy that has had many restarts":      {&wire.Lineage{Restarts: longAfter, Nonces: []uint64{6}}, true},
 		"one that is current, or empty":                {&wire.Lineage{Harmless: true}, false},
 		"another copy":                                 {&wire.Lineage{Nonces: []uint64{6}}, true},
@@ -33,6 +34,12 @@ func TestWhichDisksAreStale(t *testing.T) {
 	}
 	if !Stale(2, &wire.Lineage{Restarts: restartOn(nil, 6, 150)}, &wire.Lineage{Restarts: live}) {
 		t.Error("a replica that only an abandoned history has had is not stale")
+	}
+	if Stale(2, &wire.Lineage{Restarts: longAfter}, &wire.Lineage{Restarts: live}) {
+		t.Error("a replica that joined after a restart, and has gone far beyond it, is stale")
+	}
+	if Stale(2, &wire.Lineage{Restarts: live}, &wire.Lineage{Restarts: restartOn(live, 8, 150)}) {
+		t.Error("a replica that has never rebooted, and is only behind, is stale")
 	}
 	if Stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
 		t.Error("a copy of a disk that had never rebooted is stale")

@@ -75,6 +75,23 @@ A second reader, who had made none of these changes, took the rest. Where a verd
 But the third replica had everything, and the catalog rightly went on. The two then elected a leader while the third was cut off, and were both set back: every copy of that term was destroyed without a trace.
 The disks now go back only when a third has all that was applied meanwhile. No check changed, and that seed passes at that commit with this change alone.
 
+A third reader, who had made none of them either, took the last changes.
+
+| Test | Verdict |
+|---|---|
+| The operator for disputes, in `sim/consistency.go` | It was **looser**: it ended every dispute, so 100 schedules passed with a check that never finds a majority. Now a shard gets no help if an odd number of members all gave a checksum, and that fault fails seed 5. `odd-leader-stays` is still caught. |
+| `TestALeaderThatDiffersIsRebuilt` | Stricter: it keeps every step, and goes on to `replicas trust`. The refused read that it had for a while is held by `dispute_test.go`, which fails if a leader answers. That does not notice if a follower's guard is taken out. |
+| `TestWhichDisksAreStale` | "Gone far beyond it" is **narrower**, as the rule now is: the old case acquitted an abandoned disk. Three new cases hold the rest of what it covered, and a replica that is only behind. Two faults that had passed now fail. |
+| `TestAnEmptiedReplicaCondemnsNobody` | Stricter: no replica may be emptied, in any shard. It fails if a blank replica passes its restarts on. |
+| Shelved copies in `sim/watch.go` | As strict. Only ids that the catalog never gives out are skipped. |
+| `cutTwoLogs` | As strict, by reading. The damage and the checks are the same, and the disks go back at 3 s unless that would destroy every copy of a later term. |
+| `loseTarget`, `writtenOff` | Stricter, by reading: one more act, and a narrower excuse. |
+| The fakes in `cli/bulk` | Stricter. They fail if the question's condition could be met. |
+| The plant `retry-applies-twice` | The same bug, caught by seed 6. |
+| The plant `later-backup-not-rebuilt` | It no longer fitted the code, which failed `TestPlantedBugs`. It again makes no disk stale. |
+| Python's `test_merged_tokens_keep_a_position_for_each_era` | As strict, by reading. Only its cutting of a token changed, since LSNs are longer. |
+| The tests of retries, of joined pages and of abandoned commits | They were only added to. `BackUp` does what it did. |
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

@@ -14,6 +14,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `6096879` | 270105 | those 5 | 240,796 | held, by a copy of the check that takes a short page if it says `stopped_early`, and still demands every row of the walk |
 | `b9548b1` | 270106 | 33 | 1,552,034 | held, by the unchanged check |
 | `68c0214` | 270107 | 33 | 1,672,610 | held, by the unchanged check |
+| `29162ab` | 270108 | 33 | 1,640,388 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -40,6 +41,21 @@ These ran on real processes, once each unless a count is given.
 | `b9548b1` | An old disk with replicas that have since been dropped returns beside a reboot | **failed** twice in two: every shard waited until that process was restarted |
 | `b9548b1` | Ten more walks, also with backups of uneven age | 5 passed, and 3 ended by an error of the script. 2 **failed** to heal: one as in the row above, and one that looked like it. |
 | `68c0214` | Those three histories, the seeds of those two walks, and four of the first histories | passed. Where the wait is right, doing as `status` says ended it, with every write. |
+
+### Attacks on the last fixes
+
+These ran on real processes at `29162ab`, once each unless a count is given.
+
+| History | Result |
+|---|---|
+| A restore revives an abandoned commit, with and without a power cut before | passed: the lost write's version and token were refused |
+| The same, on a shard that has had no write since a give-up | **failed** 3 times in 3. The jump in terms put both commits at the cap on skipped terms, so they had one version, and the lost write's `if_version` and token passed. |
+| A stuck index holds the change log at its limit, while processes restart | **failed** 3 times in 3, and in none of 3 before LSNs jumped at elections. A trim took an eighth of the LSNs for an eighth of the log, and so had a healthy index rebuilt. After a power cut the log grew to five times its limit. |
+| Logins with lost writes' tokens, from the start after a restore; a session's lookups through restarts and power cuts | passed |
+| A frozen node wakes alone, after tables and indexes were dropped and made otherwise, to 16 kinds of call | It repeated no result and showed no record. Its only final answers were `invalid`, to fields that fit only the new definitions, "as far as is known without the catalog". |
+| `query` with a rare filter, with and without a token; `rare_filter_never_answers` | passed |
+| Nine disputes: the third voter returns, also after two reboots, or empty; `trust`, also before a power cut, and after a give-up with and without a spare node; drops of the table and of an index | All refused requests meanwhile, and then served every write that was not dropped. Where the lost node was not drained, `status` went on naming it. |
+| A dispute whose third voter returns from behind the Raft log | It does not decide, and a `trust` of it times out. A `trust` of another ended the dispute. |
 
 ### Changed tests
 

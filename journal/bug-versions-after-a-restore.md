@@ -9,6 +9,7 @@ If it had one, a stale `if_version` succeeds with a chance of 2^-36. No rule can
 
 An attack then found a version that came again before the era. A backup may end in a commit that the next leader abandoned, and a restore makes that good. It had the LSN of a lost write, whose
 `if_version` and token both passed. So LSNs now also jump by 2^14 for each term since the last commit (`skipForTerm`). A leader proposes only once its term has committed an entry, so whatever replaces its commits is of a later term, and lies beyond them.
+That jump had a cap at first, which a give-up or a thousand idle elections reached, so that both commits had one version again. It now has none, and counts from the give-up.
 
 **Tests.** `TestAnAbandonedCommitThatARestoreBringsBack…` and `TestTheVersionOfALostWriteIsNotGivenOutAgain`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
 

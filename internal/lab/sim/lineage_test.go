@@ -52,6 +52,7 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 	for _, m := range w.machines {
 		m.crash(true)
 	}
+	own := abandoned.image()
 	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
 	old.boot()
 	abandoned.boot()
@@ -61,6 +62,10 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 	if rebuilds := intact.process.host.Stats().Rebuilds; rebuilds > 0 {
 		w.fail("%s has emptied %d intact replicas", intact, rebuilds)
 	}
+	abandoned.crash(true)
+	abandoned.disk = own
+	abandoned.boot()
+	w.serves("once the abandoned disk is gone")
 }
 
 // If the emptied one refused the intact one, the operator would be told to give up the only good copy.

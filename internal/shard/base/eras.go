@@ -26,8 +26,8 @@ const (
 	skippedLSNs = 1 << 32
 	// randomLSNs leaves room for 200,000 eras below 2^53, up to which any reader of JSON keeps a version exact.
 	randomLSNs = 1 << 36
-	// termLSNs is more than a leader can have proposed and not yet committed. Terms jump by more than maxSkippedTerms only with an era.
-	termLSNs, maxSkippedTerms = 1 << 14, 1 << 10
+	// termLSNs is more than a leader can have proposed and not yet committed.
+	termLSNs = 1 << 14
 )
 
 // vouchIfRebooted logs the crash vector if that has changed. A leader does so before any other command, and
@@ -75,7 +75,7 @@ func (m *machine) beginEra(id, timeline uint64, skipped api.LSN) {
 // skipForTerm goes before a commit. A backup may end in commits that the next leader abandoned, and a restore then
 // makes them good, ahead of the new era. So each term has LSNs of its own, beyond those that an earlier one may have proposed.
 func (m *machine) skipForTerm(term api.Term) {
-	m.state.Lsn += termLSNs * api.LSN(min(term-m.state.WrittenIn, maxSkippedTerms))
+	m.state.Lsn += termLSNs * api.LSN(term-m.state.WrittenIn)
 	m.state.WrittenIn = term
 }
 

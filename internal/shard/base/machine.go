@@ -167,6 +167,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 func (m *machine) Begin(term api.Term) {
 	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
+		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}
 	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}

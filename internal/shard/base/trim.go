@@ -3,6 +3,7 @@ package base
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -28,10 +29,24 @@ func (l *leader) trimLog(now time.Duration) {
 		}
 	}
 	if size > limit {
-		through = max(through, l.state.Trimmed+(l.state.Lsn-l.state.Trimmed+7)/8)
+		through = max(through, l.lsnAtByte(l.state.LogStart+(size+7)/8))
 	}
 	if through = min(through, l.revealed()); through > l.state.Trimmed {
 		l.trimming = true
 		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
 	}
+}
+
+// lsnAtByte returns the least LSN through which a trim leaves nothing that was logged before some byte.
+// LSNs jump at elections, so a share of them is no share of the log.
+func (m *machine) lsnAtByte(at uint64) api.LSN {
+	lo, hi := m.state.Trimmed, m.state.Lsn
+	for lo < hi {
+		if mid := lo + (hi-lo)/2; m.logStartAfter(mid) < at {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo
 }

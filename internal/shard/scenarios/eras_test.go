@@ -220,9 +220,15 @@ func TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss(t *t
 // The backup has a commit that its leader had logged, and that the next leader abandoned.
 func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *testing.T) {
 	for name, before := range map[string]func(*scenario){
-		"the shard's first":  func(*scenario) {},
-		"its leader's first": func(s *scenario) { s.open("ann", 0).succeeds(); s.home("ann").FailOver() },
-		"a later one":        func(s *scenario) { s.open("ann", 0).succeeds() },
+		"the shard's first":         func(*scenario) {},
+		"its leader's first":        func(s *scenario) { s.open("ann", 0).succeeds(); s.home("ann").FailOver() },
+		"the first after a give-up": func(s *scenario) { s.open("ann", 0).succeeds(); s.home("ann").GiveUpOne() },
+		"one after many elections": func(s *scenario) {
+			for range 1100 {
+				s.home("ann").FailOver()
+			}
+		},
+		"a later one": func(s *scenario) { s.open("ann", 0).succeeds() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t)
@@ -241,6 +247,7 @@ func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *test
 			held.Steal()
 			home.FailOver()
 			lost := s.open("ann", 2).succeeds()
+			s.expect(lost.version() < 1<<53, "a reader of JSON would round the version")
 
 			for _, restore := range restores {
 				restore()
@@ -251,4 +258,23 @@ func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *test
 			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
 		})
 	}
+}
+
+// LSNs jump at an election, so an eighth of them may be all of the log.
+func TestALogThatIsOverItsBoundIsTrimmedByItsBytes(t *testing.T) {
+	const bound = 20_000
+	s := begin(t, func(s *scenario) { s.baseOptions.MaxLogBytes = bound })
+	s.ready(openOrders()).shard().Crash()
+	home, full := s.home("ann"), false
+	for i, id := range s.neighbours("ann", 600) {
+		if i%100 == 99 {
+			home.FailOver()
+		}
+		s.open(id, i).succeeds()
+		s.Run(200 * time.Millisecond)
+		size := home.Report().Base.LogBytes
+		full = full || size > bound*3/4
+		s.expect(size <= bound && (!full || size > bound*3/4), "the log holds %d bytes after write %d", size, i)
+	}
+	s.expect(full, "the log never filled")
 }

@@ -129,6 +129,12 @@ func (sh *Shard) FailOver() {
 	sh.Elect()
 }
 
+// GiveUpOne has the shard go on in the terms that follow the first give-up of a replica.
+func (sh *Shard) GiveUpOne() {
+	sh.terms = shard.FirstTermOfEra(1)
+	sh.FailOver()
+}
+
 // BackUp returns a function that sets all of the shard's replicas back to now, terms included, and elects a leader.
 func (sh *Shard) BackUp() (restore func()) { return sh.BackUpWith() }
 

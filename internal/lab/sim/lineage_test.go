@@ -1,18 +1,25 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // abandon has every machine reboot some times, and then sets all back. It returns their disks from before and after the reboots.
-func (w *world) abandon(rounds int) (monday, tuesday map[*machine]*disk) {
+func (w *world) abandon(rounds int, inTurn bool) (monday, tuesday map[*machine]*disk) {
 	monday = w.copyDisks(w.machines)
 	for range rounds {
 		for _, m := range w.machines {
-			m.reboot()
+			if m.reboot(); inTurn {
+				w.awaitRejoined()
+			}
 		}
-		w.awaitRejoined()
+		if !inTurn {
+			w.awaitRejoined()
+		}
 	}
 	tuesday = w.copyDisks(w.machines)
 	again := map[*machine]*disk{}
@@ -31,7 +38,7 @@ func (w *world) abandon(rounds int) (monday, tuesday map[*machine]*disk) {
 
 func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
 	w, _ := worldWithTables(t, 1, 3)
-	_, tuesday := w.abandon(10)
+	_, tuesday := w.abandon(10, false)
 	live, m := w.machines[0], w.machines[2]
 	process := live.process
 	m.crash(true)
@@ -47,7 +54,7 @@ func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
 // An abandoned disk empties an old one. The intact one must not take the emptied one's word against itself.
 func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 	w, _ := worldWithTables(t, 1, 3)
-	monday, tuesday := w.abandon(1)
+	monday, tuesday := w.abandon(1, false)
 	intact, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
 	for _, m := range w.machines {
 		m.crash(true)
@@ -72,7 +79,7 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
 	w, _ := worldWithTables(t, 1, 3)
 	id, _, _ := w.baseShardWith()
-	monday, tuesday := w.abandon(1)
+	monday, tuesday := w.abandon(1, false)
 	old, abandoned := w.machines[1], w.machines[2]
 	for _, m := range w.machines {
 		m.crash(true)
@@ -118,4 +125,27 @@ func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
 			w.fail("both intact replicas have been emptied, after %v of service", served)
 		}
 	}
+}
+
+// The two old disks meet first. One is emptied, takes the other's crash vector, and passes it on.
+func TestAnEmptiedReplicaSupersedesNobody(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	monday, tuesday := w.abandon(3, true)
+	live, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
+	process := live.process
+	old.crash(true)
+	abandoned.crash(true)
+	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
+	w.cut("the two old disks meet alone", time.Second, func(from, to *machine) bool { return from == live || to == live })
+	old.boot()
+	abandoned.boot()
+	w.sleep(10 * time.Second)
+	var superseded error
+	if live.process != process {
+		superseded = fmt.Errorf("%s has been superseded by its own abandoned past", live)
+	}
+	if live.process.host.Stats().Rebuilds > 0 {
+		t.Errorf("%s has emptied intact replicas", live)
+	}
+	xfail.Known(t, "an emptied replica passes an abandoned crash vector on", superseded)
 }

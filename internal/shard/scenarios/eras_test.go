@@ -247,7 +247,7 @@ func TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite(t *test
 			held.Steal()
 			home.FailOver()
 			lost := s.open("ann", 2).succeeds()
-			s.expect(lost.version() < 1<<53, "a reader of JSON would round the version")
+			s.expect(lost.version() < 1<<40, "versions would soon be too large for a reader of JSON")
 
 			for _, restore := range restores {
 				restore()

@@ -15,6 +15,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `b9548b1` | 270106 | 33 | 1,552,034 | held, by the unchanged check |
 | `68c0214` | 270107 | 33 | 1,672,610 | held, by the unchanged check |
 | `29162ab` | 270108 | 33 | 1,640,388 | held, by the unchanged check |
+| `b3fbdee` | 270109 | 33 | 1,633,300 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -57,6 +58,18 @@ These ran on real processes at `29162ab`, once each unless a count is given.
 | Nine disputes: the third voter returns, also after two reboots, or empty; `trust`, also before a power cut, and after a give-up with and without a spare node; drops of the table and of an index | All refused requests meanwhile, and then served every write that was not dropped. Where the lost node was not drained, `status` went on naming it. |
 | A dispute whose third voter returns from behind the Raft log | It does not decide, and a `trust` of it times out. A `trust` of another ended the dispute. |
 
+These ran at `b3fbdee`, once each unless a count is given.
+
+| History | Result |
+|---|---|
+| The revived commit after a give-up; six restarts beside a stuck index; two forks of four nodes, each with one drained | passed, on real processes |
+| An old and an abandoned disk return beside an intact one, which was paused or lost power, and the catalog is elsewhere | passed, on real processes |
+| The same on three machines, where the catalog forks too | The script **failed** to heal: it gave up only the abandoned disk, whose view the old one had taken. `status` named both sides, and giving up both nodes, as the guide says, brought back every write. But `status` also offered a `give-up` of all three. |
+| 48 simulated mixes of intact, old and abandoned disks, in each order of starting | No intact replica was emptied. 42 served, at once or when the abandoned disks were gone. 6 **failed** the test's demand that a replica name the other history. Two of those were traced, and were that fork of the catalog. |
+| 220 schedules that panic if Raft could silently drop a change of the group, or a write skips over 1,024 terms; 8 simulated drains after a power cut | passed. A further run was cut off by its time limit, with no failure. |
+
+About one term in a thousand that owes a restart begins during a hand-over, when Raft refuses it. By reading, commands then go just ahead of it if the hand-over fails. No harm was seen.
+
 ### Changed tests
 
 | Test | Verdict |
@@ -93,6 +106,9 @@ The disks now go back only when a third has all that was applied meanwhile. No c
 
 **The fault `forgetReturn` could stage the case that the promises leave out** (seed 436, once a fix had shifted the seeds). The one machine that knew better was drained in the backups, and silent while the others started.
 Such a machine now starts with the others, and every write that it has is still demanded. No check changed.
+A reader who had not made the change found it as strict, but for one gap. It serves `forgetMove` too, and acts only if no backup awaits any other machine: in 1 of 94 such disasters.
+The gap is that the promises hold even then for that machine's return, which these faults now stage only for an unknown one (`loseBranch`). A trial with a drained one passed at 12 seeds of 12: its store was set aside, and the others went on unharmed.
+
 A third reader, who had made none of them either, took the last changes.
 
 | Test | Verdict |

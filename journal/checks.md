@@ -107,7 +107,7 @@ The disks now go back only when a third has all that was applied meanwhile. No c
 **The fault `forgetReturn` could stage the case that the promises leave out** (seed 436, once a fix had shifted the seeds). The one machine that knew better was drained in the backups, and silent while the others started.
 Such a machine now starts with the others, and every write that it has is still demanded. No check changed.
 A reader who had not made the change found it as strict, but for one gap. It serves `forgetMove` too, and acts only if no backup awaits any other machine: in 1 of 94 such disasters.
-The gap is that the promises hold even then for that machine's return, which these faults now stage only for an unknown one (`loseBranch`). A trial with a drained one passed at 12 seeds of 12: its store was set aside, and the others went on unharmed.
+The gap is that the promises hold even then for that machine's return, which these faults now stage only for an unknown one (`loseBranch`). A trial with a drained one passed at 12 seeds of 12: its store was set aside, and the others went on unharmed. `TestADrainedMachineOfALostHistoryReturnsHarmlessly` now holds that.
 
 A third reader, who had made none of them either, took the last changes.
 
@@ -125,6 +125,19 @@ A third reader, who had made none of them either, took the last changes.
 | The plant `later-backup-not-rebuilt` | It no longer fitted the code, which failed `TestPlantedBugs`. It again makes no disk stale. |
 | Python's `test_merged_tokens_keep_a_position_for_each_era` | As strict, by reading. Only its cutting of a token changed, since LSNs are longer. |
 | The tests of retries, of joined pages and of abandoned commits | They were only added to. `BackUp` does what it did. |
+
+### The other runs of this round
+
+| What | Commit | Result |
+|---|---|---|
+| The full CI, in a fresh clone | `68c0214` | passed, in 14.5 minutes |
+| The same | `29162ab` | **failed**: a planted bug no longer fitted the code. It was refitted. |
+| 4,000 schedules from seed 100,000 | `0fad50e` | 7 **failed**. Four were bugs, and three were errors of the simulation. All are fixed. |
+| 3,000 schedules from seed 200,000 | `975ce48` | 1 **failed**, with nothing lost: see below. |
+| The outside reproductions | `b3fbdee` | All pass, but for those of bugs 52 and 60, which are open, and one that the fix keeps from being staged. Its copy passed earlier. |
+
+**Seed 200018 still fails.** Every machine is restored in the middle of a move, and the log of the node that is leaving is damaged. It cannot say whether it deleted its replica or lost it, and that may have had the latest writes.
+So the shard waits for an operator, and names the node. The simulation's operator knows that wait only where a replica reports its own damage, and has yet to be taught this one. The seed passes if the node hides its damage.
 
 ## The check of `067629a`
 

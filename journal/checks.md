@@ -134,10 +134,23 @@ A third reader, who had made none of them either, took the last changes.
 | The same | `29162ab` | **failed**: a planted bug no longer fitted the code. It was refitted. |
 | 4,000 schedules from seed 100,000 | `0fad50e` | 7 **failed**. Four were bugs, and three were errors of the simulation. All are fixed. |
 | 3,000 schedules from seed 200,000 | `975ce48` | 1 **failed**, with nothing lost: see below. |
-| The outside reproductions | `b3fbdee` | All pass, but for those of bugs 52 and 60, which are open, and one that the fix keeps from being staged. Its copy passed earlier. |
+| The outside reproductions | `b3fbdee` | 118 of 121 pass. Those of bugs 52 and 60 **fail**, and a fix keeps one from being staged. Its copy passed earlier. |
 
 **Seed 200018 still fails.** Every machine is restored in the middle of a move, and the log of the node that is leaving is damaged. It cannot say whether it deleted its replica or lost it, and that may have had the latest writes.
 So the shard waits for an operator, and names the node. The simulation's operator knows that wait only where a replica reports its own damage, and has yet to be taught this one. The seed passes if the node hides its damage.
+
+### What the round cost in speed
+
+`ledgerline bench steady --rate R --duration 15s` on an idle machine of 32 cores, three runs of each commit in turn. These are medians, with their ranges. No answer was wrong.
+
+| Rate | Commit | CPU, µs a call | Login p99, ms | Write p99, ms |
+|--:|---|--:|--:|--:|
+| 12,000 | `9fffcf1` | 430 (428–453) | 1.8 (1.7–3.8) | 12.0 (11.6–18.8) |
+| 12,000 | `cad6634` | 437 (434–446) | 1.9 (1.7–2.3) | 11.9 (11.9–12.7) |
+| 50,000 | `9fffcf1` | 177 (175–178) | 7.0 (4.3–12.1) | 36 (19–56) |
+| 50,000 | `cad6634` | 181 (181–183) | 5.1 (4.5–5.5) | 23 (20–29) |
+
+So a call takes about 2% more CPU, and any change of latency is within the noise. At 50,000, two runs of the old code and one of the new broke a limit of latency.
 
 ## The check of `067629a`
 

@@ -25,7 +25,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A `duplicate` came from an index whose drop had been acknowledged: by the same timeout, or because a second drop said `not_found` while the first was under way. | The checker let any unique index of the run explain a `duplicate`, whenever it had existed. | The drop waits for every base shard, and a second one joins it. | `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `duplicate-from-dropped-index` |
 | A table or an index was `not_found` as soon as its drop began, while shards that had not heard still served it. | As above. | It is `unavailable` until the drop has ended. | Planted `dropping-table-not-found`, `dropping-index-not-found` |
 | A follower that had heard of no fence went on answering lookups in a dropped unique index, and so in place of its successor. Found by reading. | The checker took any answer of a dropped index, if the record had the value. | The base shard refuses reads for a build that it no longer keeps. | `TestAReplicaThatNeverHearsOfTheDropFindsNoRecord`; planted `lookup-outlives-its-index` |
-| A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildFailsOnlyOnceTheOldBuildIsGone`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
+| A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildNeverFails`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
 | While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardVouchesForNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `lookup-outlives-uniqueness` |
 | A write that a table had taken was made again in the next table of its name, if a try was repeated or held up across the drop (P1). | We knew, called it inherent, and had the checker allow it. | A table inherits a digest of the request ids of those that had its name ([dropping](dropping.md#request-ids-outlive-their-table)). | `TestAWriteIsNotMadeAgainInTheNextTableOfItsName`; the simulation holds tries up across drops; planted `retry-outlives-its-table`, `first-try-outlives-its-table` |
 | The Python client sent a drop again as a new request. It could fail with `not_found` though it had succeeded, or drop a table that had since been given the name. Found by reading. | Only the Go client's changes had ids, and only those were tested for late tries. | Changes by HTTP take a `request_id`, and the client sends one. | `TestHTTP`, `test_a_drop_whose_reply_is_lost_is_not_a_second_drop` |
@@ -77,7 +77,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A cancel ended a query only at its first shard. Forwarded requests, other buckets and coalesced pages ran to their deadlines. | The tests of cancels had one shard. | A call has a parent, and a cancel goes between nodes. | `TestACallEndsWithTheRequestThatItIsFor`, `TestACancelEndsOnlyItsOwnCall` |
 | A change of schema by HTTP took a request id of any length. | Only the OpenAPI fuzzer tried one. | It has the limit of a write's. | `TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite` |
 | The retry of a committed write got `invalid`, which says that nothing was written, if its HTTP body stalled for 30 s or broke off. | Faults came between requests, never inside one, and the test of a stalled caller looked only for the hang-up. | A write that is cut short gets `outcome_unknown`, and a read `unavailable`. | `TestAWriteThatIsCutShortDoesNotDenyAnEarlierTry` |
-| The client ended a write at its first try's logged refusal, while a retry under the caller's own id was still out. Held up until that result had expired, the retry could take effect. Found by reading. | The simulation did not run the client, and the client's test tried only a success. | Any result of a first try waits for a retry's, which leaves a tombstone. | `TestAFirstTrysResultDoesNotEndAWriteWhoseRetryIsStillOut` |
+| The client ended a write at its first try's logged refusal, while a retry under the caller's own id was still out. Held up until that result had expired, the retry could take effect. Found by reading. | The simulation did not run the client, and the client's test tried only a success. | Any result of a first try waits for a retry's, which leaves a tombstone. | (a test that has since gone) |
 | A replica whose relief was lost stayed `leaving` for good if no other node could take one, as with five replicas on six nodes of which one is drained. It still voted, but was never given the lead, and its shard was never balanced again. | We had accepted it, and the simulation excused it unless a node was to spare. A drained node counts as one, so rare schedules showed it. | The catalog recalls such a replica. A recall that comes after the removal ends in a new replica. | `TestAMoveWithNowhereToGoIsCalledOff`, `TestARecallThatComesTooLateEndsInANewReplica`, the script `recalled`; every schedule now demands it without a spare node too |
 | While the catalog was down, a node asked only those that its view listed or that had connected to it, and ignored being asked by one with a newer view. In the simulation, views stayed apart for good. | It needs the catalog's leader lost within a heartbeat of a join. The real transport reports a stranger that connects, which hides it there unless more than eight do. | A node that is asked by one with a newer view asks back. | `TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf` |
 | A starting node deleted the marker of a stopped one if it could not see that one's directory, or misread its path because the marker had another layout. The other then restarted as if after a reboot. That probably stalled one run of `chaos`, beside a build with a longer marker. | The tests had one layout, and one view of the file system. | A marker is swept only if its path matches its name, and only once 256 have piled up. | `TestAMarkerOfAnotherLayoutIsNotSwept`, `TestAMarkerOutlastsTheAbsenceOfItsVolume` |
@@ -145,7 +145,7 @@ Someone who had not written the core read it against the design. Each finding wa
 
 | What was wrong | What holds it |
 |---|---|
-| An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsItsHeadLosesNoRows`, `TestTheTopNCacheAgreesWithAPlainScan` |
+| An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsTheTopNCacheLosesNoRows`, `TestTheTopNCacheAgreesWithAPlainScan` |
 | Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index`: `TestHeadsStayWithinTheirBoundAsValuesGrow` |
 | A unique rebuild granted claims for values not yet scanned, so two records got one email (P2). It refused them only while its node's catalog said BUILDING: not once the rebuild had itself been replaced, nor on a node that had restarted with an older catalog. | `stories`: `TestAUniqueRebuildThatIsItselfReplacedGrantsNothing`, `TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog` |
 | `verify --repair` deleted an extra entry from the engine and not from its head, so pages went on showing the row while `verify` found nothing (P4). | `stories`: `TestRepairsReachThePagesThatAreKeptInMemory` |
@@ -190,7 +190,7 @@ A third review read the pledges, before any long run. These were found by argume
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
 | A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |
 | A base leader fell between delivering the end of its scan and logging it. The index became ready, so the scan was never taken up again, and that shard refused `index verify` and repairs for good. Queries were right. | The audit got `index_not_ready`, on 150 and on 900 processes, where a starved machine changes leaders often. | A ready build counts as scanned. | `TestAnIndexCanBeRepairedThoughASourceNeverLoggedTheEndOfItsScan` |
-| A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation then lost one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | `TestAPledgeEndsWithItsWitnessesDisk` |
+| A node remembered for its whole run that its disk had been old. The rule that then leaves a replaced voter to an operator also kept its pledges from lapsing, long after the repair. | Three shards waited for an emptied disk (seed 9112, `401eaaa`). The simulation then lost one disk in a schedule, so it could not have found this. | A pledge lapses whenever its witness's store is lost. | (a test that has since gone) |
 | A node's old disk knew only stores that had all been replaced since. It had no replicas left, so nobody called it. | It never rejoined (seed 9523, `ed306ad`). | It asks the strangers that it meets for the catalog. | `TestADiskOlderThanAllOthersRejoins`; `TestSchedules` |
 
 ## Found by the second outside attack
@@ -210,7 +210,7 @@ A third review read the pledges, before any long run. These were found by argume
 
 | What was wrong | How it showed | The fix | What holds it |
 |---|---|---|---|
-| A witness forgot what it had heard only after a pause of 500 ms, but the others go on without it after 350. One that was frozen for about 480 ms vouched for a disk copied meanwhile (P1). | A hundred acknowledged writes were denied, in the first run. | Any pause longer than two beats is a break. | `TestAMajorityThatForgotDeniesNothing`, `TestAWitnessForgetsWhatAPauseMayHaveOutdated` |
+| A witness forgot what it had heard only after a pause of 500 ms, but the others go on without it after 350. One that was frozen for about 480 ms vouched for a disk copied meanwhile (P1). | A hundred acknowledged writes were denied, in the first run. | Any pause longer than two beats is a break. | `TestAMajorityThatForgotDeniesNothing`, (a test that has since gone) |
 | An index leader counted the time without a majority as backlog. | After an outage of half a second, a nearly idle cluster answered `overloaded`: 3 runs of 10, and 0 of 10 after the fix. | Time in which the log does not move is left out. | `TestWithOneNodeGoneTheOthersCanRestart` |
 | Peers' frames counted towards the queue that justifies refusing clients, and any late change as an index's backlog. | Twenty clients got `overloaded` on two busy cores with the race detector. | Few waiting clients, or few changes, are never overload. | The whole package, on such a machine |
 | When all nodes stopped together, each waited 5 s to hand over to the others. | A test of six restarts took 38 s, and now takes 3. | A node waits only while some other voter is up and staying. | Nothing: tests do not assert speed |

@@ -16,6 +16,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `68c0214` | 270107 | 33 | 1,672,610 | held, by the unchanged check |
 | `29162ab` | 270108 | 33 | 1,640,388 | held, by the unchanged check |
 | `b3fbdee` | 270109 | 33 | 1,633,300 | held, by the unchanged check |
+| `a8517e6` | 270201 | 33 | 1,490,291 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.

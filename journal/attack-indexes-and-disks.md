@@ -7,8 +7,8 @@ These were made by someone who wrote none of the fixes: bugs 4, 5, 7, 41 to 43, 
 | Find | Test |
 |---|---|
 | Bug 5's check had [a deposed leader refuse a good token](bug-deposed-leader-refuses-a-token.md). | `TestADeposedLeaderDoesNotCallATokensWriteLost` |
-| A login with a lost write's token said "no such record", until its index had heard of the loss. | `TestALoginWithALostWritesTokenIsRefused…` |
-| A backup that ends in an abandoned commit gave a lost write's [version and token](bug-versions-after-a-restore.md) to another. | `TestAnAbandonedCommitThatARestoreBringsBack…` |
+| A login with a lost write's token said "no such record", until its index had heard of the loss. | `TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss` |
+| A backup that ends in an abandoned commit gave a lost write's [version and token](bug-versions-after-a-restore.md) to another. | `TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite` |
 | A scan and a verification stepped over any number of bug 41's hidden rows on the lane, and a backfill did so in one slice. | `TestAScanStepsOverOnlySoManyHiddenRowsAtATime` |
 | [When no checksums agreed](bug-no-checksums-agree.md), the leader served on, and its copy outvoted the good replica. | `sim/dispute_test.go` |
 

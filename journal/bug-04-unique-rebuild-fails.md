@@ -12,7 +12,7 @@ An unindexable record failed the rebuild in the same way, since a backup from be
 If the index was restored along with the first owner's shard, it agreed with every source, took the second entry, and stayed ready with nothing said. An entry that comes without its claim,
 to a value that another holds, now has the shard walk its entries again. If two really share a value, it is rebuilt (`TestAReadyUniqueIndexNoticesAnEmailThatHasComeBack`). That costs two bytes in each new unique entry's change.
 
-**Tests.** `TestAUniqueRebuildNeverFails`, and the two scenarios `TestAUniqueRebuildWaitsFor…ToBeMended`. The simulation has lost its excuse, aims a disaster at this (`bringEmailBack`),
+**Tests.** `TestAUniqueRebuildNeverFails`, and the scenarios `TestAUniqueRebuildWaitsForAnEmailThatHasComeBackToBeMended` and `TestAUniqueRebuildWaitsForUnindexableRecordsThatHaveComeBackToBeMended`. The simulation has lost its excuse, aims a disaster at this (`bringEmailBack`),
 and mends the listed records as an operator would. Its planted bug is `rebuild-stops-enforcing`.
 
 **Cost.** Logins and new values are refused until an operator has mended the records. Before, logins were refused too.

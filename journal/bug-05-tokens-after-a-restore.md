@@ -16,7 +16,7 @@ if the index agrees with that, the token is `invalid`, and if not, the index is 
 | **An era for each possible loss** (chosen) | It is rare, so all can be kept everywhere. |
 
 The simulation then found a sibling. An index that did not yet know of the restore passed a lost write's token, checked the row at the restored shard, and dropped it. A check now carries the token's position.
-So does a login's, and a login that has waited out a restored index's doubt has its tokens judged again (`TestALoginWithALostWritesTokenIsRefused…`).
+So does a login's, and a login that has waited out a restored index's doubt has its tokens judged again (`TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss`).
 
 **Tests.** `scenarios/eras_test.go`, `TestASessionKeepsAPositionForEachEra`, and its like in Python. The simulation asks with old and new tokens after a loss (`listing.go`).
 The planted bugs are `token-ignores-era` and `check-drops-lost-token`.

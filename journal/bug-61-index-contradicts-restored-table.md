@@ -13,7 +13,7 @@ In the other the disks are old, and the index denies it. The base shard sees the
 
 **What no rule prevents.** Before the restored shard has reached the index, another shard can be granted an email that has come back. That is the same as if it had been passed on before the restore, and is [listed and mended](bug-04-unique-rebuild-fails.md) likewise.
 
-**Tests.** `TestARestoredShardWaitsOutTheLeasesOfAnIndexThatHasItsLostChanges` and `TestARestoredShardWithholdsARecord…`. The simulation aims `forgetEmailChange` at it.
+**Tests.** `TestARestoredShardWaitsOutTheLeasesOfAnIndexThatHasItsLostChanges`, `TestARestoredShardWithholdsARecordThatAUniqueIndexMayDeny` and `TestARestoredShardWithholdsARecordUntilItsUniqueIndexHasCaughtUp`. The simulation aims `forgetEmailChange` at it.
 The planted bugs are `restored-table-ignores-leases` and `restored-table-withholds-nothing`. `model/reconcile.pml`, which was written after the code, breaks without each of five rules.
 `TestAnIndexThatIsAheadOfItsTableIsRebuilt` rewrote accounts while their index heard nothing. It now demands that those wait, overtakes the lost writes with as many of records that have no email, and rewrites the accounts afterwards.
 

@@ -11,6 +11,6 @@ An attack then found a version that came again before the era. A backup may end 
 `if_version` and token both passed. So LSNs now also jump by 2^14 for each term since the last commit (`skipForTerm`). A leader proposes only once its term has committed an entry, so whatever replaces its commits is of a later term, and lies beyond them.
 That jump had a cap at first, which a give-up or a thousand idle elections reached, so that both commits had one version again. It now has none, and counts from the give-up.
 
-**Tests.** `TestAnAbandonedCommitThatARestoreBringsBack…` and `TestTheVersionOfALostWriteIsNotGivenOutAgain`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
+**Tests.** `TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite` and `TestTheVersionOfALostWriteIsNotGivenOutAgain`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
 
 **Cost.** After the first election a version takes three bytes. The state has a new field. After the first power cut a version takes six bytes, and no longer fits in 32 bits. It stays below 2^53, and so exact in any reader of JSON, for over 200,000 power cuts.

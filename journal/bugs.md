@@ -33,7 +33,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A drop freed no disk on a quiet node. | Tests looked for the keys, not for the bytes, and under load a flush soon comes. | A dropped space brings on a flush, and a compaction if it is large. | `TestADroppedSpaceGivesItsDiskBackWithoutFurtherWrites` |
 | After `fork`, processes that shared a Python client read each other's replies, and a lock held at the fork hung the child. | The tests had one process and one thread. | Each process has its own connections and locks. | `test_sharing.py`, which draws threads, forks and interrupts at random |
 | A different write under a used request id was acknowledged and not made. The catalog did the same with changes. | Every workload drew a new id for each write, and the checker took all that shared an id for one write. | A fingerprint beside each result ([late tries](late-tries.md)). | `TestADifferentWriteUnderAUsedIDIsRefused`; the simulation and chaos reuse ids; `reused-id-acknowledged` |
-| A try that was held up for longer than results are kept took effect again. | No fault lasted ten minutes, and the retention could not be shortened. | Tombstones, and timestamped ids ([late tries](late-tries.md)). | `TestNoTryTakesEffectAfterARetryWasAnswered`; schedules with a short retention; `retry-leaves-no-tombstone`, `late-retry-not-refused`, `dropped-tombstone-forgotten` |
+| A try that was held up for longer than results are kept took effect again. | No fault lasted ten minutes, and the retention could not be shortened. | Tombstones, and timestamped ids ([late tries](late-tries.md)). | `TestNoTryTakesEffectAfterItsResultHasExpired`; schedules with a short retention; `retry-leaves-no-tombstone`, `late-retry-not-refused`, `dropped-tombstone-forgotten` |
 | Replicas skipped what they did not know of a command, and nodes never compared versions. | Every test ran one program. | They stop, and the cluster has a data format ([data formats](data-formats.md)). | `TestTheFormatRisesWithTheLastNodeAndShutsOlderProgramsOut`; schedules that upgrade and roll back; `unknown-field-skipped`, `format-rises-early` |
 | A build passed over older records that it could not index, and became ready (P6). Pages lacked rows, a unique value got two owners, `verify` saw no drift, and the export no longer imported. | Every workload was one shop with short, plain values, and the checker could not even record a list. Two scripted tests met the case and asserted the wrong answer, because they were written from the code and not from the promise. | [The build fails and lists them](unindexable-records.md), and `verify` reports them. | `TestAnUnindexableRecordKeepsItsIndexFromBecomingReady`, `TestCommands`; planted `unindexable-*`, caught on [random tables](random-tables.md) |
 | A unique index on `profile.email` enforced nothing. A filter on such a name matched nothing, and an update of it left the nested value as it was. | No test had a dot in a field's name, or a map in a checked record. | [Paths](paths.md) in indexes and filters. The update is refused. | `TestAPathFindsAValueHoweverItIsNested`, `TestHTTP`; planted `path-*` |
@@ -55,7 +55,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A node hung before it held any replica, and a copy of its disk was given some. It woke, made the same replicas empty, and voted: acknowledged records were denied. | Every node that we cloned already held replicas, by which it was fenced at once. | A new replica skips recovery only in the [incarnation that it was assigned to](restart-rule.md#a-second-attack). | `TestOfTwoTwinsOnlyOneKeepsANewReplica`; `cloneNewcomer` in the simulation, where seed 1004 caught the planted `first-run-trusts-itself` |
 | A process was down while a table was made, and restarted when a partner had died. Its new replicas waited for that partner, though no machine had rebooted. | The simulation's operator gave up a lost store as soon as anything waited for it. | The same. That operator now acts only if another machine has rebooted, or has a damaged log. | `TestAProcessThatMissedATableServesItWithOnePartner`; the simulation |
 | A restored backup that included `/dev/shm` brought the marker back with the old log. Reads were stale, and writes were lost. | We took "in memory" for "in no backup". But the marker is a file. | It holds its file's change time, which no copy keeps. | `TestAMarkerThatWasRestoredSaysNothing` |
-| `give-up` on both sides of a partition left two clusters with one id, which both served after it had healed. | No test gave up a node that was running. | The catalog lists its eras and seeks out silent nodes. [One side gives way](restart-rule.md#a-second-attack). Until then their replicas do not talk: in a first version they did, and carried out both sides' give-ups. | `TestTwoSidesThatGaveEachOtherUpBecomeOneAgain`, `TestOnlyErasCrossAFork` |
+| `give-up` on both sides of a partition left two clusters with one id, which both served after it had healed. | No test gave up a node that was running. | The catalog lists its eras and seeks out silent nodes. [One side gives way](restart-rule.md#a-second-attack). Until then their replicas do not talk: in a first version they did, and carried out both sides' give-ups. | `TestTwoSidesThatGaveEachOtherUpBecomeOneAgain`, `TestOnlyHistoriesCrossAFork` |
 | A `give-up` on a node that was cut off changed nothing then, but stayed in force. Three of them left the catalog without a replica, on intact disks. | The same. | It is refused unless the catalog would have a majority afterwards. | `TestAWordThatCannotHelpIsRefused` |
 | After every machine was restored from a backup of its own, an index was ahead of its table. It skipped new writes, and lookups denied them. | At most one disk went back at a time. | [Timelines](timelines.md). A first fix compared only LSNs, which new writes could overtake. | `TestAnIndexThatIsAheadOfItsTableIsRebuilt`; planted `timeline-not-compared` |
 | Found by reading, for the same restores: a build kept chunks that its table had lost, or became ready without chunks that it had lost itself. | The same. | A fetch names where chunks were read, and a chunk shows the last receipt. | `TestAChunkFromALostFutureIsNoticed`, `TestABuildThatHasLostChunksNeverBecomesReady` |
@@ -105,7 +105,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | After a move, the replicas that were left restarted without knowing that the removal was committed, and waited at the gate for the one that had deleted itself. | A shard never settled, in about 1 schedule of 100, before there were any records. | The gate does not wait for a replica that the catalog has dropped, but then asks all that it lists. | `TestSchedules` |
 | A page that needed a second round resumed in a later state. A token's record that moved from ahead of the scan to behind it was in neither round. | P3, 1 in 3,000. | Entries that arrive in the part already read are checked too. | planted `token-lost-in-refill` |
 | A replica at the gate kept a floor that a node had reported before it was lost for good, and `status` named nobody. | A shard never settled. | The answers of lost stores are dropped, and a node that is ahead and down is reported as awaited. | planted `target-outlives-its-replica` |
-| A witness that had just been thawed answered a new run before it noticed its own pause, with what it had seen two runs ago. It vouched for a cold copy, and a committed command was lost. | A leader lacked a command, 1 in 2,000. | A witness speaks only of the run just before the one that it hears. | `TestAWitnessThatWakesDoesNotSpeakOfTheRunBeforeLast` |
+| A witness that had just been thawed answered a new run before it noticed its own pause, with what it had seen two runs ago. It vouched for a cold copy, and a committed command was lost. | A leader lacked a command, 1 in 2,000. | A witness speaks only of the run just before the one that it hears. | Witnesses have since given way to [crash vectors](restart-rule.md#crash-vectors-and-a-marker): `TestAPeerThatWasCutOffLetsNoOldDiskIn` |
 | A removed replica was deleted as soon as its leader had applied the removal. If that leader was then lost, the other two still counted four voters, and could never elect another. One lost machine stopped a shard for good. | A shard had no leader, 3 in 3,000. | The leader logs one more entry, and reports the removal only when that is committed. | planted `removal-not-sealed` |
 | A shard made while one of three nodes was down got two replicas. Losing either stopped it for good. | A shard had no leader, 1 in 3,000. | The absent node is a founder too. | `TestTableMadeWithANodeDownStillHasThreeReplicas` |
 | A node deleted a replica, crashed, and started from an older saved catalog, which made the replica again, empty. With one old disk besides, a former group of voters elected a second leader. | A leader lacked commands; two leaders in a term. 2 in 4,000. | A replica is deleted only once the catalog that drops it is on disk. | planted `removed-replica-returns` |
@@ -115,7 +115,7 @@ Seeds are not given, because any change to the code changes what a seed does. In
 | A node's old disk was from before it had a replica of the catalog. The catalog's gate waited for that replica, of which only the catalog could have told the node. | The catalog stayed down with every node up, 1 in 12,000. | A node whose catalog is too old to list a replica answers "nothing" for it. | `TestSchedules` |
 | Lag was read from the monotonic clock alone, which stops while a machine is suspended. Leases already allowed for that. | P5, 1 in 12,000. | Lag too goes by whichever clock has run further. | `TestSchedules` |
 | A replica of the catalog came back knowing only voters that had since been moved away and deleted. It waited for them, the new voters needed it, and only the catalog could have told it. | The catalog stayed down with enough nodes up, 2 in about 40,000. | While the catalog does not answer, agents ask each other for a newer copy. | `TestSchedules` |
-| A witness whose machine had been suspended did not know of its pause, since its monotonic clock had stood still too. It vouched for an old disk, and a committed command was lost. | A leader lacked a command, 1 in 100,000. | A witness also compares its two clocks. | `TestAWitnessThatWasSuspendedDoesNotTestify` |
+| A witness whose machine had been suspended did not know of its pause, since its monotonic clock had stood still too. It vouched for an old disk, and a committed command was lost. | A leader lacked a command, 1 in 100,000. | A witness also compares its two clocks. | Witnesses have since given way to [crash vectors](restart-rule.md#crash-vectors-and-a-marker): `TestAPeerThatWasCutOffLetsNoOldDiskIn` |
 | A leader of the catalog was frozen while pledged, and its witness was moved away. It ignored the only voter that could tell it of a later term, and its own node went on asking it for the catalog, by which alone the pledge could lapse. | A node kept an old view, 1 in 8,000. | A replica enters a later term even on an ignored voter's word. | `TestSchedules`; the model allows it |
 | A leader pledged after a reset, and its witness was lost before it could release it. The leader counted the voter that it ignored as alive, so it never stepped down, and `status` did not say whom to give up. | A shard stayed stuck, 1 in 20,000. | An ignored voter does not count as alive. | `TestSchedules` |
 | An index leader that could fetch but not log won a new lease every few seconds. | In a long outage, closes were held up again and again. | A shard whose log stands still asks for no lease. | `TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce` |
@@ -131,7 +131,7 @@ The next two appeared within 5,000 schedules once a schedule could lose one disk
 Most of the earlier ones are about replicas that are added, moved or lost. `model/restart.pml` has fixed voters, and moves had only been
 argued to be safe. The last seven of them appeared once the schedules were changed to lose disks during moves and restarts. They are too rare for
 the short run in CI: those without a test of their own are held only by a long one.
-| A probe marks a write's tries as retries, and a shard refuses a retry whose id is too old. If every other try was then refused too, the caller got that `invalid`, though it had never retried. Nothing had been written, but the write was valid. | It takes a failover, and an id as old as some that have expired. One schedule in 5,000 met it. | Once no try is in doubt the write goes on as a first try, and ends as `unavailable` if time runs out. | `TestAWriteIsNotRefusedForAMarkThatTurnsOutNeedless` |
+| A probe marks a write's tries as retries, and a shard refuses a retry whose id is too old. If every other try was then refused too, the caller got that `invalid`, though it had never retried. Nothing had been written, but the write was valid. | It takes a failover, and an id as old as some that have expired. One schedule in 5,000 met it. | Once no try is in doubt the write goes on as a first try, and ends as `unavailable` if time runs out. | The fix went with its cause: a shard now refuses an old id in a first try too. `TestNoTryTakesEffectAfterItsResultHasExpired` |
 
 ## Found by the model of a move
 
@@ -146,7 +146,7 @@ Someone who had not written the core read it against the design. Each finding wa
 | What was wrong | What holds it |
 |---|---|
 | An ascending query lost rows (P5). A head that had reached its value's end forgot where that end was, so once the value grew past 128 rows the overflow was in neither the head nor the range left to the engine. The benchmarks only ask for the newest rows. | `index`: `TestAValueThatOutgrowsTheTopNCacheLosesNoRows`, `TestTheTopNCacheAgreesWithAPlainScan` |
-| Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index`: `TestHeadsStayWithinTheirBoundAsValuesGrow` |
+| Heads outgrew their bound (4.4 MB against 256 KB in the test). It was checked only when a new value was queried, and not when known values grew. | `index/topn`: `TestTheCacheStaysWithinItsBoundAsValuesGrow` |
 | A unique rebuild granted claims for values not yet scanned, so two records got one email (P2). It refused them only while its node's catalog said BUILDING: not once the rebuild had itself been replaced, nor on a node that had restarted with an older catalog. | `stories`: `TestAUniqueRebuildThatIsItselfReplacedGrantsNothing`, `TestAUniqueRebuildGrantsNothingOnANodeThatRestartedWithAnOldCatalog` |
 | `verify --repair` deleted an extra entry from the engine and not from its head, so pages went on showing the row while `verify` found nothing (P4). | `stories`: `TestRepairsReachThePagesThatAreKeptInMemory` |
 | Every position in a query's tokens became a waiter, in a sorted list. One token can name 100,000 for one shard. | `index`: `TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave` |
@@ -183,9 +183,9 @@ A third review read the pledges, before any long run. These were found by argume
 |---|---|---|---|
 | A node that was starting, or full, turned calls away before reading them, with `unavailable` or `overloaded`. To a retry that means that no try was written, though the first had been. The Go client hid this, and the simulation has no front door. | P1, in 4 of the first 5 runs with kills, through the clients that keep asking one node. | The door reads a refused write, and tells a retry `outcome_unknown`. | `TestANodeThatIsStartingDoesNotDenyAnEarlierTry` |
 | The unique rebuild that was itself replaced (above). | P2: two accounts got one email, 67 ms after the catalog replaced the rebuild. Seed 202, with a change log of 2 KiB. | A script had found it minutes earlier. Reading its fix showed one more case: a rebuild that is covered, and replaced before it is ready, still granted claims while the first build might answer "not found". | `TestAUniqueRebuildThatIsReplacedJustBeforeItIsReadyGrantsNothing` |
-| A witness that was cut off missed a whole run of a node, and then vouched for a copy of its disk from the stop before that run. The one peer that knew better had restarted. The design admitted this as a narrow window, and the simulation steered around it, but one partition was enough to open it. | P1: acknowledged writes were lost, in 1 of the 20 runs that were meant to be the last (seed 2108). | A witness to which a second node fell silent along with this one, or since, does not vouch. So if two replicas lose power together and only one returns, the shard now waits for the other, or for `give-up`. A first version counted broken connections too, and `TestAMajorityThatForgotDeniesNothing` hung on it. The window is narrower, not shut: it remains for a cut of one link, one that resets connections, and one that takes the two at different times. | `TestAWitnessThatWasCutOffLetsNoOldDiskIn`, `TestAWitnessThatMayHaveBeenCutOffDoesNotVouch` |
+| A witness that was cut off missed a whole run of a node, and then vouched for a copy of its disk from the stop before that run. The one peer that knew better had restarted. The design admitted this as a narrow window, and the simulation steered around it, but one partition was enough to open it. | P1: acknowledged writes were lost, in 1 of the 20 runs that were meant to be the last (seed 2108). | A witness to which a second node fell silent along with this one, or since, does not vouch. So if two replicas lose power together and only one returns, the shard now waits for the other, or for `give-up`. A first version counted broken connections too, and `TestAMajorityThatForgotDeniesNothing` hung on it. The window is narrower, not shut: it remains for a cut of one link, one that resets connections, and one that takes the two at different times. | Witnesses have since given way to [crash vectors](restart-rule.md#crash-vectors-and-a-marker): `TestAPeerThatWasCutOffLetsNoOldDiskIn` |
 | A client that had waited for an index, and not yet queried it, said `index_not_ready` once the catalog was down. Its copy of the catalog was from before. | `TestAMajorityThatForgotDeniesNothing`, on a busy machine. | Learning that an index is ready refreshes the copy. | That test, though only when the timing is right |
-| The witness again. When the cut healed, it heard the node for a moment, presumably by beats that had been held back, and took the next silence for a new absence in which nobody else was lost. It vouched for an old disk, and an index shard lost 34 committed entries. No answer was wrong, since an index fetches again, but the replica that had them could never follow. | The cluster did not settle (seed 4107, `b750681`), nor after a restart. The saved logs differed below a commit index. | A return for under 0.7 s does not end an absence. This mends a heuristic, and does not shut the window. Nothing yet reports a replica whose committed log differs from its leader's. | `TestBeatsThatACutHeldBackDoNotMakeAWitnessSure` |
+| The witness again. When the cut healed, it heard the node for a moment, presumably by beats that had been held back, and took the next silence for a new absence in which nobody else was lost. It vouched for an old disk, and an index shard lost 34 committed entries. No answer was wrong, since an index fetches again, but the replica that had them could never follow. | The cluster did not settle (seed 4107, `b750681`), nor after a restart. The saved logs differed below a commit index. | A return for under 0.7 s does not end an absence. This mends a heuristic, and does not shut the window. Nothing yet reports a replica whose committed log differs from its leader's. | Witnesses have since given way to [crash vectors](restart-rule.md#crash-vectors-and-a-marker): `TestAPeerThatWasCutOffLetsNoOldDiskIn` |
 | A token query that was not current ended as `unavailable`, on a very busy machine. The shard gave up only 100 ms before its caller, so its reason presumably came too late. | `TestRaces`, once. | The margin is a fifth of the timeout, up to 500 ms. | `TestRaces`, "indexing is held back" |
 | Chunks of dropped builds were still sent, and each held one of its lane's three background slots until it timed out. | After several rebuilds in a row, all builds stood at 54% for minutes on an idle cluster. | A chunk whose build has gone is not begun. | `TestNoChunkIsSentForABuildThatTheCatalogHasDropped` |
 | A lane ran one scan at a time, and held its place through each wait for an index shard that was down, and then rested. With 30 small shards to a lane, one pass took minutes. | A build was not done in 3 minutes (seed 6007, `39569ab`; three runs at `b750681` had ended so too). The cause was read from the code. | A scan's short last chunk gives up its place before it is sent. | Chaos with 300 shards |

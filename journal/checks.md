@@ -82,7 +82,7 @@ About one term in a thousand that owes a restart begins during a hand-over, when
 | `transport/fork_test.go`, and the fork in `detour_test.go` | `host/fence_test.go` replaces both, and tries more cases. The sender's stamp is held only by the simulation. |
 | `checker/pages.go` | As strict about rows: it demands progress, and every row up to the cursor. It is **looser** about length, for it takes any short page that says it stopped early, however little that examined. So it missed the short pages above. |
 | `TestRefusals` | As strict. Only the numbers of formats changed. |
-| `TestSessionNamesOnlyWhatItMust` | Its successor is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
+| The test of a Go session's tokens | Its successor, `TestASessionNamesItsWritesToTheTableHoweverOld`, is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
 
 A second reader, who had made none of these changes, took the rest. Where a verdict names a fault, that was put in to see the test fail.
 

@@ -152,6 +152,8 @@ type Envelope struct {
 	Leadership *Leadership `protobuf:"bytes,14,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// With a reply: its request was urgent.
 	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// With a large reply to a read: the quota.Account that the receiver charges until it has taken the reply.
+	Account *uint64 `protobuf:"varint,42,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Between the replicas of a shard: the hash of the sender's crash vector.
 	VectorHash uint64 `protobuf:"fixed64,40,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -246,6 +248,13 @@ func (x *Envelope) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Envelope) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
 }
 
 func (x *Envelope) GetVectorHash() uint64 {
@@ -1416,7 +1425,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xed\b\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x98\t\n" +
 	"\bEnvelope\x12&\n" +
 	"\bto_shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\atoShard\x12*\n" +
 	"\n" +
@@ -1426,7 +1435,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x18\x0e \x01(\v2\x1b.ledgerline.wire.LeadershipR\n" +
 	"leadership\x12\x16\n" +
-	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x1f\n" +
+	"\x06urgent\x18) \x01(\bR\x06urgent\x12\x1d\n" +
+	"\aaccount\x18* \x01(\x04H\x01R\aaccount\x88\x01\x01\x12\x1f\n" +
 	"\vvector_hash\x18( \x01(\x06R\n" +
 	"vectorHash\x122\n" +
 	"\x04raft\x18\x04 \x01(\v2\x1c.ledgerline.wire.RaftMessageH\x00R\x04raft\x12;\n" +
@@ -1446,7 +1456,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\fcrash_vector\x18\x0f \x01(\v2\x1c.ledgerline.wire.CrashVectorH\x00R\vcrashVector\x12\x18\n" +
 	"\x06cancel\x18\x10 \x01(\bH\x00R\x06cancel\x121\n" +
 	"\x06detour\x18< \x01(\v2\x17.ledgerline.wire.DetourH\x00R\x06detourB\x06\n" +
-	"\x04body\"\xf8\x01\n" +
+	"\x04bodyB\n" +
+	"\n" +
+	"\b_account\"\xf8\x01\n" +
 	"\x06Detour\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.ledgerline.wire.Detour.KindR\x04kind\x12\x1e\n" +
 	"\x04path\x18\x02 \x03(\rB\n" +

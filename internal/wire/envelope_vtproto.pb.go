@@ -58,6 +58,10 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Leadership = m.Leadership.CloneVT()
 	r.Urgent = m.Urgent
 	r.VectorHash = m.VectorHash
+	if rhs := m.Account; rhs != nil {
+		tmpVal := *rhs
+		r.Account = &tmpVal
+	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -798,6 +802,9 @@ func (this *Envelope) EqualVT(that *Envelope) bool {
 		return false
 	}
 	if this.Urgent != that.Urgent {
+		return false
+	}
+	if p, q := this.Account, that.Account; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2389,6 +2396,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Account != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Account))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -3954,6 +3968,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Urgent {
 		n += 3
 	}
+	if m.Account != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Account))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5475,6 +5492,26 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Account = &v
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)

@@ -96,6 +96,8 @@ var attacks = []attack{
 			c.query(ctx, web, node, secret, fmt.Sprintf(`{"match": {"merchant": %d}, "full": true, "timeout_ms": 60000}`, largeMerchant))
 		})
 	}},
+	{"pipelined_scans_of_large_records", func(c *target, repeat repeater) { c.floodWithScans(repeat, false) }},
+	{"scans_that_a_node_forwards_to_itself", func(c *target, repeat repeater) { c.floodWithScans(repeat, true) }},
 	{"an_admin_asks_for_too_many_shards", func(c *target, repeat repeater) {
 		_, secret := c.key("scratch", api.Grant_ADMIN)
 		table := c.dial(client.Config{TLS: c.anonymous, APIKey: secret}).Table("scratch")
@@ -246,6 +248,19 @@ func (c *target) flood(ctx context.Context, node local.Node, secret string, mess
 			return
 		}
 	}
+}
+
+// floodWithScans asks every node, of which one leads the shard.
+func (c *target) floodWithScans(repeat repeater, forwarded bool) {
+	_, secret := c.key("orders", api.Grant_READ)
+	repeat(len(c.Nodes()), func(ctx context.Context, node local.Node) {
+		scan := &api.NativeRequest{Shard: c.catalog.Tables[0].Ranges[0].Shard, TimeoutMs: 60_000, Scan: &api.ScanRequest{Table: "orders"}}
+		if forwarded {
+			scan.NextHop = c.catalog.Nodes[slices.IndexFunc(c.catalog.Nodes, func(n *api.Node) bool { return n.Name == node.Name })].Id
+		}
+		message, _ := scan.MarshalVT()
+		c.flood(ctx, node, secret, bytes.Repeat(frame(message), 1000))
+	})
 }
 
 func (c *target) web() *http.Client {

@@ -34,6 +34,9 @@ type pacing struct {
 
 var epoch = time.Now()
 
+// Queued returns how many bytes wait to be sent to a peer.
+func (t *Transport) Queued(to api.NodeID) int { return t.peer(to).outbox.Bytes() }
+
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
 func (t *Transport) Send(to api.NodeID, frame []byte, patience time.Duration) {
 	p := t.peer(to)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -22,6 +23,15 @@ const keepBatchBytes = 64 << 10
 
 // A frame that has reached this size is sent at once. Its receiver keeps all of it for as long as it needs any part.
 const fullFrameBytes = 1 << 20
+
+const (
+	// A link is congested, or full, once it has so much to send. At twice the second it would drop frames, Raft's among them.
+	congestedBytes, fullLinkBytes = 2 << 20, 16 << 20
+	// A lane may send so many bytes of answers to reads in each tick, however congested the link. Small reads never wait for it.
+	freeAnswerBytes = 1 << 20
+	// An ordinary page is no larger than this.
+	smallAnswerBytes = 16 << 10
+)
 
 // endpoint is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node, unless that grows large.
@@ -39,6 +49,8 @@ type endpoint struct {
 	batches map[api.NodeID]*batch
 	filled  []*batch
 	local   []*wire.Envelope
+	// answered has the bytes of large answers to reads in this tick, by node.
+	answered map[api.NodeID]int
 }
 
 // batch is the frame that a turn is filling for one node.
@@ -73,7 +85,7 @@ func (d *batch) reset() {
 }
 
 func newEndpoint(h *Host, owner sched.Owner) *endpoint {
-	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}}
+	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
 	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
 	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
@@ -167,7 +179,10 @@ func (p *endpoint) flush() {
 
 func (p *endpoint) takes(e *wire.Envelope) bool { return p.host.endpointOf(e) == p }
 
-func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgent bool) {
+func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgent bool, held []*quota.Reservation) {
+	for _, memory := range held {
+		memory.Release()
+	}
 	for _, e := range envelopes {
 		if p.takes(e) && isUrgent(e) == urgent {
 			p.receive(from, e)
@@ -189,6 +204,31 @@ func (p *endpoint) receive(from api.NodeID, e *wire.Envelope) {
 	}
 }
 
+// congested reports whether reads for a node must wait, since their answers would only pile up.
+func (p *endpoint) congested(node api.NodeID) bool {
+	return p.answered[node] > freeAnswerBytes && p.queued(node) > congestedBytes
+}
+
+func (p *endpoint) queued(node api.NodeID) int {
+	if node == p.host.cfg.Node {
+		return 0
+	}
+	return p.host.cfg.Queued(node)
+}
+
+// meter counts the answer to a read if it is large, and has its receiver charge it. One page may
+// answer thousands of queries at once, without waiting for the link. So on a full link it gives way to a refusal.
+func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
+	switch size := answer.SizeVT(); {
+	case size <= smallAnswerBytes:
+	case p.queued(to) > fullLinkBytes:
+		answer.Body = noRoomFor(answer)
+	default:
+		answer.Account = new(account)
+		p.answered[to] += size
+	}
+}
+
 func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 	var req *shard.Request
 	req = shard.NewRequest(e.GetRequest(), shard.Address{Node: from, Shard: e.FromShard}, p.host.deadline(e.GetRequest()), func(reply *wire.Reply) {
@@ -198,6 +238,9 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
 		answer.Urgent = req.Priority() == wire.Urgent
 		answer.Leadership = req.Leadership // A refusal may rest on an outdated state too.
+		if req.ReadsForClient() {
+			p.meter(from, answer, req.Account)
+		}
 		p.Send(from, answer)
 	})
 	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -57,9 +58,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
-	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool {
-		return req.Account != 0 && cfg.Memory.Light(quota.Account(req.Account))
-	}}
+	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool { return w.light(req.Account) }}
 	if arrival.Write {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}
@@ -113,13 +112,35 @@ func (h *Host) distribute(from api.NodeID, envelopes []*wire.Envelope) {
 			h.dropped.Add(1)
 			continue
 		}
+		forUrgent, forPlain := p.chargeAnswers(left, true), p.chargeAnswers(left, false)
 		if urgent {
-			p.lane.PostUrgent(func() { p.receiveAll(from, left, true) })
+			p.lane.PostUrgent(func() { p.receiveAll(from, left, true, forUrgent) })
 		}
 		if plain {
-			p.lane.Post(func() { p.receiveAll(from, left, false) })
+			p.lane.Post(func() { p.receiveAll(from, left, false, forPlain) })
 		}
 	}
+}
+
+// chargeAnswers charges the large answers to reads among a lane's urgent envelopes, or its others, until it takes them.
+// A lane that is held up may be owed thousands, so one whose account has no room gives way to a refusal.
+func (p *endpoint) chargeAnswers(envelopes []*wire.Envelope, urgent bool) (held []*quota.Reservation) {
+	for _, e := range envelopes {
+		if e.Account == nil || !p.takes(e) || isUrgent(e) != urgent {
+			continue
+		}
+		if memory := new(p.host.cfg.Memory.For(quota.Account(*e.Account))); memory.Grow(e.SizeVT()) {
+			held = append(held, memory)
+		} else {
+			e.Body = noRoomFor(e)
+		}
+	}
+	return held
+}
+
+// noRoomFor returns what takes the place of an answer.
+func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
+	return &wire.Envelope_Reply{Reply: &wire.Reply{Error: shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))}}
 }
 
 // answerRounds returns the envelopes that are left, with the answers among them if they are for this node.

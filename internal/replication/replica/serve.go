@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -278,6 +279,19 @@ func (e env) ClockDispute() time.Duration { return e.r.set.ClockDispute() }
 func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
+
+func (e env) Share(req *shard.Request, work func()) {
+	share, job := &e.r.set.Lane.Writes, sched.Job{Account: req.Account, Request: req}
+	if req.GetWrite() == nil {
+		share, job.Link = &e.r.set.Lane.Reads, uint32(req.From.Node)
+	}
+	job.Run = func() {
+		if e.current() {
+			work()
+		}
+	}
+	share.Do(job)
+}
 
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
 	return e.r.set.Lane.RestAfter(account, took)

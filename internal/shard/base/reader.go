@@ -24,21 +24,29 @@ func (f follower) Read(req *shard.Request) bool {
 	return req.GetFetch() != nil && f.fetchForToken(req, req.GetFetch())
 }
 
+// serveRead may read some time after its barrier. What it then finds was committed, and so was current at some instant of the call.
 func (l *leader) serveRead(req *shard.Request) {
 	l.term.Barrier(req, func() {
-		if l.table.Dropping {
-			req.Fail(l.dropped())
-			return
-		}
-		switch op := req.Op.(type) {
-		case *wire.Request_Get:
-			l.get(req, op.Get)
-		case *wire.Request_Read:
-			l.readMany(req, op.Read)
-		case *wire.Request_Scan:
-			l.page(req, op.Scan)
-		}
+		l.term.Share(req, func() { l.readNow(req) })
 	})
+}
+
+func (l *leader) readNow(req *shard.Request) {
+	if req.Answered() {
+		return
+	}
+	if l.table.Dropping {
+		req.Fail(l.dropped())
+		return
+	}
+	switch op := req.Op.(type) {
+	case *wire.Request_Get:
+		l.get(req, op.Get)
+	case *wire.Request_Read:
+		l.readMany(req, op.Read)
+	case *wire.Request_Scan:
+		l.page(req, op.Scan)
+	}
 }
 
 func (m *machine) dropped() *api.Error {

@@ -29,7 +29,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
-	// Memory, if set, is what its requests may hold.
+	// Busy is how long a request's work waits for its turn on the lane.
+	Busy time.Duration
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
 	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
@@ -252,6 +253,14 @@ func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) 
 
 // Adopt does nothing at a follower, which never crashes.
 func (e *env) Adopt(*shard.Request) {}
+
+func (e *env) Share(_ *shard.Request, work func()) {
+	if e.Busy > 0 {
+		e.After(e.Busy, work)
+	} else {
+		work()
+	}
+}
 
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 

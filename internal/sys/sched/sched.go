@@ -36,6 +36,9 @@ type Lane struct {
 	offload func(work func())
 	owner   Owner
 
+	// Reads and Writes share its time among those who ask for them.
+	Reads, Writes Share
+
 	posted, urgent queue
 	loop           *Loop
 	// away is set while some goroutine has the lane. Others then leave it alone.
@@ -65,6 +68,7 @@ type Owner interface {
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner, handOff: futex.New()}
+	l.Reads, l.Writes = Share{lane: l, post: l.PostUrgent, limit: readTime}, Share{lane: l, post: l.Post, limit: writeTime}
 	l.nextTimer.Store(math.MaxInt64)
 	p.lanes = append(p.lanes, l)
 	return l
@@ -106,6 +110,7 @@ func (l *Lane) Offload(work, done func()) {
 
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
+	l.Writes.spent = 0
 	worked := l.runUrgent()
 	events, since := l.posted.take()
 	now := l.Now()
@@ -146,6 +151,7 @@ func (l *Lane) Yield() {
 }
 
 func (l *Lane) runUrgent() bool {
+	l.Reads.spent = 0
 	if l.urgent.length.Load() == 0 || l.loop.Postpone != nil && l.loop.Postpone() {
 		return false
 	}

@@ -215,7 +215,7 @@ func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
 
 // readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.
 func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, done func(*wire.ReadReply)) {
-	call := &wire.Request{Op: &wire.Request_Read{Read: read}}
+	call := &wire.Request{Account: req.Account, Op: &wire.Request_Read{Read: read}}
 	s.env.CallFor(req, s.state.Table.Ranges[source].Shard, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
 		switch {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE: // The caller would take that to be said of this shard.

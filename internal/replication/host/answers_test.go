@@ -1,0 +1,82 @@
+package host
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const recordBytes = 400_000
+
+func getFor(account uint64, keyBytes int) *wire.Request {
+	return &wire.Request{Account: account, Op: &wire.Request_Get{Get: &api.GetRequest{Key: make([]byte, keyBytes)}}}
+}
+
+func recordOf(bytes int) *wire.Reply {
+	return &wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: make([]byte, bytes)}}}
+}
+
+// crowded is a site with 8 MB for its clients, whose links have as much to send as the test says.
+func crowded(t *testing.T) (s *site, queued *int) {
+	s, queued = newSite(t), new(int)
+	s.cfg.View = s.cfg.View.Apply(&api.Delta{Version: 2, Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}})
+	s.cfg.Memory, s.cfg.Queued = quota.NewPool(8<<20), func(api.NodeID) int { return *queued }
+	s.restart()
+	return s, queued
+}
+
+// answers has node 2 ask for a record, and returns what is sent back.
+func (s *site) answers(bytes int) *wire.Envelope {
+	s.workers[0].serve = func(_ api.ShardID, req *shard.Request) { req.Reply(recordOf(bytes)) }
+	s.sent = nil
+	s.hears(2, &wire.Envelope{Call: 9, Body: &wire.Envelope_Request{Request: getFor(5, 1)}})
+	s.turns()
+	return s.sent[slices.IndexFunc(s.sent, func(e *wire.Envelope) bool { return e.Call == 9 })]
+}
+
+func TestLargeAnswersDoNotFillALink(t *testing.T) {
+	s, queued := crowded(t)
+	blocked := s.workers[0].lane.Reads.Blocked
+	*queued = congestedBytes + 1
+	for sent := 0; sent <= freeAnswerBytes; sent += recordBytes {
+		if blocked(2) || s.answers(recordBytes).GetAccount() != 5 {
+			t.Fatalf("after %d bytes a read waits, or its answer names no account", sent)
+		}
+	}
+	if !blocked(2) || blocked(3) {
+		t.Error("reads must now wait for the link to node 2, and only for that")
+	}
+	s.now += shard.TickInterval
+	s.turns()
+	if blocked(2) {
+		t.Error("reads wait for as long as others keep the link busy")
+	}
+	*queued = fullLinkBytes + 1
+	if large, small := s.answers(recordBytes).GetReply(), s.answers(100).GetReply(); large.Error.GetCode() != api.Error_OVERLOADED || small.Error != nil {
+		t.Errorf("on a full link a large answer is %v, and a small one %v", large.Error, small.Error)
+	}
+}
+
+func TestAnswersThatWaitForTheirLaneAreCharged(t *testing.T) {
+	s, _ := crowded(t)
+	outcomes := map[api.Error_Code]int{}
+	for range 100 {
+		get := getFor(5, 1)
+		get.NextHop = 2
+		s.Submit(ownShard, get, nil, func(reply *wire.Reply) { outcomes[reply.Error.GetCode()]++ })
+	}
+	s.turns()
+	for _, e := range s.sent {
+		if e.GetRequest().GetGet() != nil {
+			s.hears(2, &wire.Envelope{Call: e.Call, Account: new(uint64(5)), Body: &wire.Envelope_Reply{Reply: recordOf(recordBytes)}})
+		}
+	}
+	s.turns()
+	if kept := outcomes[0]; kept < 10 || kept*recordBytes > 8<<20 || kept+outcomes[api.Error_OVERLOADED] != 100 || s.cfg.Memory.Used() != 0 {
+		t.Errorf("outcomes: %v, and %d bytes are still charged", outcomes, s.cfg.Memory.Used())
+	}
+}

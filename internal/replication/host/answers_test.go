@@ -80,3 +80,22 @@ func TestAnswersThatWaitForTheirLaneAreCharged(t *testing.T) {
 		t.Errorf("outcomes: %v, and %d bytes are still charged", outcomes, s.cfg.Memory.Used())
 	}
 }
+
+func TestLargeRequestsBetweenNodesAreChargedAndDoNotFillALink(t *testing.T) {
+	s, queued := crowded(t)
+	served := 0
+	s.workers[0].serve = func(api.ShardID, *shard.Request) { served++ }
+	for call := range uint64(100) {
+		s.hears(2, &wire.Envelope{Call: call + 1, Body: &wire.Envelope_Request{Request: getFor(5, recordBytes)}})
+	}
+	if s.turns(); served < 10 || served*recordBytes > 8<<20 {
+		t.Errorf("%d requests are kept", served)
+	}
+	*queued, s.sent = fullLinkBytes+1, nil
+	for _, req := range []*wire.Request{getFor(5, recordBytes), getFor(5, 1), getFor(0, recordBytes)} {
+		s.workers[0].Send(2, &wire.Envelope{Body: &wire.Envelope_Request{Request: req}})
+	}
+	if s.workers[0].flush(); len(s.sent) != 2 {
+		t.Errorf("%d requests went on a full link, want the small one and the cluster's own", len(s.sent))
+	}
+}

@@ -30,7 +30,7 @@ const (
 	// A lane may send so many bytes of answers to reads in each tick, however congested the link. Small reads never wait for it.
 	freeAnswerBytes = 1 << 20
 	// An ordinary page is no larger than this.
-	smallAnswerBytes = 16 << 10
+	smallBytes = 16 << 10
 )
 
 // endpoint is a lane with its opening to the world. It gathers a turn's
@@ -121,6 +121,10 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		p.local = append(p.local, e)
 		return
 	}
+	size := e.SizeVT()
+	if size > smallBytes && e.GetRequest().GetAccount() != 0 && p.queued(node) > fullLinkBytes {
+		return // As if it were lost. The room that is left is for the cluster's own work.
+	}
 	d := p.batches[node]
 	if d == nil {
 		d = &batch{node: node}
@@ -134,7 +138,6 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 		p.send(d)
 	}
 	d.patience = min(d.patience, patience)
-	size := e.SizeVT()
 	d.makeRoom(size)
 	d.frame = appendEnvelope(d.frame, e, size)
 }
@@ -220,7 +223,7 @@ func (p *endpoint) queued(node api.NodeID) int {
 // answer thousands of queries at once, without waiting for the link. So on a full link it gives way to a refusal.
 func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
 	switch size := answer.SizeVT(); {
-	case size <= smallAnswerBytes:
+	case size <= smallBytes:
 	case p.queued(to) > fullLinkBytes:
 		answer.Body = noRoomFor(answer)
 	default:
@@ -244,5 +247,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		p.Send(from, answer)
 	})
 	req.Call, req.CallerChecks, req.Memory = e.Call, e.CallerChecks, p.host.cfg.Memory
-	p.serve(e.ToShard, req)
+	if req.Account == 0 || req.Reserve(p.lane.Rand(), e.SizeVT()) {
+		p.serve(e.ToShard, req)
+	}
 }

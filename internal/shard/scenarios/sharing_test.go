@@ -1,12 +1,16 @@
 package scenarios
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestTheWorkForEveryKindOfRequestWaitsForItsTurn(t *testing.T) {
@@ -36,4 +40,43 @@ func TestAPagesChecksAreMadeForItsAccount(t *testing.T) {
 	checks := s.Hold(func(step *shardtest.Step) bool { return sent(check)(step) && step.Request.Account == 7 })
 	s.submit(orders.shard(), &wire.Request{Account: 7, Op: &wire.Request_Query{Query: &api.QueryRequest{Match: doc(`"merchant":1`), Full: true}}})
 	checks.Await()
+}
+
+func TestASpreadValuesPageIsChargedForItsCallsAndSendsFewCopiesOfALargeQuery(t *testing.T) {
+	const width, room = 40, 4 << 20
+	s := begin(t)
+	def := openOrders()
+	def.Shards = width
+	orders := s.ready(def)
+	orders.spread(width).succeeds()
+	s.open("ann", 1).succeeds()
+	s.Run(time.Second)
+	orders.bucket(doc(`"merchant":1`), 0).Memory = quota.NewPool(room)
+	for _, bytes := range []int{1, 300_000} {
+		asked := s.Hold(sent(bucketRead))
+		var pages []*call
+		for i := range 100 {
+			filter := &api.Condition{Field: "note", Op: api.Condition_NE, Value: record.Text(strings.Repeat("x", bytes+i))}
+			pages = append(pages, orders.query(&api.QueryRequest{Filter: []*api.Condition{filter}}))
+		}
+		s.Run(tick)
+		s.expect(asked.Count()*(bytes+4<<10) <= room, "%d calls with %d bytes are under way", asked.Count(), bytes)
+		asked.Release()
+		pages[0].succeeds()
+		pages[99].gets(api.Error_OVERLOADED)
+		s.Run(time.Second)
+	}
+}
+
+func TestAPageIsChargedForItsKeys(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	for i := range 100 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%q`, strings.Repeat("x", 1000)).succeeds()
+	}
+	s.Run(time.Second)
+	orders.shard().Memory = quota.NewPool(64 << 20)
+	s.Hold(barriers(orders.shard()))
+	orders.query(&api.QueryRequest{Limit: 100}).waits(moment)
+	s.expect(orders.shard().Memory.Used() >= 200_000, "%d bytes are charged", orders.shard().Memory.Used())
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -31,6 +32,8 @@ type rounds struct {
 type barrierRound struct {
 	round, index uint64
 	done         func()
+	// req is nil unless done is only for the sake of a client's request.
+	req *shard.Request
 }
 
 func (t *term) Barrier(req *shard.Request, done func()) {
@@ -47,6 +50,9 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		return
 	}
 	t.afterRound(done)
+	if waiting := t.rounds.waiting; req.ReadsForClient() || req.GetWrite() != nil {
+		waiting[len(waiting)-1].req = req
+	}
 }
 
 func (t *term) afterRound(done func()) {
@@ -98,8 +104,10 @@ func (t *term) startRound() {
 }
 
 // tickRounds starts a round if the last one seems lost, or to renew the lease.
+// It forgets the clients' requests that have ended, whose memory nobody is charged for any more.
 func (t *term) tickRounds(now time.Duration) {
 	c := &t.rounds
+	c.waiting = slices.DeleteFunc(c.waiting, func(b barrierRound) bool { return b.req != nil && b.req.Answered() })
 	if t.lease.Wanted(now) || len(c.waiting) > 0 && now-c.sentAt >= roundRetry {
 		t.wantRound()
 	}

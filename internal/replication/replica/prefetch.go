@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -21,6 +22,7 @@ type prefetcher struct {
 }
 
 type prefetch struct {
+	req   *shard.Request
 	since time.Duration
 	start func()
 }
@@ -46,7 +48,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	r.countPlace(req)
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
-	s.prefetcher.waiting = append(s.prefetcher.waiting, prefetch{s.Lane.Now(), func() {
+	s.prefetcher.waiting = append(s.prefetcher.waiting, prefetch{req, s.Lane.Now(), func() {
 		if req.Answered() {
 			return
 		}
@@ -62,6 +64,10 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	}})
 	s.prefetcher.start()
 	return true
+}
+
+func (w *prefetcher) dropEnded() {
+	w.waiting = slices.DeleteFunc(w.waiting, func(p prefetch) bool { return p.req.Answered() })
 }
 
 func (w *prefetcher) start() {

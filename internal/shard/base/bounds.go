@@ -1,7 +1,10 @@
 package base
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -16,6 +19,8 @@ const (
 	commitCopies = 8
 	// maxCharge is within an account's share of the smallest node, so any write can be made on its own.
 	maxCharge = 12 << 20
+	// attemptBytes is what a write takes besides its messages.
+	attemptBytes = 2 << 10
 )
 
 func entriesTooLarge() *api.Error {
@@ -49,4 +54,28 @@ func (w *write) memory(refusal *api.Error) int {
 		return 0
 	}
 	return min(commitCopies*max(w.commit.SizeVT()-len(w.Fields), 0)+len(w.returned), maxCharge)
+}
+
+// sweep sees to it that nothing is kept for a caller who is not charged for it. A request that has ended is forgotten wherever it
+// waits. A write that is under way cannot be, so it is charged anew if its caller has left, or if it is hidden with a large record.
+func (l *leader) sweep() {
+	l.early = slices.DeleteFunc(l.early, (*shard.Request).Answered)
+	for _, h := range l.hidden {
+		h.waiting = slices.DeleteFunc(h.waiting, func(a hiddenAnswer) bool { return a.req != nil && a.req.Answered() })
+		if len(h.commit.GetRecord())+len(h.returned) >= wire.LargeBytes {
+			l.chargeLingering(h.write)
+		}
+	}
+	for key, queue := range l.latches {
+		l.latches[key] = queue[:1+len(slices.DeleteFunc(queue[1:], func(w *write) bool { return w.req.Answered() }))]
+		if w := queue[0]; w.req != nil && w.req.Answered() {
+			l.chargeLingering(w)
+		}
+	}
+}
+
+func (l *leader) chargeLingering(w *write) {
+	if w.lingering == nil {
+		w.lingering = w.req.ChargeBeyond(l.term, attemptBytes+w.WriteRequest.SizeVT()+w.commit.SizeVT()+len(w.returned))
+	}
 }

@@ -23,8 +23,13 @@ import (
 // hidden is a committed change whose invalidation is under way.
 type hidden struct {
 	*write
-	// waiting sends the answers that show the change. Open requests bound it.
-	waiting []func()
+	// waiting has the answers that show the change. Open requests bound it.
+	waiting []hiddenAnswer
+}
+
+type hiddenAnswer struct {
+	req  *shard.Request // nil for the write's own
+	send func()
 }
 
 // preferInvalidation puts an attempt's mark after its commit, if it may be.
@@ -41,7 +46,7 @@ func (w *write) preferInvalidation() {
 
 // hide takes over a write that holds its latch, and whose change has been applied. It calls answer once that may be seen.
 func (l *leader) hide(w *write, answer func()) {
-	h := &hidden{write: w, waiting: []func(){answer}}
+	h := &hidden{write: w, waiting: []hiddenAnswer{{send: answer}}}
 	l.hidden = append(l.hidden, h)
 	l.invalidate(h)
 }
@@ -70,8 +75,8 @@ func (l *leader) invalidate(h *hidden) {
 func (l *leader) reveal(h *hidden) {
 	l.hidden = slices.DeleteFunc(l.hidden, func(other *hidden) bool { return other == h })
 	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
-	for _, send := range h.waiting {
-		send()
+	for _, answer := range h.waiting {
+		answer.send()
 	}
 	l.unlatch(h.write)
 }
@@ -106,7 +111,7 @@ func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows 
 	for _, h := range l.hidden {
 		if shows(h.key) {
 			left++
-			h.waiting = append(h.waiting, send)
+			h.waiting = append(h.waiting, hiddenAnswer{req, send})
 		}
 	}
 	if left == 1 || req.Reserve(l.term.Rand(), reply.SizeVT()) {

@@ -121,6 +121,7 @@ func (l *leader) Tick() {
 	l.rescanIfMended(now)
 	l.trimLog(now)
 	l.forgetAbsent(now)
+	l.sweep()
 	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
+	"weak"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -45,6 +47,7 @@ type Shard struct {
 	follower *replica
 	reader   shard.Reader // the follower's
 	parked   []func()     // calls that wait for an election
+	requests []weak.Pointer[shard.Request]
 }
 
 type replica struct {
@@ -179,6 +182,18 @@ func dump(space kv.Space, prefix []byte) (pairs []string) {
 // Stored returns how many of the leader's keys begin with a byte.
 func (sh *Shard) Stored(prefix byte) int { return len(dump(sh.leader.space, []byte{prefix})) }
 
+// Kept counts the requests that have been answered and are past their deadlines, but are still in memory.
+func (sh *Shard) Kept() (n int) {
+	sh.leader.served = slices.DeleteFunc(sh.leader.served, (*shard.Request).Answered)
+	runtime.GC()
+	for _, p := range sh.requests {
+		if req := p.Value(); req != nil && req.Answered() && req.Deadline < sh.stage.now {
+			n++
+		}
+	}
+	return n
+}
+
 // Report returns what the leader would tell the catalog.
 func (sh *Shard) Report() *wire.Report {
 	report := &wire.Report{}
@@ -212,7 +227,7 @@ func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, resp
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
-	req.Memory = sh.Memory
+	req.Memory, sh.requests = sh.Memory, append(sh.requests, weak.Make(req))
 	sh.stage.after(timeout, func() {
 		switch {
 		case req.Answered():

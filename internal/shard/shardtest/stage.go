@@ -141,6 +141,7 @@ func (s *Stage) next() {
 	}
 	if len(s.timers) > 0 {
 		first := s.timers[0]
+		s.timers[0] = timer{} // for Shard.Kept
 		s.timers, s.now = s.timers[1:], max(s.now, first.at)
 		first.f()
 	}

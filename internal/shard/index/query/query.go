@@ -17,6 +17,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -116,6 +117,15 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	default:
 		s.serveValue(req, q, p)
 	}
+}
+
+// Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
+func (s *Server) Tick() {
+	for _, queue := range s.large {
+		queue.waiting = slices.DeleteFunc(queue.waiting, func(l largeScan) bool { return l.req.Answered() })
+	}
+	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
+	s.dropEndedScans()
 }
 
 // refuse answers a query to a shard that does not serve. If a wait here runs out the query is unavailable, since the index may be ready.

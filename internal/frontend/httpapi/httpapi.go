@@ -33,33 +33,33 @@ type server struct{ backend Backend }
 
 // New returns the handler for all paths under /v1/. Serve it behind [Guard].
 func New(backend Backend) http.Handler {
-	s := server{backend}
+	s, t := server{backend}, newTurns()
 	const table, index = "/v1/tables/{table}", "/v1/tables/{table}/indexes/{index}"
 	mux := http.NewServeMux()
 	for path, handler := range map[string]methods{
-		table + "/put":    {"POST": endpoint(dataTimeout, s.put)},
-		table + "/update": {"POST": endpoint(dataTimeout, s.update)},
-		table + "/delete": {"POST": endpoint(dataTimeout, s.delete)},
-		table + "/get":    {"POST": endpoint(dataTimeout, s.get)},
-		table + "/scan":   {"POST": endpoint(dataTimeout, s.scan)},
-		index + "/query":  {"POST": endpoint(dataTimeout, s.query)},
+		table + "/put":    {"POST": endpoint(t, dataTimeout, s.put)},
+		table + "/update": {"POST": endpoint(t, dataTimeout, s.update)},
+		table + "/delete": {"POST": endpoint(t, dataTimeout, s.delete)},
+		table + "/get":    {"POST": endpoint(t, dataTimeout, s.get)},
+		table + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
+		index + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
 
-		"/v1/status": {"GET": endpoint(dataTimeout, s.status)},
-		"/v1/tables": {"GET": endpoint(dataTimeout, s.listTables)},
+		"/v1/status": {"GET": endpoint(t, dataTimeout, s.status)},
+		"/v1/tables": {"GET": endpoint(t, dataTimeout, s.listTables)},
 		table: {
-			"GET":    endpoint(dataTimeout, s.getTable),
-			"PUT":    endpoint(alterTimeout, s.createTable),
-			"DELETE": endpoint(alterTimeout, s.dropTable),
+			"GET":    endpoint(t, dataTimeout, s.getTable),
+			"PUT":    endpoint(t, alterTimeout, s.createTable),
+			"DELETE": endpoint(t, alterTimeout, s.dropTable),
 		},
-		table + "/indexes": {"GET": endpoint(dataTimeout, s.listIndexes)},
+		table + "/indexes": {"GET": endpoint(t, dataTimeout, s.listIndexes)},
 		index: {
-			"GET":    endpoint(dataTimeout, s.getIndex),
-			"PUT":    endpoint(alterTimeout, s.createIndex),
-			"DELETE": endpoint(alterTimeout, s.dropIndex),
+			"GET":    endpoint(t, dataTimeout, s.getIndex),
+			"PUT":    endpoint(t, alterTimeout, s.createIndex),
+			"DELETE": endpoint(t, alterTimeout, s.dropIndex),
 		},
-		index + "/pause":  {"POST": endpoint(alterTimeout, s.pauseBuild)},
-		index + "/resume": {"POST": endpoint(alterTimeout, s.resumeBuild)},
-		index + "/spread": {"POST": endpoint(alterTimeout, s.spread)},
+		index + "/pause":  {"POST": endpoint(t, alterTimeout, s.pauseBuild)},
+		index + "/resume": {"POST": endpoint(t, alterTimeout, s.resumeBuild)},
+		index + "/spread": {"POST": endpoint(t, alterTimeout, s.spread)},
 	} {
 		mux.Handle(path, handler)
 	}
@@ -79,5 +79,5 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
 	w.Header().Set("Allow", allowed)
-	send(w, http.StatusMethodNotAllowed, describeError(invalid("this path takes only %s", allowed)))
+	send(w, nil, http.StatusMethodNotAllowed, describeError(invalid("this path takes only %s", allowed)))
 }

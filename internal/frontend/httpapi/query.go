@@ -41,6 +41,8 @@ var operators = map[string]api.Condition_Op{
 
 type queryReply struct{ *api.QueryReply }
 
+func (q queryReply) size() int { return page{records: q.Records}.size() }
+
 func (q queryReply) appendJSON(dst []byte) []byte {
 	dst = append(page{q.Records, q.Versions, q.Cursor, q.StoppedEarly}.appendFields(append(dst, '{')), `,"lag_ms":`...)
 	if q.LagMs == nil {

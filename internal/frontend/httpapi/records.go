@@ -43,6 +43,8 @@ type writeReply struct {
 	record  record.Doc
 }
 
+func (r writeReply) size() int { return len(r.record) }
+
 func (r writeReply) appendJSON(dst []byte) []byte {
 	dst = strconv.AppendUint(append(dst, `{"version":`...), uint64(r.version), 10)
 	dst, _ = jsontext.AppendQuote(append(dst, `,"token":`...), r.token) // It fails only for invalid UTF-8.
@@ -94,6 +96,8 @@ type row struct {
 	version api.LSN
 }
 
+func (r row) size() int { return len(r.record) }
+
 func (r row) appendJSON(dst []byte) []byte {
 	dst = r.record.AppendJSON(append(dst, `{"record":`...))
 	if r.version != 0 {
@@ -118,6 +122,13 @@ type page struct {
 	versions     []api.LSN
 	cursor       string
 	stoppedEarly bool
+}
+
+func (p page) size() (bytes int) {
+	for _, doc := range p.records {
+		bytes += len(doc)
+	}
+	return bytes
 }
 
 func (p page) appendJSON(dst []byte) []byte { return append(p.appendFields(append(dst, '{')), '}') }

@@ -50,7 +50,7 @@ func Refuse(w http.ResponseWriter, err error) {
 	if e.RetryAfterMs > 0 {
 		w.Header().Set("Retry-After", strconv.Itoa((int(e.RetryAfterMs)+999)/1000))
 	}
-	send(w, statuses[e.Code], describeError(e))
+	send(w, nil, statuses[e.Code], describeError(e))
 }
 
 // public gives a code of the HTTP contract to an error that has none.
@@ -63,18 +63,24 @@ func public(err error, otherwise api.Error_Code) *api.Error {
 
 // An appender writes itself as JSON. The replies to reads and writes of records do,
 // since reflection and validation took three times as long as their records.
-type appender interface{ appendJSON(dst []byte) []byte }
+type appender interface {
+	appendJSON(dst []byte) []byte
+	// size is that of its records.
+	size() int
+}
+
+var _ = []appender{writeReply{}, row{}, page{}, queryReply{}}
 
 // All replies share these header values.
 var jsonType, noSniffing = []string{"application/json"}, []string{"nosniff"}
 
-func send(w http.ResponseWriter, status int, reply any) {
+func send(w http.ResponseWriter, large turns, status int, reply any) {
 	buffer := bufpool.Pool.Get(usualReplyBytes)
 	defer bufpool.Pool.Put(buffer)
 	var body []byte
 	var err error
 	if a, ok := reply.(appender); ok {
-		body = a.appendJSON((*buffer)[:0])
+		large.do(a.size(), func() { body = a.appendJSON((*buffer)[:0]) })
 	} else if body, err = json.Marshal(reply, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)); err != nil { // A message may quote bad bytes.
 		// The caller sees a lost reply, which claims nothing about a write.
 		panic(http.ErrAbortHandler)

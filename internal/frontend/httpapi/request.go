@@ -53,11 +53,11 @@ func (c common) timeoutMS() uint32 { return c.TimeoutMS }
 
 // endpoint makes a handler from a function of the decoded body.
 func endpoint[Body interface{ timeoutMS() uint32 }, Reply any](
-	usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
+	large turns, usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
 ) http.HandlerFunc {
 	handle := func(r *http.Request) (any, error) {
 		var body Body
-		if err := decode(r, &body); err != nil {
+		if err := decode(r, large, &body); err != nil {
 			return nil, err
 		}
 		inURL, err := timeoutParameter(r)
@@ -77,7 +77,7 @@ func endpoint[Body interface{ timeoutMS() uint32 }, Reply any](
 		if reply, err := handle(r); err != nil {
 			Refuse(w, err)
 		} else {
-			send(w, http.StatusOK, reply)
+			send(w, large, http.StatusOK, reply)
 		}
 	}
 }
@@ -96,7 +96,7 @@ func timeoutParameter(r *http.Request) (uint32, error) {
 
 // decode reads the body as JSON whatever its content type, so that a plain
 // `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
-func decode(r *http.Request, into any) error {
+func decode(r *http.Request, large turns, into any) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, MaxBodyBytes+1))
 	switch {
 	case err != nil:
@@ -115,7 +115,8 @@ func decode(r *http.Request, into any) error {
 			return err
 		}
 	}
-	return explain(json.Unmarshal(text, into, strictly))
+	large.do(len(text), func() { err = json.Unmarshal(text, into, strictly) })
+	return explain(err)
 }
 
 // Drain reads and drops the body of a request that is refused.

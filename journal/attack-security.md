@@ -11,7 +11,7 @@ A figure is the highest resident memory of any node, in MiB, from one run. The b
 | [Large entries into ten paused builds](bug-large-entries-into-a-paused-build.md) | 996 | 257 |
 | [Pauses and resumes of a table with 1 MB of definitions](bug-pauses-copy-the-table.md) | 762 | 216 |
 | [32 unique builds that fail over keys of 2 KB](bug-reports-of-failing-builds.md) | 706 | 457 |
-| [Large entries, in a build with cgo](bug-malloc-keeps-large-blocks.md) | 551 | open: its fix needed C |
+| [Large entries, in a build with cgo](bug-malloc-keeps-large-blocks.md) | 551 | [mended later](bug-malloc-keeps-large-blocks.md) |
 
 ## What held
 

@@ -1,9 +1,13 @@
-# A build with cgo can hold over twice its memory (open)
+# A build with cgo could hold over twice its memory
 
-**How it shows.** Built by plain `go build`, nodes of 256 MiB reached 551 and 591 MiB under loads of large entries that a build without cgo bore in 260.
+**How it showed.** Built by plain `go build`, nodes of 256 MiB reached 551 and 591 MiB under loads of large entries that a build without cgo bore in 260.
 
-**Cause.** With cgo the engine takes its blocks from malloc. Once glibc has freed a large block it raises its threshold for `mmap`, and then keeps such blocks in its arenas.
+**Cause.** With cgo the engine takes its blocks from malloc, and has no setting against that. Once glibc has freed a large block it raises its threshold for `mmap`, and then keeps such blocks in its many arenas.
+And the collector was paced as if the Go heap had all of `--memory`, though the engine's share was outside it.
 
-**What was tried.** One call of `mallopt` fixed the threshold, and the first of those loads then peaked at 322 MiB. We took it out again, since Ledgerline has no C in it. The build to run is the one with `CGO_ENABLED=0`.
+**Fix.** A call of `mallopt` would need C. But glibc also reads those settings from the environment, so such a node first replaces itself with a process that has a fixed threshold and two arenas (`memory/malloc.go`).
+It keeps its process id, and any setting that the operator has made. The collector leaves the engine's share alone. Side by side, three loads of large records peaked at 360, 390 and 426 MiB before, and at 157, 185 and 183 after.
 
-**Tests.** None. The peak varies too much from run to run for an expected failure, and a test of malloc alone would need C.
+**Test.** `TestANodeThatIsBuiltWithCgoHasMallocGiveLargeBlocksBack` holds only that the node has the setting. A short load that we tried stayed within the bound without the fix too.
+
+**Cost.** With cgo, a start takes one more `exec`, and each block of 128 KB or more two system calls. A build without cgo is as it was.

@@ -80,7 +80,7 @@ func PaceCollector(memory int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	pace(cycle{memory: memory})
+	pace(cycle{memory: forRuntime(memory)})
 }
 
 // cycle is the time from one collection to the next.

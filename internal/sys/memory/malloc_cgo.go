@@ -1,0 +1,5 @@
+//go:build cgo && linux && !race
+
+package memory
+
+const usesMalloc = true

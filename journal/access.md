@@ -14,7 +14,7 @@ record, that any key saw every schema, and that nothing said who had dropped a t
 | One signed list, where the highest number wins | Two copies of the CA's folder make two lists with one number, and the loser's revocation is undone. |
 | **Signed lists, where any list counts** | Chosen. They are ordinary X.509 revocation lists, and merge in any order. |
 
-The node that is told tells all others, and saves the lists in its data folder. For the nodes that it misses, each swaps lists with four others at its start and with one every five seconds.
+The node that is told tells all others, and saves the lists in its data folder. For the nodes that it misses, [every link carries the lists](bug-cut-off-node-and-revoked-certificate.md), and each node swaps them with four others at its start.
 A list never goes stale, since a node that is cut off must go on serving. So a node that reaches nobody who knows still accepts the certificate, and the command names such nodes.
 
 Each connection with a certificate repeats its handshake's check once a second. A register of all connections would end them sooner, but would need a hook in each of the

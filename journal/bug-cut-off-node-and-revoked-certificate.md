@@ -1,16 +1,23 @@
-# A node that is cut off accepts a revoked certificate (partly open)
+# A node that is cut off accepts a revoked certificate (a remainder is open)
 
-**How it showed.** The documents admitted it. The harm was greater than they said: a change that a thief kept sending to such a node was made the moment that the node came back, and could create an admin key. So could one under a revoked key.
+**How it showed.** The documents admitted it, but not the harm. Calls that a thief left with such a node were made the moment that the network healed: with a revoked certificate or a revoked key,
+48 of 48 reads and writes of records succeeded. A change of the catalog could create an admin key. `certs revoke` succeeded meanwhile. And an old disk gave a revoked certificate every right until the node's next exchange.
 
 **Cause.** Only the node that took a call judged its credentials, and it asked for news every five seconds.
 
-**What is fixed.** The catalog's leader judges the key or certificate of each change again when it decides it. A node that has reached nobody asks again after 250 ms.
+**Fix.**
+- A request's account names its key or certificate, and the replica that serves it judges that again (`host/credentials.go`). So does the catalog as it decides a change, and each node that is told of a give-up.
+- Revocation lists travel on every link, ahead of its frames (`transport/revocations.go`). A node cannot hear another, and so cannot rejoin or lead, without learning what that knew. This replaces the periodic exchange.
+- `certs revoke` fails, and names them, unless all nodes have saved the list.
+- A node that has rebooted doubts certificates as it does keys, but for `status`, `give-up` and `certs revoke`.
 
-**What cannot be.** Take two histories. In one, the other nodes have died. In the other they are cut off, and have revoked the certificate. The node receives the same in both, however long it waits.
-In the first an operator's certificate must reach `status` and `give-up`, which is the only way on. So in the second the thief's does. Its reach there is what a node can do without a majority.
+**What cannot be fixed.** Take two histories. In one, the other nodes have died. In the other they are cut off, and have revoked the certificate. The node receives the same in both, however long it waits.
+In the first an operator's certificate must reach `status` and `give-up`, which is the only way on. So in the second the thief's does, and after a give-up it has what that node has.
+If the node has not rebooted, the first history also demands that it serves what it can without the others; but then the revocation has failed, and named it.
+A stolen certificate of a node can pose as a peer to it, for the same reason.
 
-**What is left besides.** From the moment that the network heals until its next exchange, the node passes the thief's reads and writes of records on. That is about a second, or up to five if it was cut off together with others.
+**Tests.** `TestNothingComesOfRevokedCredentialsWhenACutHeals`, `TestRevocationsTravelAheadOfFrames`, `TestAReplicaJudgesCredentialsAgain`, `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestANodeTakesNoGiveUpForRevokedCredentials`.
+`TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the remainder as an expected failure.
 
-**Tests.** `TestTheCatalogMakesNoChangeForRevokedCredentials` and `TestAChangeNamesItsCertificateToTheCatalog`. `TestANodeThatHasReachedNobodyRefusesARevokedCertificate` is expected to fail.
-
-**Cost.** A field in the request for a change.
+**Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.
+A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down.

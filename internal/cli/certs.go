@@ -132,8 +132,9 @@ func revokeCertsCommand() *cobra.Command {
 		Use:   "revoke SERIAL...",
 		Short: "Revoke certificates for good, also on connections that are open",
 		Long: `Adds certificates to revoked.crl in the --certs directory, which must have the CA's key,
-and gives that to the nodes. It works while the catalog is down. A node that does
-not answer gets the list from the others when it is back. It is safe to repeat.
+and gives that to the nodes. It works while the catalog is down, and succeeds once
+every node has saved the list. Otherwise it fails and names the others, which get the
+list from the first node that they hear. It is safe to repeat.
 
 A node whose certificate is revoked is cut off until it is given a new one.
 The serial numbers are shown by "ledgerline certs list".`,
@@ -159,12 +160,11 @@ The serial numbers are shown by "ledgerline certs list".`,
 		if err != nil {
 			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
 		}
-		return r.show(reply, func() {
-			r.say("Revoked on %d nodes.", reply.NodesTold)
-			if len(reply.Unreached) > 0 {
-				r.say("Not reached: %s. Each accepts the certificate until it reaches a node that has the list.", list(reply.Unreached))
-			}
-		})
+		if len(reply.Unreached) > 0 {
+			return fmt.Errorf("it is revoked on %d nodes, but %s may accept the certificate until the news gets there; run this again then",
+				reply.NodesTold, list(reply.Unreached))
+		}
+		return r.show(reply, func() { r.say("Revoked on %d nodes.", reply.NodesTold) })
 	})
 }
 

@@ -47,11 +47,11 @@ func (a audited) Verify(ctx context.Context, req *api.VerifyRequest) (*api.Verif
 }
 
 // record makes a call that needs the admin right on a table. A caller who lacks that is only noted as
-// refused, so it cannot write to the log as fast as it likes.
+// refused, so it cannot write to the log as fast as it likes. The call authorizes again.
 func record[Request, Reply any](ctx context.Context, s *Server, table, action, detail string,
 	call func(context.Context, Request) (*Reply, error), req Request,
 ) (*Reply, error) {
-	if _, _, err := s.authorize(ctx, table, api.Grant_ADMIN); err != nil {
+	if _, _, err := s.authorizeRescue(ctx, table, api.Grant_ADMIN); err != nil {
 		return nil, err
 	}
 	topic := audit.Schemas

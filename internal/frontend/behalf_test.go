@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -70,6 +71,8 @@ func TestAChangeNamesItsCertificateToTheCatalog(t *testing.T) {
 	host := &callingHost{calls: make(chan heldCall, 1)}
 	s.Attach(Backend{Host: host})
 	ctx := context.WithValue(s.withCaller(t.Context(), certs.Admin, ""), originKey{}, origin{certificate: &x509.Certificate{SerialNumber: big.NewInt(0xabc)}})
+	account, _ := accountOf(ctx, host.View(), 1<<63|5)
+	ctx = quota.NewContext(ctx, account)
 	go func() {
 		_, _ = admin{Server: s}.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "t"}})
 	}()
@@ -77,7 +80,31 @@ func TestAChangeNamesItsCertificateToTheCatalog(t *testing.T) {
 	for call.done(&wire.Reply{}); call.req.GetCatalog().GetAlter() == nil; call.done(&wire.Reply{}) {
 		call = <-host.calls
 	}
-	if got := call.req.GetCatalog().Certificate; got != "abc" {
-		t.Errorf("it names %q", got)
+	if got := quota.Account(call.req.Account); got.Certificate() != quota.OfCertificate("abc") {
+		t.Errorf("it names %x", got)
+	}
+}
+
+type givingUpHost struct {
+	callingHost
+	told bool
+}
+
+func (h *givingUpHost) GiveUp(*wire.Lost) { h.told = true }
+
+func TestANodeTakesNoGiveUpForRevokedCredentials(t *testing.T) {
+	s, _ := startServer(t)
+	host := &givingUpHost{}
+	s.Attach(Backend{Host: host, Judge: func(req *wire.Request) *api.Error {
+		if req.Account == 7 {
+			return api.Errorf(api.Error_UNAUTHENTICATED, "revoked")
+		}
+		return nil
+	}})
+	for _, account := range []uint64{7, 8} {
+		_, err := peer{Server: s}.GiveUp(t.Context(), &wire.Lost{Cluster: host.View().Cluster, Account: account})
+		if host.told != (account == 8) || host.told != (err == nil) {
+			t.Errorf("for account %d the host is told: %v, and the caller %v", account, host.told, err)
+		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -36,9 +38,10 @@ func connectionLimits(cfg Config) ingress.Limits {
 
 // admit lets an authenticated caller keep its connection, and returns its account.
 func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quota.Account, *api.Error) {
-	caller, account := callerOf(ctx), conn.Address
-	if key := b.Host.View().APIKeyHashed(caller.KeyHash); key != nil {
-		account = quota.OfKey(key.Id)
+	caller := callerOf(ctx)
+	account, refusal := accountOf(ctx, b.Host.View(), conn.Address)
+	if refusal != nil {
+		return 0, refusal
 	}
 	valid := func() bool {
 		_, refusal := caller.Rights(b.Host.View())
@@ -48,6 +51,20 @@ func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quo
 		return 0, limits.Overloaded("this caller has its share of the node's connections")
 	}
 	return account, nil
+}
+
+// accountOf returns an account that names the caller's credentials, since the shards judge them again by that.
+func accountOf(ctx context.Context, view *topology.View, address quota.Account) (quota.Account, *api.Error) {
+	caller := callerOf(ctx)
+	switch key, cert := view.APIKeyHashed(caller.KeyHash), originOf(ctx).certificate; {
+	case key != nil:
+		return quota.OfKey(key.Id), nil
+	case !caller.Trusted:
+		return 0, api.Errorf(api.Error_UNAUTHENTICATED, "this API key has been revoked")
+	case cert != nil:
+		return quota.OfCertificate(certs.Serial(cert)).At(address), nil
+	}
+	return address, nil
 }
 
 // isStranger is for calls that need no credentials. Without TLS there are none to wait for, so it admits the caller if it can.

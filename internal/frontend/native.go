@@ -30,13 +30,17 @@ func (s *Server) serveNative(conn *transport.ClientConn) {
 }
 
 func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, hello *api.NativeHello) (session native.Config, refusal *api.Error) {
-	b, _, err := s.authorize(ctx, auth.AllTables, api.Grant_NONE)
+	gateway, authorize := hello.Gateway && (s.TLS == nil || certs.RoleOf(conn.TLS) == certs.Node), s.authorize
+	if gateway {
+		authorize = s.authorizeRescue // The replicas judge its callers.
+	}
+	b, _, err := authorize(ctx, auth.AllTables, api.Grant_NONE)
 	if err != nil {
 		return session, shard.AsError(err)
 	}
 	session = native.Config{
 		Host: b.Host, Requests: b.Requests, Memory: s.Memory, Throttle: &s.throttle, Caller: callerOf(ctx),
-		Gateway: hello.Gateway && (s.TLS == nil || certs.RoleOf(conn.TLS) == certs.Node),
+		Gateway: gateway,
 		Refuse:  func(err *api.Error) *api.Error { return s.refuse(ctx, err) },
 	}
 	if session.Gateway {

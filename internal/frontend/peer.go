@@ -76,6 +76,11 @@ func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error)
 	if lost.Cluster != b.Host.View().Cluster {
 		return nil, api.Errorf(api.Error_INVALID, "this node belongs to another cluster")
 	}
+	if b.Judge != nil {
+		if refusal := b.Judge(&wire.Request{Account: lost.Account}); refusal != nil {
+			return nil, refusal
+		}
+	}
 	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
 	b.Host.GiveUp(lost)
 	return &emptypb.Empty{}, nil

@@ -3,13 +3,17 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/audit"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
+	"github.com/ledgerline/ledgerline/internal/replication/host"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // loadCertificates returns the settings for TLS, or nil for a node without it.
@@ -25,6 +29,7 @@ func (n *node) loadCertificates(grpcPort, httpPort port) (serving, dialling *tls
 	}
 	if err := n.certs.Restore(n.Dir); err != nil {
 		n.Log.Warn("the saved revocations are damaged, so the node takes them from its peers", "error", err)
+		n.revocationsLost = true
 	}
 	if err := n.certs.Fit(n.certs.Own()); err != nil {
 		return nil, nil, err
@@ -35,6 +40,28 @@ func (n *node) loadCertificates(grpcPort, httpPort port) (serving, dialling *tls
 		n.Log.Warn("HTTP clients cannot verify this node at the address that it advertises", "error", err)
 	}
 	return n.certs.Serving(), n.certs.Dialling(), nil
+}
+
+func (n *node) isRevoked(account quota.Account) bool {
+	return n.certs != nil && n.certs.Revoked(account)
+}
+
+func (n *node) credentials() *host.Credentials {
+	if n.certs == nil {
+		return nil
+	}
+	return &host.Credentials{Revoked: n.isRevoked, CatalogAnswers: n.catalogAnswers.Load, Lost: n.revocationsLost}
+}
+
+func (n *node) saveRevocations() error {
+	if n.certs == nil {
+		return nil
+	}
+	err := n.certs.Save(n.Dir)
+	if errors.Is(err, syscall.ENOSPC) {
+		n.diskSpace.DropBallast()
+	}
+	return err
 }
 
 // startSecurity starts the goroutines that write the audit log and keep certificates current.

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -45,16 +44,27 @@ func (s *secured) shows(t *testing.T, node int) string {
 
 // startApart starts a cluster, and gives its operator a copy of the CA's directory. So
 // the nodes, which have the original, can learn of a revocation only over the network.
-func startApart(t *testing.T) (s *secured, revoke func(node int, serial string) string) {
-	s = &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}
-	return s, func(node int, serial string) string {
+func startApart(t *testing.T, cfg local.Config) (s *secured, revoke func(node int, serial string) *command) {
+	cfg.TLS = true
+	s = &secured{Cluster: localtest.Start(t, cfg)}
+	s.anonymous = s.TLS()
+	s.anonymous.Certificates = nil
+	return s, func(node int, serial string) *command {
 		dir := t.TempDir()
 		for _, name := range []string{"ca.crt", "ca.key", "admin.crt", "admin.key"} {
 			must(t, os.Link(filepath.Join(s.CertsDir(), name), filepath.Join(dir, name)))
 		}
 		must(t, os.CopyFS(filepath.Join(dir, "issued"), os.DirFS(filepath.Join(s.CertsDir(), "issued"))))
-		return run(t, localtest.Binary(t), "certs", "revoke", serial, "--certs", dir, "--addr", s.Addresses()[node], "--timeout", "1m").succeeds(t)
+		return run(t, localtest.Binary(t), "certs", "revoke", serial, "--certs", dir, "--addr", s.Addresses()[node], "--timeout", "1m")
 	}
+}
+
+// newAdmin makes an admin's certificate.
+func (s *secured) newAdmin(t *testing.T, name string) (config *tls.Config, serial string) {
+	s.certs(t, "admin", name)
+	config, err := client.LoadTLS(filepath.Join(s.CertsDir(), "admins", name))
+	must(t, err)
+	return config, certs.Serial(config.Certificates[0].Leaf)
 }
 
 type handshakeMessage interface {
@@ -82,7 +92,7 @@ func ends(t *testing.T, what string, conn net.Conn) {
 
 func TestNodesTakeUpARenewedCertificateAndDropTheOld(t *testing.T) {
 	t.Parallel()
-	s, revoke := startApart(t)
+	s, revoke := startApart(t, local.Config{})
 	c := connect(t, s.Cluster)
 	fill(t, c, "orders", 12)
 	old, stolen := s.shows(t, 0), asNode(t, s.CertsDir())
@@ -106,7 +116,7 @@ func TestNodesTakeUpARenewedCertificateAndDropTheOld(t *testing.T) {
 	if !welcome.Accepted {
 		t.Fatal("the old certificate stopped working before it was revoked")
 	}
-	revoke(0, old)
+	revoke(0, old).succeeds(t)
 	ends(t, "a peer's connection", raw)
 	for i := range s.Nodes() {
 		if code, _ := s.http(stolen, i, "GET /debug/pprof/", ""); code != 0 {
@@ -124,11 +134,8 @@ func TestNodesTakeUpARenewedCertificateAndDropTheOld(t *testing.T) {
 
 func TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown(t *testing.T) {
 	t.Parallel()
-	s, revoke := startApart(t)
-	s.certs(t, "admin", "alice")
-	alice, err := client.LoadTLS(filepath.Join(s.CertsDir(), "admins", "alice"))
-	must(t, err)
-	serial := certs.Serial(alice.Certificates[0].Leaf)
+	s, revoke := startApart(t, local.Config{})
+	alice, serial := s.newAdmin(t, "alice")
 	s.Kill(1)
 	s.Kill(2)
 
@@ -142,9 +149,7 @@ func TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown(t *testing.T) {
 	_, err = api.NewAdminClient(calls).Catalog(t.Context(), &api.CatalogRequest{})
 	must(t, err)
 
-	if said := revoke(0, serial); !strings.Contains(said, "Revoked on 1 nodes") || !strings.Contains(said, s.Nodes()[2].Name) {
-		t.Errorf("it says:\n%s", said)
-	}
+	revoke(0, serial).refuses(t, "revoked on 1 nodes, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
 	if _, err := api.NewAdminClient(calls).Catalog(t.Context(), &api.CatalogRequest{}); err == nil {
 		t.Error("a call on an open connection is answered")
 	}

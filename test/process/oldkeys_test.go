@@ -1,8 +1,6 @@
 package process
 
 import (
-	"crypto/tls"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,11 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/network/certs"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
@@ -68,31 +63,4 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	s.Kill(2)
 	restart(t, s.Cluster, 2)
 	eventually(t, "the good key to work on the node alone", func() bool { return ask(good) == http.StatusOK })
-}
-
-// No fix is possible: the node sees the same as if nothing had been revoked, and must then let an operator in.
-func TestANodeThatHasReachedNobodyRefusesARevokedCertificate(t *testing.T) {
-	t.Parallel()
-	s, revoke := startApart(t)
-	s.certs(t, "admin", "alice")
-	alice, err := client.LoadTLS(filepath.Join(s.CertsDir(), "admins", "alice"))
-	must(t, err)
-	s.Kill(2)
-	revoke(0, certs.Serial(alice.Certificates[0].Leaf))
-	s.Kill(0)
-	s.Kill(1)
-	restart(t, s.Cluster, 2)
-	serves := func(config *tls.Config) bool {
-		code, _ := s.http(config, 2, "GET /metrics", "")
-		return code == http.StatusOK
-	}
-	eventually(t, "the node to serve", func() bool { return serves(s.TLS()) })
-	var broken error
-	if serves(alice) {
-		broken = errors.New("a revoked certificate is served")
-	}
-	xfail.Known(t, "a node that is cut off accepts a revoked certificate", broken)
-
-	restart(t, s.Cluster, 0)
-	eventually(t, "the node to refuse it once it reaches another", func() bool { return !serves(alice) })
 }

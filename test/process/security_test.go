@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,8 +59,18 @@ func TestSecurity(t *testing.T) {
 }
 
 func (s *secured) cli(t *testing.T, args ...string) string {
+	return strings.TrimSpace(run(t, s.command(t, args...)...).succeeds(t))
+}
+
+// command returns an operator's command line. A flag among the arguments overrides the usual one.
+func (s *secured) command(t *testing.T, args ...string) []string {
 	argv := append([]string{localtest.Binary(t)}, args...)
-	return strings.TrimSpace(run(t, append(argv, "--addr", s.Addresses()[0], "--certs", s.CertsDir(), "--timeout", "1m")...).succeeds(t))
+	for flag, value := range map[string]string{"--addr": s.Addresses()[0], "--certs": s.CertsDir(), "--timeout": "1m"} {
+		if !slices.Contains(args, flag) {
+			argv = append(argv, flag, value)
+		}
+	}
+	return argv
 }
 
 func (s *secured) client(t *testing.T, key string) *client.Client {

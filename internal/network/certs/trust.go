@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // ListFile is the name of a file of revocation lists.
@@ -41,6 +43,8 @@ type revocations struct {
 	// the ones before it, so there are several only if the CA's directory has been copied.
 	lists   []*x509.RevocationList
 	serials map[string]bool
+	// accounts has the same certificates, as requests name them.
+	accounts map[quota.Account]bool
 }
 
 // RefusedError says that a caller has passed the CA's check, or shown no certificate, but is refused.
@@ -97,8 +101,13 @@ func (t *trust) isRevoked(cert *x509.Certificate) bool {
 	return len(serials) > 0 && serials[Serial(cert)]
 }
 
-// Revoked reports whether the certificate with a serial number is on a revocation list.
-func (t *trust) Revoked(serial string) bool { return t.revoked.Load().serials[serial] }
+// Revoked reports whether an account is that of a certificate on a revocation list.
+func (t *trust) Revoked(account quota.Account) bool {
+	return t.revoked.Load().accounts[account.Certificate()]
+}
+
+// CountRevoked never falls.
+func (t *trust) CountRevoked() int { return len(t.revoked.Load().serials) }
 
 // Lists returns the revocation lists, in PEM.
 func (t *trust) Lists() (text []byte) {
@@ -133,6 +142,9 @@ func (t *trust) Learn(text []byte) (news []string, err error) {
 		}
 		lists = append(lists, list)
 	}
+	if len(lists) == len(old.lists) {
+		return nil, nil
+	}
 	next := union(lists)
 	for serial := range next.serials {
 		if !old.serials[serial] {
@@ -149,11 +161,12 @@ func union(lists []*x509.RevocationList) *revocations {
 	slices.SortStableFunc(lists, func(a, b *x509.RevocationList) int {
 		return len(b.RevokedCertificateEntries) - len(a.RevokedCertificateEntries)
 	})
-	all := &revocations{serials: map[string]bool{}}
+	all := &revocations{serials: map[string]bool{}, accounts: map[quota.Account]bool{}}
 	for _, list := range lists {
 		before := len(all.serials)
 		for _, entry := range list.RevokedCertificateEntries {
-			all.serials[entry.SerialNumber.Text(16)] = true
+			serial := entry.SerialNumber.Text(16)
+			all.serials[serial], all.accounts[quota.OfCertificate(serial)] = true, true
 		}
 		if len(all.serials) > before {
 			all.lists = append(all.lists, list)

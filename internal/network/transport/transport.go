@@ -7,6 +7,7 @@
 //   - a frame comes from the node that it is said to come from, and goes only to
 //     the store that the catalog lists for the node that it was sent to;
 //   - the frames that arrive from a peer do so in order, also across connections;
+//   - a frame arrives after the revocations that its sender knew of;
 //   - it is told at once when a connection breaks or cannot be made.
 //
 // A peer is dialled when there is something to send, and hung up on when there
@@ -44,6 +45,8 @@ type Transport struct {
 	crew    *stopper.Crew
 	refused func(from net.Addr, err error)
 	self    atomic.Pointer[wire.Identity]
+	// revocations is nil without TLS.
+	revocations Revocations
 	// host is set once, before ready is closed.
 	host    Host
 	ready   chan struct{}

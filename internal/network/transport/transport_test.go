@@ -33,6 +33,7 @@ type end struct {
 
 	view         atomic.Pointer[topology.View]
 	disconnected atomic.Int64
+	revoked      revoked
 	mu           sync.Mutex
 	received     []uint64
 }
@@ -86,6 +87,7 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 	}
 	e := &end{node: node, Transport: transport}
 	e.knows()
+	e.Carry(&e.revoked)
 	if cluster != 0 {
 		e.Attach(e)
 	}
@@ -344,4 +346,28 @@ func (t *tunnel) release() {
 	t.mu.Unlock()
 	_ = t.to.(*net.TCPConn).CloseWrite()
 	<-t.ended
+}
+
+// revoked is revocations that are only counted.
+type revoked struct{ count atomic.Int64 }
+
+func (r *revoked) CountRevoked() int { return int(r.count.Load()) }
+func (r *revoked) Lists() []byte     { return bytes.Repeat([]byte("-----"), r.CountRevoked()) }
+
+func (r *revoked) Hear(_ api.NodeID, lists []byte) {
+	r.count.Store(max(r.count.Load(), int64(len(lists)/5)))
+}
+
+func TestRevocationsTravelAheadOfFrames(t *testing.T) {
+	a, b := pair(t, &Dialer{})
+	known, heard := &a.revoked, &b.revoked
+	for number := range uint64(50) {
+		known.count.Store(int64(number))
+		if a.reach(t, b, number); heard.CountRevoked() != int(number) {
+			t.Fatalf("a frame has come with %d revocations of %d", heard.CountRevoked(), number)
+		}
+		if c := a.peer(b.node.Id).current.Load(); number%10 == 0 && c != nil {
+			c.hangUp(io.EOF)
+		}
+	}
 }

@@ -37,6 +37,7 @@ func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 		h.Met(from)
 	}
 	if !foreign {
+		h.noteView(from, frame.Version)
 		return frame.Envelopes
 	}
 	// A catalog answers only those who are of its history.

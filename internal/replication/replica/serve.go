@@ -62,6 +62,12 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 }
 
 func (r *replica) serve(req *shard.Request) {
+	if r.set.Judge != nil {
+		if refusal := r.set.Judge(req.Request); refusal != nil {
+			req.Fail(refusal)
+			return
+		}
+	}
 	if !r.takePlace(req) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return

@@ -44,12 +44,12 @@ func (l *leader) revokeAPIKey(e *edit, name string) *api.Error {
 // refuseRevoked judges a change's credentials again as it is decided. The node that let it in may have been cut off, or
 // the change may have waited, and one change is enough for a thief to make a key of its own.
 func (l *leader) refuseRevoked(r *shard.Request) bool {
-	serial, revoked := r.GetCatalog().GetCertificate(), l.machine.options.Revoked
+	account, revoked := quota.Account(r.Account), l.machine.options.Revoked
 	switch {
-	case quota.Account(r.Account).IsKey() && l.ahead.APIKey(uint32(r.Account)) == nil:
+	case account.IsKey() && l.ahead.APIKey(uint32(r.Account)) == nil:
 		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this API key has been revoked"))
-	case serial != "" && revoked != nil && revoked(serial):
-		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "certificate %s has been revoked", serial))
+	case revoked != nil && revoked(account):
+		r.Fail(api.Errorf(api.Error_UNAUTHENTICATED, "this certificate has been revoked"))
 	default:
 		return false
 	}

@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -45,9 +48,38 @@ func TestRebootedNodesDoNotVouchForEachOthersKeys(t *testing.T) {
 	})
 }
 
+// No fix is possible: both nodes see the same as if all others had died before the drain, and keys must work then.
+func TestANodeThatWasDrainedWhileItWasOffVouchesForNoRevokedKey(t *testing.T) {
+	w := newWorld(t, 4)
+	key := &api.APIKey{Name: "shop", Hash: auth.Hash("secret"), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
+	w.run(5 * time.Second)
+	backup, restored, drained := w.view(), w.nodes[2], w.nodes[3]
+	drained.stop()
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n4"}}))
+	w.run(time.Minute)
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "shop"}}))
+
+	w.leader = silent{}
+	w.nodes[0].stop()
+	w.nodes[1].stop()
+	restored.view, restored.saved, restored.keysConfirmed = backup, backup.Whole(), false
+	restored.restart()
+	drained.restart()
+	w.run(time.Minute)
+	var broken error
+	if restored.keysConfirmed && len(restored.view.APIKeys()) > 0 {
+		broken = errors.New("the node with the old disk accepts the key")
+	}
+	xfail.Known(t, "a node that was drained while it was off vouches for a revoked key", broken)
+
+	w.nodes[0].restart()
+	w.until("both to refuse the key", func() bool { return len(restored.view.APIKeys())+len(drained.view.APIKeys()) == 0 })
+}
+
 func TestTheCatalogMakesNoChangeForRevokedCredentials(t *testing.T) {
 	w := newWorld(t, 3)
-	w.machine.options.Revoked = func(serial string) bool { return serial == "bad" }
+	w.machine.options.Revoked = func(a quota.Account) bool { return a.Certificate() == quota.OfCertificate("bad") }
 	create := func(name string) *wire.CatalogRequest {
 		key := &api.APIKey{Name: name, Hash: auth.Hash(name), Grants: []*api.Grant{{Table: "*", Right: api.Grant_ADMIN}}}
 		return w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}})
@@ -67,12 +99,9 @@ func TestTheCatalogMakesNoChangeForRevokedCredentials(t *testing.T) {
 	w.must(ask(stolen, revoke)) // A repeated try gets its outcome.
 	w.refused(ask(stolen, create("successor")), api.Error_UNAUTHENTICATED)
 
-	byCertificate := create("successor")
-	byCertificate.Certificate = "bad"
-	w.refused(ask(0, byCertificate), api.Error_UNAUTHENTICATED)
+	w.refused(ask(uint64(quota.OfCertificate("bad").At(7)), create("successor")), api.Error_UNAUTHENTICATED)
 	if len(w.view().APIKeys()) > 0 {
 		t.Fatal("the thief has a key")
 	}
-	byCertificate.Certificate = "good"
-	w.must(ask(0, byCertificate))
+	w.must(ask(uint64(quota.OfCertificate("good").At(7)), create("successor")))
 }

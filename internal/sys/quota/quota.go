@@ -29,7 +29,7 @@ const (
 	lightDivisor = 4
 )
 
-// Account is who is charged: an API key, or the address of a caller that has none.
+// Account is who is charged: an API key, a certificate at one address, or the address of a caller that has neither.
 // The zero Account is the cluster's own work.
 type Account uint64
 
@@ -50,6 +50,25 @@ func OfAddress(address netip.Addr) Account {
 	}
 	bytes := address.As16()
 	return Account(xxhash.Sum64(bytes[:]) | 1<<63)
+}
+
+// The account of a certificate has a flag, a hash of the serial number, and below that some bits of the address.
+const certificateFlag, addressBits = 61, 16
+
+// OfCertificate returns the account of whoever shows the certificate with a serial number, at any address.
+func OfCertificate(serial string) Account {
+	return Account(xxhash.Sum64String(serial)>>(64-certificateFlag)|1<<certificateFlag) >> addressBits << addressBits
+}
+
+// At returns a certificate's account at one address.
+func (a Account) At(address Account) Account { return a | address&(1<<addressBits-1) }
+
+// Certificate returns what OfCertificate did, or 0 if the account is not a certificate's.
+func (a Account) Certificate() Account {
+	if a>>certificateFlag != 1 {
+		return 0
+	}
+	return a >> addressBits << addressBits
 }
 
 type accountKey struct{}

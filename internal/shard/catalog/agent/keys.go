@@ -10,20 +10,30 @@ import (
 // A revocation succeeds once every node has saved it. A node that has rebooted may have come back with a disk from
 // before that, so it accepts no API key until it has saved a view as new as one that cannot be so old: that of the catalog's
 // confirmed leader, or of a node whose own keys are not in doubt. No length of silence stands in for those.
+// The revocations of certificates have come ahead of that view (package transport), and are saved too.
 
 type keyDoubt struct {
 	// vouched is the version of such a view, or 0.
 	vouched uint64
 	askAt   time.Duration
 	asked   int
+	saving  bool
 }
 
 func (a *agent) confirmKeys() {
 	d := &a.keys
 	switch {
-	case a.env.KeysConfirmed():
-	case d.vouched != 0 && a.saved >= d.vouched:
+	case a.env.KeysConfirmed(), d.saving:
+	case d.vouched != 0 && a.saved >= d.vouched && a.SaveRevocations == nil:
 		a.env.ConfirmKeys()
+	case d.vouched != 0 && a.saved >= d.vouched:
+		var err error
+		d.saving = true
+		a.env.Offload(func() { err = a.SaveRevocations() }, func() {
+			if d.saving = false; err == nil {
+				a.env.ConfirmKeys()
+			}
+		})
 	case a.env.Now() >= d.askAt:
 		d.askAt = a.env.Now() + retryAfter
 		// The catalog has a start, since a node's answer is its whole view.

@@ -1,0 +1,150 @@
+package process
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/network"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+)
+
+// Thieves leave their calls with a node that is cut off, which tries them again until the network heals.
+func TestNothingComesOfRevokedCredentialsWhenACutHeals(t *testing.T) {
+	t.Parallel()
+	links := network.New()
+	t.Cleanup(links.Close)
+	s, revoke := startApart(t, local.Config{Args: func(i int) []string {
+		proxy, err := links.Proxy(i)
+		must(t, err)
+		return []string{"--peer-proxy", proxy}
+	}})
+	links.SetAddresses(s.Addresses())
+	c := connect(t, s.Cluster)
+	const records = 12
+	fill(t, c, "orders", records)
+	alice, serial := s.newAdmin(t, "alice")
+	key := s.cli(t, "api-key", "create", "stolen", "*:admin")
+	eventually(t, "the key to work", func() bool {
+		code, _ := s.http(s.anonymous, 2, "GET /v1/tables", "", "Authorization", "Bearer "+key)
+		return code == http.StatusOK
+	})
+
+	heal := links.Apply(func(from, to int) (bool, time.Duration) { return from == 2 || to == 2, 0 })
+	run(t, s.command(t, "api-key", "revoke", "stolen", "--timeout", "2s")...)
+	revoking := revoke(0, serial)
+	_ = revoking.wait()
+	for i := range 2 {
+		eventually(t, "the others to refuse the key", func() bool {
+			code, _ := s.http(s.anonymous, i, "GET /v1/tables", "", "Authorization", "Bearer "+key)
+			return code == http.StatusUnauthorized
+		})
+	}
+	// A write that its node had logged as a leader would be one that was made before the news came.
+	eventually(t, "the others to lead every shard", func() bool {
+		for id := range records {
+			if code, _ := s.http(s.TLS(), 0, "POST /v1/tables/orders/put", fmt.Sprintf(`{"record": {"id": %d}}`, id)); code != http.StatusOK {
+				return false
+			}
+		}
+		return true
+	})
+
+	var thieves sync.WaitGroup
+	steal := func(config *tls.Config, call, body string, header ...string) {
+		thieves.Go(func() {
+			if code, text := s.http(config, 2, call, body, header...); code == http.StatusOK {
+				t.Errorf("%s %s with %v: %s", call, body, header[:min(len(header), 1)], text)
+			}
+		})
+	}
+	for id := range records {
+		for call, body := range map[string]string{"put": `{"record": {"id": %d, "email": "thief"}}`, "get": `{"key": {"id": %d}}`} {
+			steal(alice, "POST /v1/tables/orders/"+call, fmt.Sprintf(body, id))
+			steal(s.anonymous, "POST /v1/tables/orders/"+call, fmt.Sprintf(body, id), "Authorization", "Bearer "+key)
+		}
+	}
+	time.Sleep(time.Second)
+	heal()
+	thieves.Wait()
+	for id := range records {
+		var found row
+		if _, err := c.Table("orders").Get(t.Context(), row{ID: id}, &found); err != nil || found.Email != "" {
+			t.Errorf("record %d is %v: %v", id, found, err)
+		}
+	}
+	revoking.refuses(t, s.Nodes()[2].Name+" may accept")
+	eventually(t, "the node to note the revocation", func() bool {
+		noted, _ := filepath.Glob(filepath.Join(s.Nodes()[2].Dir, "audit", "cluster*"))
+		text, _ := os.ReadFile(noted[0])
+		return strings.Contains(string(text), "revoke_certificate")
+	})
+}
+
+func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) {
+	t.Parallel()
+	s, revoke := startApart(t, local.Config{})
+	cluster := status(t, connect(t, s.Cluster)).Cluster
+	alice, serial := s.newAdmin(t, "alice")
+	dir, backup := s.Nodes()[2].Dir, filepath.Join(t.TempDir(), "backup")
+	s.Kill(2)
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	restart(t, s.Cluster, 2)
+	ask := func(config *tls.Config, call string) int {
+		code, _ := s.http(config, 2, call, "")
+		return code
+	}
+	eventually(t, "the node to serve", func() bool { return ask(alice, "GET /metrics") == http.StatusOK })
+	revoke(0, serial).succeeds(t)
+
+	s.Kill(0)
+	s.Kill(1)
+	s.PowerOff(2)
+	must(t, os.RemoveAll(dir))
+	must(t, os.CopyFS(dir, os.DirFS(backup)))
+	restart(t, s.Cluster, 2)
+	eventually(t, "an operator to reach the status", func() bool { return ask(s.TLS(), "GET /v1/status") == http.StatusOK })
+	run(t, s.command(t, "give-up", "nobody", "--accept-data-loss", "--addr", s.Addresses()[2])...).refuses(t, `there is no node "nobody"`)
+	for _, call := range []string{"GET /metrics", "GET /debug/pprof/"} {
+		if code := ask(alice, call); code != http.StatusServiceUnavailable {
+			t.Errorf("%s: got %d", call, code)
+		}
+	}
+	var welcome api.NativeReply
+	s.openFramed(t, 2, framed.FromClient, alice, &api.NativeHello{Cluster: cluster}, &welcome)
+	if welcome.Error.GetCode() != api.Error_UNAVAILABLE {
+		t.Errorf("a framed connection: got %v", welcome.Error)
+	}
+
+	// No fix is possible: the node sees the same as if nothing had been revoked, and must then let an operator in.
+	var broken error
+	if ask(alice, "GET /v1/status") == http.StatusOK {
+		broken = errors.New("a revoked certificate is shown the status")
+	}
+	xfail.Known(t, "a node that reaches nobody who knows of a revocation lets the certificate rescue it", broken)
+
+	restart(t, s.Cluster, 0)
+	eventually(t, "the node to serve", func() bool {
+		if ask(alice, "GET /metrics") == http.StatusOK {
+			t.Fatal("the revoked certificate is served")
+		}
+		return ask(s.TLS(), "GET /metrics") == http.StatusOK
+	})
+	s.Kill(0)
+	s.Kill(2)
+	restart(t, s.Cluster, 2)
+	eventually(t, "the node to serve alone", func() bool { return ask(s.TLS(), "GET /metrics") == http.StatusOK })
+	if code := ask(alice, "GET /v1/status"); code != 0 {
+		t.Errorf("after a restart the revoked certificate gets %d", code)
+	}
+}

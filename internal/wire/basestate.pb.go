@@ -79,7 +79,7 @@ func (Commit_Op) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2, 0}
 }
 
-// BaseCommand is one step in a base shard's log. One field is set.
+// BaseCommand is one step in a base shard's log. One field is set, but a table's first definition may bring an era in `vouch`.
 type BaseCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`

@@ -18,14 +18,17 @@ import (
 //   - The era has a random id, which tokens name. Within an era the history does not fork, so one position
 //     stands for all the earlier ones of its era. A token whose LSN is in another era than it names is of a lost write.
 //
+// A table that follows another of its name begins with an era too. So does any once the catalog has had one, which may have lost such a table.
+//
 // Unlike a timeline, an era does not begin with each leader. So all are kept, and a session's token does not grow with elections.
 // The shard tells by the crash vector, as a unique index does (index/unique/vouch.go).
 
 const (
 	// skippedLSNs is more than a shard can have lost in one era.
 	skippedLSNs = 1 << 32
-	// randomLSNs leaves room for 200,000 eras below 2^53, up to which any reader of JSON keeps a version exact.
-	randomLSNs = 1 << 36
+	// The random part of the nth jump is below randomLSNs / n, so a stale version matches with a chance of at most n / randomLSNs.
+	// That leaves room for 200,000 eras below 2^53, up to which any reader of JSON keeps a version exact.
+	randomLSNs = 1 << 49
 	// termLSNs is more than a leader can have proposed and not yet committed.
 	termLSNs = 1 << 14
 )
@@ -39,13 +42,29 @@ func (l *leader) vouchIfRebooted() {
 	}
 	l.vouching = true
 	v := &wire.Vouch{Vector: vector}
-	if random := l.term.Rand(); l.term.MayHaveForgotten(l.state.Vouched) {
-		v.Era, v.Timeline, v.Skipped = random.Uint64()|1, l.timeline, api.LSN(skippedLSNs+random.Uint64N(randomLSNs))
+	if l.term.MayHaveForgotten(l.state.Vouched) {
+		v = l.drawEra()
+		v.Vector = vector
 	}
 	l.propose(&wire.BaseCommand{Vouch: v}, func(any) { l.vouching = false })
 	if v.Era != 0 {
 		l.beginReconciling()
 	}
+}
+
+func (l *leader) drawEra() *wire.Vouch {
+	random := l.term.Rand()
+	return &wire.Vouch{Era: random.Uint64() | 1, Timeline: l.timeline, Skipped: api.LSN(skippedLSNs + random.Uint64N(jumpRange(len(l.timelines.Eras))))}
+}
+
+func jumpRange(earlierEras int) uint64 { return randomLSNs / uint64(earlierEras+1) }
+
+// firstEra returns what goes with a table's first definition, or nil if no client can have a version from another table of its name.
+func (l *leader) firstEra(table *api.Table) *wire.Vouch {
+	if l.table != nil || len(table.TakenIds) == 0 && l.term.View().History().Era() == 0 {
+		return nil
+	}
+	return l.drawEra()
 }
 
 func (m *machine) vouch(v *wire.Vouch) {

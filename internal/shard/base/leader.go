@@ -157,7 +157,7 @@ func (l *leader) followCatalog() {
 	l.defining = true
 	table = table.CloneVT()
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
-	l.propose(&wire.BaseCommand{Define: table}, func(any) {
+	l.propose(&wire.BaseCommand{Define: table, Vouch: l.firstEra(table)}, func(any) {
 		l.defining = false
 		l.forgetRemovedBuilds()
 		l.serveEarly()

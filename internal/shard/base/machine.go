@@ -186,6 +186,9 @@ func (m *machine) Apply(data []byte) any {
 		}
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
+		if v := c.Vouch; v != nil {
+			m.beginEra(v.Era, v.Timeline, v.Skipped)
+		}
 	case c.Scanned != nil:
 		if b := m.build(c.Scanned.Build); b != nil {
 			scanned := c.Scanned.CloneVT()

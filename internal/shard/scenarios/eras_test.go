@@ -99,13 +99,41 @@ func TestTheVersionOfALostWriteIsNotGivenOutAgain(t *testing.T) {
 			lost := s.put("ann", `"n":2`).version()
 			restore()
 			version := s.put("ann", `"n":3`).version()
-			s.expect(version < 1<<38, "version %d leaves too few that JSON keeps exact", version)
+			s.expect(version < 1<<50, "version %d leaves too few that JSON keeps exact", version)
 
 			stale := putOf("ann", `"n":4`)
 			stale.IfVersion = &lost
 			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
 		})
 	}
+}
+
+func TestAVersionDoesNotPassInTheNextTableOfItsName(t *testing.T) {
+	s := begin(t)
+	for range 3 {
+		old := s.write("ann", under(s.newID(0), putOf("ann", `"n":1`), false)).version()
+		s.createAgain("id")
+		s.write("ann", under(s.newID(0), putOf("ann", `"n":2`), false)).succeeds()
+		s.Run(tick)
+		stale := putOf("ann", `"n":3`)
+		stale.IfVersion = &old
+		s.write("ann", under(s.newID(0), stale, false)).gets(api.Error_CONDITION_FAILED)
+	}
+}
+
+// The catalog no longer knows that there was such a table.
+func TestAVersionOfATableThatARestoreHasLostDoesNotPassInTheNext(t *testing.T) {
+	s := begin(t)
+	lost := s.put("ann", `"n":1`).version()
+	s.BeginCatalogEra()
+	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: s.table.Key, Ranges: s.ranges(0)}
+	s.Publish(s.table)
+	s.Run(tick)
+	token := s.open("ann", 1).token()
+	stale := putOf("ann", `"n":3`)
+	stale.IfVersion = &lost
+	s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
+	s.ready(openOrders()).list(token).shows("ann")
 }
 
 func TestACheckOnReadDoesNotDropTheRowOfALostWritesToken(t *testing.T) {

@@ -101,6 +101,13 @@ func (s *Stage) Publish(table *api.Table) {
 	}
 }
 
+// BeginCatalogEra publishes a catalog that may have been restored.
+func (s *Stage) BeginCatalogEra() {
+	era := &api.Era{Id: s.rand.Uint64() | 1, After: s.view.Version, First: s.view.Version + 1}
+	catalog := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, Eras: []*api.Era{era}}
+	s.view = s.view.Apply(&api.Delta{Cluster: 1, Since: era.After, Version: era.First, Shards: []*api.Shard{catalog}})
+}
+
 // View returns the catalog as last published.
 func (s *Stage) View() *topology.View { return s.view }
 

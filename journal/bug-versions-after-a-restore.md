@@ -18,6 +18,7 @@ That jump had a cap at first, which a give-up or a thousand idle elections reach
 A second reading found a version that came again for certain. Every table began at version 1, so a stale `if_version` passed in the next table of the name: after a drop, or after a restore to before the table was created.
 Such a table now begins with an era (`firstEra`).
 
-**Tests.** `TestAVersionDoesNotPassInTheNextTableOfItsName`, `TestAVersionOfATableThatARestoreHasLostDoesNotPassInTheNext`, `TestJumpsTakeMostOfTheVersions…`, `TestAnAbandonedCommitThatARestoreBringsBack…` and `TestTheVersionOfALostWriteIsNotGivenOutAgain`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
+**Tests.** `TestTheVersionOfALostWriteIsNotGivenOutAgain`, `TestAnAbandonedCommitThatARestoreBringsBackDoesNotPassForALostWrite`, `TestAVersionDoesNotPassInTheNextTableOfItsName`,
+`TestAVersionOfATableThatARestoreHasLostDoesNotPassInTheNext` and `TestJumpsTakeMostOfTheVersionsThatJSONKeepsExactAndNoMore`. The simulation demands it after each loss (`listing.go`), and its planted bug is `versions-given-again`.
 
 **Cost.** After the first election a version takes three bytes. The state has a new field. After the first power cut, and in a table that is created again, a version takes seven or eight bytes, and no longer fits in 32 bits. It stays below 2^53, and so exact in any reader of JSON, for 200,000 power cuts.

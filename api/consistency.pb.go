@@ -97,7 +97,9 @@ type CheckReplicasReply struct {
 	// Those that differ from the majority. They stop answering, and are rebuilt.
 	Differing []NodeID `protobuf:"varint,5,rep,packed,name=differing,proto3" json:"differing,omitempty"`
 	// The checksums differ, and no majority of the voters shares one. Nobody is rebuilt, and the shard refuses requests.
-	NoMajority    bool `protobuf:"varint,6,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	NoMajority bool `protobuf:"varint,6,opt,name=no_majority,json=noMajority,proto3" json:"no_majority,omitempty"`
+	// With no majority: the voters that were not counted, since they are recent copies of one that was.
+	Copies        []NodeID `protobuf:"varint,7,rep,packed,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *CheckReplicasReply) GetNoMajority() bool {
 		return x.NoMajority
 	}
 	return false
+}
+
+func (x *CheckReplicasReply) GetCopies() []NodeID {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
 }
 
 // Consistency is what a shard's consistency checks have found. Times are Unix seconds, or 0 for never.
@@ -263,7 +272,7 @@ const file_api_consistency_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12 \n" +
 	"\x05trust\x18\x03 \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x05trust\"\xd9\x01\n" +
+	"\xca\xf3\x18\x06NodeIDR\x05trust\"\xfd\x01\n" +
 	"\x12CheckReplicasReply\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12&\n" +
@@ -274,7 +283,9 @@ const file_api_consistency_proto_rawDesc = "" +
 	"\tdiffering\x18\x05 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\tdiffering\x12\x1f\n" +
 	"\vno_majority\x18\x06 \x01(\bR\n" +
-	"noMajority\"\xba\x01\n" +
+	"noMajority\x12\"\n" +
+	"\x06copies\x18\a \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06copies\"\xba\x01\n" +
 	"\vConsistency\x12\x1d\n" +
 	"\n" +
 	"checked_at\x18\x01 \x01(\x03R\tcheckedAt\x12(\n" +

@@ -53,6 +53,8 @@ func fromStatus(err error) (_ *api.Error, answered bool) {
 		return api.Errorf(api.Error_UNAUTHENTICATED, "%s", s.Message()), true
 	case codes.PermissionDenied:
 		return api.Errorf(api.Error_FORBIDDEN, "%s", s.Message()), true
+	case codes.DeadlineExceeded: // gRPC's own words would be of its streams.
+		return api.Errorf(api.Error_UNAVAILABLE, "the node did not answer in time"), false
 	}
 	return api.Errorf(api.Error_UNAVAILABLE, "%s", s.Message()), false
 }

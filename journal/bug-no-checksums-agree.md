@@ -12,4 +12,12 @@ The catalog goes on, because it holds no record, and `status` and `give-up` need
 **Tests.** The three in `sim/dispute_test.go`, and the end of `TestALeaderThatDiffersIsRebuilt`. The simulation's operator trusts any replica, and a schedule fails if a dispute stays.
 
 **Cost.** Such a shard is down until a voter returns or an operator acts. After a `trust` it has one copy until the others are rebuilt. The request has a new field.
-A backfill of that shard is not stopped, so `index verify` is due afterwards.
+
+## Found later
+
+- **A backfill went on** from the disputed state, and its entries outlasted the rebuild. Background jobs now wait for the dispute's end (`TestABackfillWaitsForADispute`). What was read before the check is not known to be right, so `index verify` is still due.
+- **No test held that a follower refuses.** `TestAFollowerReadsNothingInADispute` does.
+- **`replicas trust` of a voter that needs a snapshot** waited for a hand-over that could not happen, and ended in gRPC's raw error. It is refused at once, with the reason (`TestAReplicaThatIsOffTheLogCannotBeTrusted`).
+  The Go client now words any administrative call's timeout itself.
+- **Such a voter does not decide, and no rule can let it.** Say that A has a key which B lacks, and the old voter lacks it too. Either A's state was altered, or the key was written after the old voter left and B has lost it.
+  The entries that would tell are gone, and all three states are the same in both histories. So the operator decides.

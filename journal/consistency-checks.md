@@ -59,7 +59,7 @@ Hashing is the lane's background work, as a backfill is: a step of 64 KB off the
 ## What is left
 
 - A replica that is wrong serves until it is found, which may take a day. If it leads meanwhile, it can log writes that rest on its wrong state, and send that state
-  to a new replica. Two such copies outvote the good one.
+  to a new replica. The two then [count as one](bug-copies-outvote.md).
 - A rebuilt replica drops its log too, so until it has caught up it counts as the shard's one lost disk.
 - A bug that all replicas share is invisible here. `index verify` and the history checker are for those.
 

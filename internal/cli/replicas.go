@@ -71,6 +71,7 @@ type shardFinding struct {
 	Differing  []string    `json:"differing"`
 	NoMajority bool        `json:"no_majority"`
 	Absent     []string    `json:"absent"`
+	Copies     []string    `json:"copies,omitzero"`
 }
 
 func replicasVerifyCommand() *cobra.Command {
@@ -147,7 +148,7 @@ func (r *remote) compare(ctx context.Context, view *topology.View, shards []api.
 		c.Shards++
 		c.Bytes += sum.Bytes
 		if sum.Differs() || len(sum.Absent) > 0 {
-			c.Findings = append(c.Findings, shardFinding{shard, named(sum.Differing), sum.NoMajority, named(sum.Absent)})
+			c.Findings = append(c.Findings, shardFinding{shard, named(sum.Differing), sum.NoMajority, named(sum.Absent), named(sum.Copies)})
 		}
 		bar.Set(int64(c.Shards), int64(len(shards)))
 	})
@@ -162,6 +163,9 @@ func (p printer) replicasReport(c replicasReport) {
 		}
 		if f.NoMajority {
 			p.say("Shard %d: the replicas differ and no majority agrees, so none is rebuilt. See `ledgerline replicas trust --help`.", f.Shard)
+		}
+		if len(f.Copies) > 0 {
+			p.say("Shard %d: the replica on %s was not counted, since it is a recent copy of one that it agrees with.", f.Shard, list(f.Copies))
 		}
 		if len(f.Absent) > 0 {
 			p.say("Shard %d: the replica on %s is down or behind, and was not wholly compared.", f.Shard, list(f.Absent))

@@ -209,7 +209,9 @@ type Checksum struct {
 	Sum    uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	Bytes  uint64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Empty if the span reached the end of the shard.
-	Next          []byte `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	// As in Applied.
+	CopiedFrom    []api.ReplicaID `protobuf:"varint,7,rep,packed,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Checksum) GetNext() []byte {
 	return nil
 }
 
+func (x *Checksum) GetCopiedFrom() []api.ReplicaID {
+	if x != nil {
+		return x.CopiedFrom
+	}
+	return nil
+}
+
 var File_internal_wire_consistency_proto protoreflect.FileDescriptor
 
 const file_internal_wire_consistency_proto_rawDesc = "" +
@@ -301,14 +310,16 @@ const file_internal_wire_consistency_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x129\n" +
 	"\x06result\x18\x02 \x01(\v2!.ledgerline.v1.CheckReplicasReplyR\x06result\x12'\n" +
 	"\arebuild\x18\x03 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\arebuild\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x97\x01\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xc7\x01\n" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\x04from\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x16\n" +
 	"\x06missed\x18\x03 \x01(\bR\x06missed\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x12\n" +
-	"\x04next\x18\x06 \x01(\fR\x04nextB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x04next\x18\x06 \x01(\fR\x04next\x12.\n" +
+	"\vcopied_from\x18\a \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
+	"copiedFromB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_consistency_proto_rawDescOnce sync.Once

@@ -112,6 +112,11 @@ func (m *Checksum) CloneVT() *Checksum {
 		copy(tmpBytes, rhs)
 		r.Next = tmpBytes
 	}
+	if rhs := m.CopiedFrom; rhs != nil {
+		tmpContainer := make([]api.ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CopiedFrom = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,6 +235,15 @@ func (this *Checksum) EqualVT(that *Checksum) bool {
 	}
 	if string(this.Next) != string(that.Next) {
 		return false
+	}
+	if len(this.CopiedFrom) != len(that.CopiedFrom) {
+		return false
+	}
+	for i, vx := range this.CopiedFrom {
+		vy := that.CopiedFrom[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -456,6 +470,26 @@ func (m *Checksum) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CopiedFrom) > 0 {
+		var pksize2 int
+		for _, num := range m.CopiedFrom {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.CopiedFrom {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.Next) > 0 {
 		i -= len(m.Next)
 		copy(dAtA[i:], m.Next)
@@ -590,6 +624,13 @@ func (m *Checksum) SizeVT() (n int) {
 	l = len(m.Next)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.CopiedFrom) > 0 {
+		l = 0
+		for _, e := range m.CopiedFrom {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1187,6 +1228,82 @@ func (m *Checksum) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Next = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType == 0 {
+				var v api.ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CopiedFrom = append(m.CopiedFrom, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CopiedFrom) == 0 {
+					m.CopiedFrom = make([]api.ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CopiedFrom = append(m.CopiedFrom, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedFrom", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -765,8 +765,13 @@ type Applied struct {
 	// What the state machine keeps in memory.
 	State []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// What consistency checks have found, and the key below which all voters have agreed since the last one ended.
-	Consistency   *api.Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	CheckCursor   []byte           `protobuf:"bytes,13,opt,name=check_cursor,json=checkCursor,proto3" json:"check_cursor,omitempty"`
+	Consistency *api.Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	CheckCursor []byte           `protobuf:"bytes,13,opt,name=check_cursor,json=checkCursor,proto3" json:"check_cursor,omitempty"`
+	// The replica that stored this. Another finds it only in a snapshot. This field and the next two differ between replicas.
+	Holder api.ReplicaID `protobuf:"varint,14,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The replicas through which the state has been copied since all voters last agreed on all of it, and the key below which they have since.
+	CopiedFrom    []api.ReplicaID `protobuf:"varint,15,rep,packed,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
+	CopyCursor    []byte          `protobuf:"bytes,16,opt,name=copy_cursor,json=copyCursor,proto3" json:"copy_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +844,27 @@ func (x *Applied) GetConsistency() *api.Consistency {
 func (x *Applied) GetCheckCursor() []byte {
 	if x != nil {
 		return x.CheckCursor
+	}
+	return nil
+}
+
+func (x *Applied) GetHolder() api.ReplicaID {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Applied) GetCopiedFrom() []api.ReplicaID {
+	if x != nil {
+		return x.CopiedFrom
+	}
+	return nil
+}
+
+func (x *Applied) GetCopyCursor() []byte {
+	if x != nil {
+		return x.CopyCursor
 	}
 	return nil
 }
@@ -2253,14 +2279,19 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x122\n" +
-	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\"\xe2\x01\n" +
+	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\"\xda\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12,\n" +
 	"\x05group\x18\x03 \x01(\v2\x16.ledgerline.wire.GroupR\x05group\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12<\n" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12!\n" +
-	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\"\xe8\x05\n" +
+	"\fcheck_cursor\x18\r \x01(\fR\vcheckCursor\x12%\n" +
+	"\x06holder\x18\x0e \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06holder\x12.\n" +
+	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
+	"copiedFrom\x12\x1f\n" +
+	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
+	"copyCursor\"\xe8\x05\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +

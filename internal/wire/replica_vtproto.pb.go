@@ -298,6 +298,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.Group = m.Group.CloneVT()
+	r.Holder = m.Holder
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -314,6 +315,16 @@ func (m *Applied) CloneVT() *Applied {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.CheckCursor = tmpBytes
+	}
+	if rhs := m.CopiedFrom; rhs != nil {
+		tmpContainer := make([]api.ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CopiedFrom = tmpContainer
+	}
+	if rhs := m.CopyCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CopyCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1175,6 +1186,21 @@ func (this *Applied) EqualVT(that *Applied) bool {
 		return false
 	}
 	if string(this.CheckCursor) != string(that.CheckCursor) {
+		return false
+	}
+	if this.Holder != that.Holder {
+		return false
+	}
+	if len(this.CopiedFrom) != len(that.CopiedFrom) {
+		return false
+	}
+	for i, vx := range this.CopiedFrom {
+		vy := that.CopiedFrom[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if string(this.CopyCursor) != string(that.CopyCursor) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2594,6 +2620,40 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CopyCursor) > 0 {
+		i -= len(m.CopyCursor)
+		copy(dAtA[i:], m.CopyCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CopyCursor)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.CopiedFrom) > 0 {
+		var pksize2 int
+		for _, num := range m.CopiedFrom {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.CopiedFrom {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.Holder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holder))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.CheckCursor) > 0 {
 		i -= len(m.CheckCursor)
@@ -4259,6 +4319,20 @@ func (m *Applied) SizeVT() (n int) {
 	l = len(m.CheckCursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Holder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Holder))
+	}
+	if len(m.CopiedFrom) > 0 {
+		l = 0
+		for _, e := range m.CopiedFrom {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.CopyCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6686,6 +6760,132 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CheckCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			m.Holder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holder |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType == 0 {
+				var v api.ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.CopiedFrom = append(m.CopiedFrom, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.CopiedFrom) == 0 {
+					m.CopiedFrom = make([]api.ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.CopiedFrom = append(m.CopiedFrom, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedFrom", wireType)
+			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CopyCursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -25,6 +25,7 @@ func (n *nemesis) alterState() (string, func()) {
 	}
 	i := nodes[n.aim.IntN(len(nodes))]
 	n.damaged, n.doubts.lost = time.Now(), name(i)
+	n.checkSpan(shard) // A recent copy then counts as a witness, so that the shard must mend itself unaided.
 	n.ExpectDifference(shard)
 	n.Arm(fmt.Sprintf("intact-state@%d skip", shard), i)
 	// The first answer may be that of a check which began earlier.

@@ -2,18 +2,29 @@ package sim
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // disputed has a leader whose state is altered, and a check that finds no majority. The third replica is down, or altered in another way.
 func disputed(t *testing.T, thirdIsDown bool) *smallDisk {
 	d := withSmallDisk(t, longLog, math.MaxInt)
 	d.write(api.WriteRequest_PUT, 0, 5)
+	return d.dispute(t, thirdIsDown)
+}
+
+func (d *smallDisk) alterLeader() {
 	d.truths[d.shard].altered = true
 	d.leader.process.replicas[d.shard].space.Set(strayKey, []byte{1})
+}
+
+func (d *smallDisk) dispute(t *testing.T, thirdIsDown bool) *smallDisk {
+	d.alterLeader()
 	if thirdIsDown {
 		d.small.crash(false)
 		d.sleep(time.Second)
@@ -80,4 +91,103 @@ func TestAStateInDisputeIsNotCopied(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.servesUnaltered()
+}
+
+// fallOffTheLog keeps the small machine down until it needs a snapshot.
+func (d *smallDisk) fallOffTheLog() {
+	d.write(api.WriteRequest_PUT, 0, 5)
+	d.small.crash(false)
+	d.write(api.WriteRequest_PUT, 0, 200)
+	d.sleep(3 * time.Second)
+}
+
+func TestAStateThatWasCopiedBeforeACheckDoesNotOutvoteTheRightOne(t *testing.T) {
+	d := withSmallDisk(t, shortLog, math.MaxInt)
+	d.fallOffTheLog()
+	d.alterLeader()
+	d.small.boot()
+	d.sleep(10 * time.Second)
+	if d.small.process.replicas[d.shard].space.Committed().Get(strayKey) == nil {
+		t.Fatal("the altered state was not copied")
+	}
+	d.small.crash(true)
+	d.small.boot()
+	d.sleep(5 * time.Second)
+	if reply, err := d.ask(checkRequest(d.shard, nil)); !reply.GetCheckReplicas().GetNoMajority() || d.get(0) == nil {
+		t.Fatalf("the check found %v, %v", reply, err)
+	}
+	if _, err := d.ask(trustRequest(d.shard, d.other.disk.node)); err != nil {
+		t.Fatal(err)
+	}
+	d.servesUnaltered()
+
+	// Once the copies have been compared, they decide again.
+	d.compareReplicas(func(*truth) bool { return true })
+	d.other.process.replicas[d.shard].space.Set(strayKey, []byte{1})
+	if reply, err := d.ask(checkRequest(d.shard, nil)); len(reply.GetCheckReplicas().GetDiffering()) != 1 {
+		t.Fatalf("the check found %v, %v", reply, err)
+	}
+}
+
+func TestAReplicaThatIsOffTheLogCannotBeTrusted(t *testing.T) {
+	d := withSmallDisk(t, shortLog, math.MaxInt)
+	d.fallOffTheLog()
+	d.alterLeader()
+	if reply, err := d.ask(checkRequest(d.shard, nil)); !reply.GetCheckReplicas().GetNoMajority() {
+		t.Fatalf("the check found %v, %v", reply, err)
+	}
+	d.small.boot()
+	d.sleep(10 * time.Second)
+	if _, err := d.ask(trustRequest(d.shard, d.small.disk.node)); !strings.Contains(asRefusal(err).GetMessage(), "too far behind") {
+		t.Fatal(err)
+	}
+	if _, err := d.ask(trustRequest(d.shard, d.other.disk.node)); err != nil {
+		t.Fatal(err)
+	}
+	d.servesUnaltered()
+}
+
+func (d *smallDisk) index() *api.Index {
+	return topology.IndexNamed(d.view.TableNamed(orders), "by_id")
+}
+
+func (d *smallDisk) createIndex() {
+	create := &api.CreateIndex{Name: &api.IndexName{Table: orders, Index: "by_id"}, Definition: &api.IndexDefinition{Partition: []string{"id"}, Shards: 1}}
+	d.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}, nil)
+	d.sleep(5 * time.Second)
+}
+
+func TestABackfillWaitsForADispute(t *testing.T) {
+	d := disputed(t, false)
+	d.createIndex()
+	for _, r := range d.reports() {
+		if scans := r.GetBase().GetScans(); r.Shard == d.shard && r.Term != 0 && (len(scans) != 1 || scans[0].Rows > 0) {
+			t.Fatalf("in a dispute the scans are %v", scans)
+		}
+	}
+	if _, err := d.ask(trustRequest(d.shard, d.leader.disk.node)); err != nil {
+		t.Fatal(err)
+	}
+	d.await("the index", func() bool { return d.index().GetState() == api.Index_READY })
+}
+
+func TestAFollowerReadsNothingInADispute(t *testing.T) {
+	d := withSmallDisk(t, longLog, math.MaxInt)
+	d.createIndex()
+	d.write(api.WriteRequest_PUT, 0, 5)
+	followerAnswers := func() bool {
+		var reply *wire.Reply
+		p, fetch := d.other.process, &wire.Fetch{Build: d.index().Build, Needed: 1}
+		p.do(func() {
+			p.host.Submit(d.shard, &wire.Request{TimeoutMs: 1000, Op: &wire.Request_Fetch{Fetch: fetch}}, nil, func(r *wire.Reply) { reply = r.CloneVT() })
+		})
+		d.await("an answer", func() bool { return reply != nil })
+		return reply.Error == nil
+	}
+	if d.sleep(time.Second); !followerAnswers() {
+		t.Fatal("a follower does not serve a token holder's fetch")
+	}
+	if d.dispute(t, false).sleep(time.Second); followerAnswers() {
+		t.Error("a follower answers from a state that no majority shares")
+	}
 }

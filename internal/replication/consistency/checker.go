@@ -34,6 +34,8 @@ type Leader interface {
 	CaughtUp(replica api.ReplicaID) bool
 	// CanHash is false of a replica that is down, or is being sent a snapshot.
 	CanHash(replica api.ReplicaID) bool
+	// OffLog reports whether a replica lacks entries that the log no longer has.
+	OffLog(replica api.ReplicaID) bool
 	ProposeCheck(command *wire.CheckCommand, applied func())
 	AskChecksum(node api.NodeID, index uint64)
 	Alive(replica api.ReplicaID) bool

@@ -5,6 +5,7 @@
 //  1. The leader logs where the span begins. Every replica hashes it as of that entry (hasher.go).
 //  2. The leader gathers the checksums (checker.go). The one that a majority of the voters share is right,
 //     whether or not it is the leader's own. With no majority nobody is known to be wrong (verdict.go).
+//     A recent copy of another replica adds nothing to it (copies.go).
 //  3. It logs the verdict. A replica that applies a verdict against itself is rebuilt.
 //
 // A shard without such a majority is in dispute. Any copy may be the wrong one, so none answers or is

@@ -18,6 +18,8 @@ func (k *Checker) trust(req *shard.Request) {
 	switch {
 	case !applied.Consistency.GetNoMajority():
 		req.Fail(api.Errorf(api.Error_INVALID, "the replicas of shard %d are not in dispute", k.shard))
+	case at >= 0 && k.leader.OffLog(voters[at].Replica):
+		req.Fail(api.Errorf(api.Error_INVALID, "that node's replica of shard %d is too far behind to be brought up to date without copying another, so it can decide nothing: trust one of the others", k.shard))
 	case at < 0 || voters[at].Replica == applied.Group.Demoted:
 		req.Fail(api.Errorf(api.Error_INVALID, "that node has no replica of shard %d that votes", k.shard))
 	case slices.ContainsFunc(voters, awaited):

@@ -35,8 +35,9 @@ func judge(voters []*api.Member, sums []memberSum) *wire.CheckVerdict {
 	}
 	commonest := slices.MaxFunc(sums, func(a, b memberSum) int { return votes[a.Sum] - votes[b.Sum] })
 	others := slices.DeleteFunc(slices.Clone(sums), func(s memberSum) bool { return s.Sum == commonest.Sum })
-	if len(others) > 0 && votes[commonest.Sum] <= len(voters)/2 {
-		result.NoMajority = true
+	copies := copiesAmong(voters, sums, commonest.Sum)
+	if agreeing := votes[commonest.Sum]; len(others) > 0 && agreeing-len(copies) <= len(voters)-agreeing {
+		result.NoMajority, result.Copies = true, copies
 		return verdict
 	}
 	result.Cursor, result.Bytes = commonest.Next, commonest.Bytes
@@ -47,7 +48,8 @@ func judge(voters []*api.Member, sums []memberSum) *wire.CheckVerdict {
 }
 
 // Record applies a verdict to a shard's cursor and findings. It replaces the findings instead of changing them, since reports carry them.
-func Record(applied *wire.Applied, verdict *wire.CheckVerdict) {
+func Record(applied *wire.Applied, verdict *wire.CheckVerdict, self api.NodeID) {
+	checkCopy(applied, verdict, self)
 	result, found := verdict.Result, cmp.Or(applied.Consistency.CloneVT(), &api.Consistency{})
 	reached := bytes.Compare(verdict.From, applied.CheckCursor) <= 0
 	switch {

@@ -62,12 +62,55 @@ func TestACheckEndsOnlyOnceAllVotersHaveAgreedOnEverySpan(t *testing.T) {
 	} {
 		verdict := judged(3, step.sums)
 		verdict.From, verdict.Result.Cursor, verdict.At = []byte(step.from), []byte(step.next), int64(i)
-		Record(applied, verdict)
+		Record(applied, verdict, 1)
 		if string(applied.CheckCursor) != step.cursor || applied.Consistency.CheckedAt != step.checkedAt {
 			t.Fatalf("after step %d: %v", i, applied)
 		}
 	}
 	if found := applied.Consistency; found.Differences != 1 || len(found.Differing) > 0 {
 		t.Errorf("in the end: %v", found)
+	}
+}
+
+func TestCopiesOfOneStateAreOneWitness(t *testing.T) {
+	type chains map[api.ReplicaID][]api.ReplicaID
+	for _, c := range []struct {
+		sums       string
+		copiedFrom chains
+		noMajority bool
+	}{
+		{"aba", chains{3: {1}}, true},
+		{"aba", chains{1: {9}, 3: {9, 8}}, true},
+		{"aba", chains{3: {2}}, false},
+		{"aba", chains{1: {8}, 3: {9}}, false},
+		{"aaa", chains{2: {1}, 3: {1}}, false},
+		{"abaaa", chains{4: {1}, 5: {1}}, false},
+		{"abbaa", chains{4: {1}}, true},
+	} {
+		var voters []*api.Member
+		var sums []memberSum
+		for i, letter := range c.sums {
+			m := &api.Member{Replica: api.ReplicaID(i + 1), Node: api.NodeID(i + 1)}
+			voters, sums = append(voters, m), append(sums, memberSum{m, &wire.Checksum{Sum: uint64(letter), CopiedFrom: c.copiedFrom[m.Replica]}})
+		}
+		if v := judge(voters, sums); v.Result.NoMajority != c.noMajority {
+			t.Errorf("%s, copied as %v: %v", c.sums, c.copiedFrom, v)
+		}
+	}
+}
+
+func TestACopyIsAWitnessOnceAllOfItHasBeenAgreedOn(t *testing.T) {
+	applied := &wire.Applied{Holder: 2, CheckCursor: []byte("g")}
+	NoteCopy(applied, 1)
+	for i, step := range [][3]string{{"g", "", "aaa"}, {"", "g", "aaa"}, {"g", "", "aa-"}, {"p", "", "aaa"}, {"g", "", "aaa"}} {
+		if NoteCopy(applied, 1); !slices.Equal(applied.CopiedFrom, []api.ReplicaID{2}) {
+			t.Fatalf("before step %d: %v", i, applied)
+		}
+		verdict := judged(3, step[2])
+		verdict.From, verdict.Result.Cursor = []byte(step[0]), []byte(step[1])
+		Record(applied, verdict, 1)
+	}
+	if len(applied.CopiedFrom) > 0 {
+		t.Errorf("in the end: %v", applied)
 	}
 }

@@ -24,6 +24,8 @@ func (t *term) CanHash(id api.ReplicaID) bool {
 	return t.alive(id) && !t.snapshots.Sending(id) && (!t.r.disputed() || !t.needsSnapshot(id))
 }
 
+func (t *term) OffLog(id api.ReplicaID) bool { return id != t.r.id && t.needsSnapshot(id) }
+
 func (t *term) AskChecksum(node api.NodeID, index uint64) {
 	t.r.sendChecksum(node, &wire.Checksum{Index: index})
 }
@@ -57,7 +59,7 @@ func (r *replica) applyCheck(data []byte) *wire.CheckSpan {
 	}
 	if verdict := command.Verdict; verdict != nil {
 		r.hasher.End()
-		consistency.Record(r.applied, verdict)
+		consistency.Record(r.applied, verdict, r.set.Self)
 		if slices.Contains(verdict.Rebuild, r.id) {
 			r.after(0, func() { r.set.Rebuild(r.shard, "its checksum differs from that of the majority") })
 		}
@@ -71,7 +73,7 @@ func (r *replica) beginHashing(span *wire.CheckSpan) {
 	}
 	r.commitToEngine()
 	r.hasher.Begin(span, r.applied.Index, r.space.Snapshot(), r.machine, func(sum *wire.Checksum) {
-		sum.From = r.id
+		sum.From, sum.CopiedFrom = r.id, r.applied.CopiedFrom
 		r.sendChecksum(r.nodeOf(r.leader), sum)
 	})
 }

@@ -30,7 +30,7 @@ func (r *replica) goOnAlone() {
 	plan := r.set.View().Shard(r.shard)
 	if r.applied.Index <= 1 && len(r.applied.Group.Voters) != 1 {
 		r.meta.Founders = &wire.Group{Voters: plan.Members, Index: 1}
-		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
+		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders, Holder: r.id}
 		r.log.Reset(1, 1)
 	}
 	r.log.DropStranded()

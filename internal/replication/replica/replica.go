@@ -74,6 +74,7 @@ func (r *replica) load() {
 		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
 		r.unsaved = true
 	}
+	consistency.NoteCopy(r.applied, r.id)
 	r.machine = r.set.Open(r.shard, r.meta.Kind, r.space, r.applied.State)
 	r.applied.State = nil
 	machine := r.machine

@@ -66,7 +66,7 @@ func checkShard(ctx context.Context, check CheckSpan, shard api.ShardID) (*api.C
 		sum.Bytes += span.Bytes
 		sum.Compared, sum.Absent = union(sum.Compared, span.Compared), union(sum.Absent, span.Absent)
 		sum.Differing, sum.NoMajority = union(sum.Differing, span.Differing), span.NoMajority
-		req.Cursor = span.Cursor
+		sum.Copies, req.Cursor = span.Copies, span.Cursor
 		if len(req.Cursor) == 0 {
 			return sum, nil
 		}

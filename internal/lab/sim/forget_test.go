@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -48,6 +49,9 @@ func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
 	}}
+	if *trace {
+		w.trace = Trace{To: os.Stdout, Shard: api.ShardID(*traceOf)}
+	}
 	for _, f := range adjust {
 		f(&w.settings)
 	}

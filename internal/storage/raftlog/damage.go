@@ -27,6 +27,10 @@ func (s slot) lost() bool { return s.size == 0 }
 // Every start finds a gap again until its segment is dropped.
 func (s *Store) Damage() []error { return s.damage }
 
+// GapsOutlived reports whether some log was summarized after the last gap, and has since been removed.
+// That tells as much about the gap as a log that is still there and not Doubtful.
+func (s *Store) GapsOutlived() bool { return s.outlived }
+
 // DamagedSegment returns the last segment that is known to be damaged, to be treated like one that Excess named.
 func (s *Store) DamagedSegment() (segment uint64, ok bool) {
 	s.mu.Lock()

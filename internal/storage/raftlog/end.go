@@ -109,7 +109,7 @@ func (s *Store) NoteLostEnd() error {
 		l.doubtful = true
 	}
 	last := s.mu.tail
-	s.mu.damagedThrough = last.segment()
+	s.mu.damagedThrough, s.outlived = last.segment(), false
 	return s.goOnAfterLostEnd(last)
 }
 

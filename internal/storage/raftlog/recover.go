@@ -100,7 +100,7 @@ type recovery struct {
 func (r *recovery) gap(format string, args ...any) {
 	s := r.store
 	s.damage = append(s.damage, fmt.Errorf("%w: %s: %s", ErrCorrupt, s.directory.path, fmt.Sprintf(format, args...)))
-	s.mu.damagedThrough, r.endsInGap = r.number, true
+	s.mu.damagedThrough, r.endsInGap, s.outlived = r.number, true, false
 	for _, l := range r.logs {
 		l.passGap()
 	}
@@ -194,6 +194,7 @@ func (r *recovery) replayRecords(b []byte, p position) bool {
 		}
 		if rec.kind == kindRemove {
 			delete(r.logs, rec.log)
+			r.store.outlived = r.store.outlived || !l.doubtful
 		}
 		l.apply(rec, p, b[:size])
 		b, p = b[size:], p+position(size)

@@ -55,6 +55,7 @@ type Store struct {
 	retainBytes  int64
 	shorten      func() bool
 	damage       []error  // what Open found
+	outlived     bool     // see GapsOutlived
 	found        position // where Open found the log to end
 	end          endFile
 

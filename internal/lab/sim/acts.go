@@ -69,7 +69,7 @@ func (w *world) recovers(load *workload) bool {
 	w.heal()
 	w.after(w.upTo(2*time.Second), func() { load.stopped = true })
 	return w.settle("after the faults") && w.await("the clients to finish", func() bool { return load.running == 0 }) && w.settle("after the last write") &&
-		w.compareReplicas(func(t *truth) bool { return t.altered })
+		w.scrub() && w.compareReplicas(func(t *truth) bool { return t.altered })
 }
 
 // beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.

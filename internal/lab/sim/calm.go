@@ -103,9 +103,32 @@ func (l *workload) mustServe(end time.Duration, while string) {
 		if !l.await("a call", func() bool { return last != nil }) {
 			return
 		}
-		// A short change log may not outlast the search for a detour.
-		if fellOff := l.maxLogBytes != 0 && last.Failure == history.IndexNotReady; !last.Answered() && !fellOff {
+		if !last.Answered() && !l.metRebuild(last) {
 			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)
+		}
+	}
+}
+
+// metRebuild reports whether a call was refused for an index that had fallen off a short change log, which may not outlast
+// the search for a detour. The catalog must show that rebuild, though it hears of it later than the index, and ends it sooner.
+func (l *workload) metRebuild(call *history.Op) bool {
+	x := map[string]*shopIndex{users: l.byEmail, orders: l.open}[call.Table]
+	return call.Failure == history.IndexNotReady && l.maxLogBytes != 0 && l.wait(healthyLag, func() bool {
+		built := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
+		return built.State != api.Index_READY || l.readyAt[built.Build] > call.Sent-healthyLag
+	})
+}
+
+// noteReady records when each build was first seen to be ready.
+func (w *world) noteReady() {
+	if w.readyAt == nil {
+		w.readyAt = map[api.BuildID]time.Duration{}
+	}
+	for _, t := range w.view.Tables() {
+		for _, x := range t.Indexes {
+			if x.State == api.Index_READY && w.readyAt[x.Build] == 0 {
+				w.readyAt[x.Build] = w.now
+			}
 		}
 	}
 }

@@ -79,14 +79,32 @@ func (w *world) damageLog() {
 	})
 }
 
-// damageRunningLog ends with a restart, or the damage might lie unseen until another disk is lost.
+// damageRunningLog often leaves the process running, to meet the damage when a follower needs those entries or their segment goes.
 func (w *world) damageRunningLog() {
 	m := w.suspect
 	d := m.disk
 	for range between(w.schedule, 1, 5) {
 		m.flipLogBit(d)
 	}
-	w.strikeLater(w.upTo(longest), func(*disk) {})
+	if w.chance(40) {
+		w.strikeLater(w.upTo(longest), func(*disk) {})
+		return
+	}
+	w.unscrubbed, d.used = m.process, map[api.ReplicaID]bool{}
+	if w.chance(70) { // It then needs old entries.
+		w.othersThan(m)[0].takeAway(w.upTo(longest))
+	}
+}
+
+// scrub restarts a process that has settled without meeting its damage. That must be mended before another disk is lost.
+func (w *world) scrub() bool {
+	p := w.unscrubbed
+	if w.unscrubbed = nil; p == nil || !p.alive() {
+		return true
+	}
+	p.machine.crash(false)
+	p.machine.boot()
+	return w.settle("after the damage was found")
 }
 
 // damageTwoLogs goes beyond one disk at a time. It is done only if every entry that is lost has a copy in some log.

@@ -332,6 +332,7 @@ func (p *process) turn() {
 	if view := p.host.View(); !p.strays() && view.History().Compare(p.view.History()) == topology.Ahead {
 		p.watchFormat(view)
 		p.view = view
+		p.noteReady()
 	}
 	if !p.syncDue {
 		p.syncDue = true

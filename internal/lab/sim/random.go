@@ -54,8 +54,10 @@ func (t *randomTable) startClients() {
 		l.running++
 		t.loop(l.newClient(fmt.Sprint("r", i)))
 	}
-	l.running++
-	l.after(l.upTo(2*time.Second), func() { t.build(l.newClient("builder"), t.Definition(l.rand)) })
+	if l.building {
+		l.running++
+		l.after(l.upTo(2*time.Second), func() { t.build(l.newClient("builder"), t.Definition(l.rand)) })
+	}
 }
 
 func (t *randomTable) loop(c *client) {

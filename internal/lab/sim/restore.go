@@ -41,7 +41,7 @@ func (w *world) maybeDisaster(load *workload) {
 	if strike == nil {
 		return
 	}
-	load.random = nil // Their clients change the catalog, and could not be told that it has forgotten.
+	load.building = false // A builder could not be told that the catalog has forgotten its index.
 	load.startClients()
 	strike(load.startContest())
 	load.stopped = true
@@ -225,7 +225,9 @@ func (w *world) giveUpIndexShard(c *contest) {
 	w.givingUp = true
 	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
 	w.await("the catalog to give replicas up", func() bool { return !w.givingUp })
-	w.sleep(time.Second / 2) // Those that were given up hear of it first, or they would bring the last one up to date.
+	w.sleep(time.Second / 2)                                                     // Those that were given up hear of it first, or they would bring the last one up to date.
+	w.forgetTruths(func(other *api.Shard) bool { return other.GetId() == s.Id }) // The shard has one log again, and is held to it.
+	w.writtenOff = append(w.writtenOff, lost.Replicas...)
 	behind.stranded = 0
 	w.sleep(3 * time.Second)
 }

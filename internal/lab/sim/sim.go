@@ -111,6 +111,8 @@ type world struct {
 	view   *topology.View
 	truths map[api.ShardID]*truth // by shard
 
+	readyAt map[api.BuildID]time.Duration
+
 	releases map[uint64]*release // by store
 
 	operator *client
@@ -129,6 +131,8 @@ type world struct {
 	givingUp, gaveUp bool
 	// rebooted holds the stores that have lost their markers in this act.
 	rebooted []api.NodeID
+	// unscrubbed, unless nil, has damage in its log that its process may never have read.
+	unscrubbed *process
 	// mendable says that all which this act's damage took from one log is in another.
 	mendable bool
 	// onRemoval, unless nil, is called when a shard's leader applies the removal of a member.

@@ -49,11 +49,13 @@ type workload struct {
 	// pestering counts the open queries of deposeUnderLease.
 	pestering int
 	stopped   bool
+	// building says that the random tables get new indexes.
+	building bool
 }
 
 func newWorkload(w *world) *workload {
 	s := w.schedule
-	l := &workload{world: w, userCount: between(s, 2, 8), orderCount: oneOf(s, 3, 8, 24), pause: oneOf[time.Duration](s, 30, 100, 200) * time.Millisecond}
+	l := &workload{world: w, building: true, userCount: between(s, 2, 8), orderCount: oneOf(s, 3, 8, 24), pause: oneOf[time.Duration](s, 30, 100, 200) * time.Millisecond}
 	define := func(table, name string, values int, def *api.IndexDefinition) *shopIndex {
 		def.Shards = uint32(between(s, 1, 3))
 		def.CheckOnRead = s.chance(25)

@@ -21,12 +21,13 @@ const huntSchedules = 20_000
 //
 //	text              what the bug is
 //	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count
+//	by: TEST          the test of this package that is aimed at it, if schedules seldom meet it
 //	in: PATH          starts an edit to that file
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	caught string
-	edits  []*edit
+	caught, by string
+	edits      []*edit
 }
 
 type edit struct {
@@ -59,6 +60,8 @@ func parseBug(text string) (b bug) {
 		switch word {
 		case "caught:":
 			b.caught = rest
+		case "by:":
+			b.by = rest
 		case "in:":
 			e = &edit{path: rest}
 			b.edits = append(b.edits, e)
@@ -97,6 +100,15 @@ func (b bug) plant(t *testing.T) string {
 }
 
 func (b bug) hunt(t *testing.T, overlay string) {
+	if b.by != "" {
+		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+b.by+"$", ".").CombinedOutput()
+		said := regexp.MustCompile(`(?s)--- FAIL: ` + b.by + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
+		if err == nil || said == nil {
+			t.Fatalf("not caught:\n%s", output)
+		}
+		t.Logf("caught by %s: %s", b.by, said[1])
+		return
+	}
 	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "Schedules", ".",
 		"-schedules", fmt.Sprint(huntSchedules), "-failures", "1", "-only", b.caught).CombinedOutput()
 	seed := regexp.MustCompile(`(seed \d+) \(replay`).FindSubmatchIndex(output)

@@ -20,3 +20,20 @@ func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
 		w.fail("a shard was never checked")
 	}
 }
+
+// The stray key is a shard's last, so only a check that goes on through every span finds it.
+func TestACheckReachesTheLastSpan(t *testing.T) {
+	w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
+	load := newWorkload(w)
+	load.createTables()
+	w.rest()
+	load.startClients()
+	w.sleep(time.Second)
+	id, _, followers := w.baseShardWith()
+	w.truths[id].altered, followers[0].process.replicas[id].stray = true, true
+	w.await("the replica to be altered", func() bool { return !followers[0].process.replicas[id].stray })
+	w.recovers(load)
+	if w.sumUp(); w.stats.Differences == 0 {
+		w.fail("a check missed the altered replica of shard %d", id)
+	}
+}

@@ -41,6 +41,13 @@ func TestWhichDisksAreStale(t *testing.T) {
 	if Stale(2, &wire.Lineage{Restarts: live}, &wire.Lineage{Restarts: restartOn(live, 8, 150)}) {
 		t.Error("a replica that has never rebooted, and is only behind, is stale")
 	}
+	if !Stale(1, &wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, &wire.Lineage{Restarts: restartOn(nil, 7, 1000)}) {
+		t.Error("another copy that has forgotten much, but not so late a restart, is not stale")
+	}
+	withoutIt := WithRestart(nil, &wire.Restart{Id: 7, Vector: []*wire.Incarnation{{Replica: 1, Number: givenUp}}}, 100)
+	if Stale(1, &wire.Lineage{Nonces: []uint64{6}}, &wire.Lineage{Restarts: withoutIt}) {
+		t.Error("a replica that was given up is stale, and so would never be told")
+	}
 	if Stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
 		t.Error("a copy of a disk that had never rebooted is stale")
 	}

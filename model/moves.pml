@@ -2,7 +2,8 @@
  * The restart rule (internal/rejoin) while a replica is moved.
  *
  * Of four replicas, NEW starts as a learner and is promoted, and then OUT is removed. A change of
- * the group counts from when it is applied, as in the library. At any moment one thing befalls the group:
+ * the group counts from when it is applied, as in the library. In between the group is joint: a majority is one of the old
+ * voters and of the new. Under -DPLAIN it is any three of the four. At any moment one thing befalls the group:
  *
  *   by default    process TWIN starts from a copy of replica 0's disk, and process 0 goes on beside it.
  *                 The copy is its first disk, or under -DANY_COPY one from any time;
@@ -71,7 +72,17 @@ byte    later = 255; /* what all later leaders began with */
 #define heeds(p, q) (peers(p, q) && inRaft(p) && inRaft(q) && r[p].heard == r[q].heard)
 #endif
 #define counted(p)  (voters(r[p].stage) & ~(r[p].heard -> lost : 0))
-#define backed(p)   majorityOf(r[p].backers, counted(p))
+#ifdef PLAIN
+#define joint(p)    false
+#else
+#define joint(p)    (counted(p) == 15)
+#endif
+#ifdef NO_OLD_MAJORITY
+#define ofBoth(s)   majorityOf(s, voters(2))
+#else
+#define ofBoth(s)   (majorityOf(s, voters(0)) && majorityOf(s, voters(2)))
+#endif
+#define backed(p)   (joint(p) -> ofBoth(r[p].backers) : majorityOf(r[p].backers, counted(p)))
 
 /* This is State.voters. */
 #define group max(self.newest, self.stage)
@@ -83,6 +94,13 @@ byte    later = 255; /* what all later leaders began with */
 #define neverVoted (id(me) == NEW && majorityOf(self.answered, voters(0)))
 #else
 #define neverVoted (id(me) == NEW && group == 0 && !self.promoted && majorityOf(self.answered, voters(0)))
+#endif
+
+/* Four voters can spare an answer, unless they are joint. */
+#ifdef NO_ALL_ANSWERS_WHILE_JOINT
+#define enough (count(asked & ~self.answered) <= (group == 1))
+#else
+#define enough ((asked & ~self.answered) == 0)
 #endif
 
 #define majorityShrinks(p) (count(counted(p)) / 2 < count(voters(r[p].stage)) / 2)
@@ -110,7 +128,7 @@ inline recover(v) {
 
 inline advance() {
   if
-  :: self.phase == recovering && ((asked & ~self.answered) == 0 || neverVoted) ->
+  :: self.phase == recovering && (enough || neverVoted) ->
      enterRaft(me, self.highest); self.phase = catchingUp; self.highest = 0
   :: else
   fi;

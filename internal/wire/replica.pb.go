@@ -463,7 +463,10 @@ type Group struct {
 	// The last few replicas that were removed, voters or not. The catalog may still list them, but none can vote again.
 	Former []api.ReplicaID `protobuf:"varint,8,rep,packed,name=former,proto3" json:"former,omitempty"`
 	// The latest restarts, oldest first. Only the last has its vector.
-	Restarts      []*Restart `protobuf:"bytes,9,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarts []*Restart `protobuf:"bytes,9,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// While one voter takes another's place the group is joint, and these name the two. Otherwise both are 0.
+	Outgoing      api.ReplicaID `protobuf:"varint,10,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Incoming      api.ReplicaID `protobuf:"varint,11,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +562,20 @@ func (x *Group) GetRestarts() []*Restart {
 		return x.Restarts
 	}
 	return nil
+}
+
+func (x *Group) GetOutgoing() api.ReplicaID {
+	if x != nil {
+		return x.Outgoing
+	}
+	return 0
+}
+
+func (x *Group) GetIncoming() api.ReplicaID {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
 }
 
 // Restart is a leader's note that its shard has gone on after two replicas had rebooted, and so perhaps without its latest entries.
@@ -692,8 +709,10 @@ type GroupChange struct {
 	Member           *api.Member            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	PlacementVersion uint64                 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// A membership.Change.
-	Kind          uint32   `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	Restart       *Restart `protobuf:"bytes,4,opt,name=restart,proto3" json:"restart,omitempty"`
+	Kind    uint32   `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Restart *Restart `protobuf:"bytes,4,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The voter whose place a promoted member takes, or 0.
+	Outgoing      api.ReplicaID `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +773,13 @@ func (x *GroupChange) GetRestart() *Restart {
 		return x.Restart
 	}
 	return nil
+}
+
+func (x *GroupChange) GetOutgoing() api.ReplicaID {
+	if x != nil {
+		return x.Outgoing
+	}
+	return 0
 }
 
 // Applied is stored with a replica's keys, in the same batch.
@@ -2230,7 +2256,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
 	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\xff\x02\n" +
+	"vectorHash\"\xd5\x03\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
@@ -2240,7 +2266,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1a\n" +
 	"\bunsealed\x18\a \x01(\bR\bunsealed\x12%\n" +
 	"\x06former\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06former\x124\n" +
-	"\brestarts\x18\t \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\"e\n" +
+	"\brestarts\x18\t \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12)\n" +
+	"\boutgoing\x18\n" +
+	" \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\boutgoing\x12)\n" +
+	"\bincoming\x18\v \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\bincoming\"e\n" +
 	"\aRestart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
@@ -2248,12 +2277,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +
-	"\bharmless\x18\x03 \x01(\bR\bharmless\"\xb1\x01\n" +
+	"\bharmless\x18\x03 \x01(\bR\bharmless\"\xdc\x01\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x122\n" +
-	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\"\xe2\x01\n" +
+	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\x12)\n" +
+	"\boutgoing\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\boutgoing\"\xe2\x01\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12,\n" +

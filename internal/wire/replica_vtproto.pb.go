@@ -158,6 +158,8 @@ func (m *Group) CloneVT() *Group {
 	r.PlacementVersion = m.PlacementVersion
 	r.Demoted = m.Demoted
 	r.Unsealed = m.Unsealed
+	r.Outgoing = m.Outgoing
+	r.Incoming = m.Incoming
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*api.Member, len(rhs))
 		for k, v := range rhs {
@@ -272,6 +274,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	r.PlacementVersion = m.PlacementVersion
 	r.Kind = m.Kind
 	r.Restart = m.Restart.CloneVT()
+	r.Outgoing = m.Outgoing
 	if rhs := m.Member; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Member }); ok {
 			r.Member = vtpb.CloneVT()
@@ -1023,6 +1026,12 @@ func (this *Group) EqualVT(that *Group) bool {
 			}
 		}
 	}
+	if this.Outgoing != that.Outgoing {
+		return false
+	}
+	if this.Incoming != that.Incoming {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1137,6 +1146,9 @@ func (this *GroupChange) EqualVT(that *GroupChange) bool {
 		return false
 	}
 	if !this.Restart.EqualVT(that.Restart) {
+		return false
+	}
+	if this.Outgoing != that.Outgoing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2240,6 +2252,16 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incoming != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Outgoing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Restarts) > 0 {
 		for iNdEx := len(m.Restarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2519,6 +2541,11 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Outgoing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Restart != nil {
 		size, err := m.Restart.MarshalToSizedBufferVT(dAtA[:i])
@@ -4148,6 +4175,12 @@ func (m *Group) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Outgoing != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
+	}
+	if m.Incoming != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4221,6 +4254,9 @@ func (m *GroupChange) SizeVT() (n int) {
 	if m.Restart != nil {
 		l = m.Restart.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Outgoing != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6016,6 +6052,44 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			m.Outgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outgoing |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
+			}
+			m.Incoming = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incoming |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6456,6 +6530,25 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			m.Outgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outgoing |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

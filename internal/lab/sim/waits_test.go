@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -61,27 +60,4 @@ func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 			w.serves("once the machine is back")
 		})
 	}
-}
-
-// The new replica and the one that it relieves stand for the two in one zone.
-func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
-	w, _ := worldWithTables(t, 1, 3)
-	id, _, followers := w.baseShardWith()
-	drained, joiner, promoted := followers[0], w.newMachine(), false
-	w.onPromotion = func(shard api.ShardID, _ *machine) { promoted = promoted || shard == id }
-	joiner.boot()
-	w.await("the newcomer to join", func() bool { return joiner.process != nil })
-	w.drain(drained, time.Hour)
-	w.await("the promotion", func() bool { return promoted })
-	drained.crash(true)
-	joiner.crash(true)
-	w.sleep(shard.DefaultAbsentAfter)
-	var stopped error
-	if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }) {
-		stopped = errors.New("the shard has no leader")
-	}
-	xfail.Known(t, "bug 60", stopped)
-	drained.boot()
-	joiner.boot()
-	w.serves("once the zone is back")
 }

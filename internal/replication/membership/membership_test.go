@@ -23,6 +23,9 @@ func (h health) Absent(id api.ReplicaID) bool     { return slices.Contains(h.abs
 func (h health) GivenUp(id api.ReplicaID) bool    { return slices.Contains(h.givenUp, int(id)) }
 func (h health) WantsToLead(node api.NodeID) bool { return !slices.Contains(h.stopping, int(node)) }
 
+// Zone has nodes 1 and 4 in one zone, 2 and 5 in the next, and so on.
+func (h health) Zone(node api.NodeID) string { return fmt.Sprint(node % 3) }
+
 func members(ids, leaving []int) (all []*api.Member) {
 	for _, id := range ids {
 		all = append(all, &api.Member{Replica: api.ReplicaID(id), Node: api.NodeID(id), Leaving: slices.Contains(leaving, id)})
@@ -31,7 +34,7 @@ func members(ids, leaving []int) (all []*api.Member) {
 }
 
 // TestScripts runs testdata. `group` founds a shard that 1 leads, `plan` gives it a plan,
-// and `run` takes steps until there is none, with some replicas behind, absent, given up or stopping.
+// and `run` takes some steps, or all, with some replicas behind, absent, given up or stopping.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f Facts
@@ -53,19 +56,25 @@ func TestScripts(t *testing.T) {
 				d.ScanArgs(t, "version", &f.Plan.Version)
 			case "run":
 				f.Health = health{list("behind"), list("absent"), list("given-up"), list("stopping")}
-				return run(&f)
+				steps := -1
+				d.MaybeScanArgs(t, "steps", &steps)
+				return run(&f, steps)
 			}
 			return ""
 		})
 	})
 }
 
-func run(f *Facts) string {
+func run(f *Facts, steps int) string {
 	var out strings.Builder
-	for step := f.Next(); step != nil; step = f.Next() {
+	for step := f.Next(); step != nil && steps != 0; step, steps = f.Next(), steps-1 {
 		if m := step.Member.GetReplica(); m != f.Leader {
-			if name := map[Change]string{AddLearner: "add learner", Promote: "promote", Remove: "remove", Demote: "demote"}[Change(step.Kind)]; name != "" {
+			if name := map[Change]string{AddLearner: "add learner", Promote: "promote", Remove: "remove", Demote: "demote"}[Change(step.Kind)]; step.Outgoing != 0 {
+				fmt.Fprintln(&out, name, m, "in the place of", step.Outgoing)
+			} else if name != "" {
 				fmt.Fprintln(&out, name, m)
+			} else if Change(step.Kind) == LeaveJoint {
+				fmt.Fprintln(&out, "leave the joint group")
 			}
 			f.Group = After(f.Group, step, f.Group.Index+1)
 			continue

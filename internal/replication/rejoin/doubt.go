@@ -16,13 +16,9 @@ func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
 	}
-	voters, dropped, doubtful := s.NewestGroup(f).Voting(), s.droppedVoters(f), 0
-	for _, v := range voters {
-		if s.mayBeOld(v.Replica, f) || s.IsGivenUp(v.Replica) || contains(dropped, v.Replica) {
-			doubtful++
-		}
-	}
-	return doubtful > len(voters)/2 || len(voters) == 0
+	group, dropped := s.NewestGroup(f), s.droppedVoters(f)
+	doubtful := func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
+	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0
 }
 
 // LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.

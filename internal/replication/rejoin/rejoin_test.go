@@ -160,6 +160,9 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			if demoted := facts["demoted"]; demoted != "" {
 				p.Group.Demoted = replica(demoted)
 			}
+			if joint := members(facts["joint"]); len(joint) == 2 {
+				p.Group.Outgoing, p.Group.Incoming = joint[0].Replica, joint[1].Replica
+			}
 			for _, m := range members(facts["former"]) {
 				p.Group.Former = append(p.Group.Former, m.Replica)
 			}
@@ -177,7 +180,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
 			p.start.Changes.Removed = []api.ReplicaID{replica(value)}
-		case "version", "removed", "demoted", "sealed", "former", "leaving":
+		case "version", "removed", "demoted", "sealed", "former", "leaving", "joint":
 		default:
 			t.Fatalf("unknown fact %s", key)
 		}

@@ -97,6 +97,8 @@ func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          512 << 10, // backlog.go bounds the sum over the shards.
 		Logger:                    logger,
+		// The library knows only its own way out of a joint group. A term has one change under way at most: see term.changing.
+		DisableConfChangeValidation: true,
 	}
 }
 

@@ -67,6 +67,32 @@ func TestStatusSaysWhenAGiveUpRisksNothing(t *testing.T) {
 	}
 }
 
+// The catalog may not have heard yet that 4 has taken the place of 1.
+func TestAGiveUpDuringAMoveRisksWhatEitherGroupHolds(t *testing.T) {
+	for _, c := range []struct {
+		joining []api.ReplicaID
+		lost    []api.NodeID
+		safe    bool
+	}{
+		{nil, []api.NodeID{2, 3}, false},
+		{nil, []api.NodeID{2, 4}, false},
+		{nil, []api.NodeID{1, 4}, true},
+		{nil, []api.NodeID{1, 2}, true},
+		{[]api.ReplicaID{4}, []api.NodeID{2, 4}, false},
+		{[]api.ReplicaID{4}, []api.NodeID{1, 2}, false},
+		{[]api.ReplicaID{4}, []api.NodeID{1, 4}, true},
+		{[]api.ReplicaID{4}, []api.NodeID{2}, true},
+	} {
+		s := &api.Shard{Joining: c.joining}
+		for i := range 4 {
+			s.Members = append(s.Members, &api.Member{Replica: api.ReplicaID(i + 1), Node: api.NodeID(i + 1), Leaving: i == 0})
+		}
+		if _, safe := survivors(s, &wire.Lost{Nodes: c.lost}); safe != c.safe {
+			t.Errorf("with %v joining, is it safe to give up %v? %v", c.joining, c.lost, safe)
+		}
+	}
+}
+
 func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
 	w := newWorld(t, 3)
 	w.nodes[2].stop()

@@ -1,9 +1,17 @@
-# Bug 60: the loss of a zone during a move stops shards (open)
+# Bug 60: the loss of a zone during a move stopped shards
 
-**How it shows.** A replica moves within its zone, and that zone is lost between the promotion and the removal (`zone_lost_during_a_move_stops_shards`). Nothing is lost, and the shard serves when the zone returns or is given up.
+**How it showed.** A replica moved within its zone, and that zone was lost between the promotion and the removal (`zone_lost_during_a_move_stops_shards`). The shard stopped until the zone returned or was given up.
 
-**The cause.** The shard has four voters then, and two of them are in that zone.
+**The cause.** The shard had four voters then, and two of them in that zone. Removing first leaves two voters, and the loss of either's zone stops the shard. So no order of single steps will do.
 
-**What was tried.** Only argument, so far. Removing first leaves two voters, and the loss of either's zone stops the shard. So no order of single steps will do. Joint consensus would, but every count of a majority in the restart rule, and three models, assume one set of voters.
+**The fix.** Joint consensus. The promotion names the voter that it relieves, by choice one of the same zone. Until one of the two is removed, a majority is one of the old three and of the new three.
+That adds just one majority to those of four voters: the two that stay. So the restart rule needed only two changes. It spares no answer in a joint group, and two old disks there are in doubt.
 
-**The test.** `TestAShardOutlivesAZoneInTheMiddleOfAMove` is an expected failure.
+Raft leaves a joint group only for its new voters. To end one in any other way the leader steps down first, so that nothing is committed under voters that were never logged.
+
+Two siblings crowded a zone as well. Of two voters that were leaving, the wrong one could go first. And a demoted voter that returned just as it had been replaced was promoted before it was removed.
+
+**The tests.** `TestAShardOutlivesAZoneInTheMiddleOfAMove`, at each step, and `TestAJointGroupGoesBackToItsOldVoters`. The scripts `joint` and `demoted-voter-that-was-replaced` of `membership`, and two scenarios of `rejoin`.
+`model/moves.pml` now has a joint group. It loses a write if the old voters are not counted, or if an answer is spared.
+
+**The cost.** Two fields in a group, in format 3. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,37 +68,51 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 	}
 }
 
-// The plan changes while the group is joint, so that it has to end in another way than Raft's own.
-func TestAJointGroupEndsWhenItsMoveIsCalledOff(t *testing.T) {
-	for seed := range uint64(4) {
+// The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,
+// under which the leader must commit nothing.
+func TestAJointGroupGoesBackToItsOldVoters(t *testing.T) {
+	for seed := range uint64(3) {
 		w, load := worldWithTables(t, seed, 3)
-		id, from, followers := w.baseShardWith()
-		if seed%2 == 0 {
-			from = followers[0]
-		}
+		id, leader, followers := w.baseShardWith()
 		load.startClients()
-		var newcomer *machine
-		w.atStepOfMove(id, from, 2, func(to *machine) {
-			newcomer = to
-			for _, m := range w.machines {
-				m.parted = id
+		var newcomer api.NodeID
+		w.atStepOfMove(id, followers[0], 2, func(to *machine) {
+			newcomer, followers[1].parted = to.disk.node, id
+			to.crash(true)
+		})
+		w.await("the catalog to give the new replica up", func() bool {
+			return slices.ContainsFunc(w.view.Shard(id).Members, func(m *api.Member) bool { return m.Node == newcomer && m.Leaving })
+		})
+		if group := w.groupOf(id); !group.Joint() {
+			t.Fatalf("the group is not joint: %v", group)
+		}
+		var term api.Term
+		w.onRemoval = func(shard api.ShardID, by *machine, _ api.ReplicaID) {
+			if shard == id {
+				leader, term = by, w.termOf(id)
 			}
-		})
-		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: from.String()}}, nil)
-		w.drain(newcomer, time.Hour)
-		w.sleep(5 * time.Second)
-		if !w.groupOf(id).Joint() {
-			t.Fatalf("the group is not joint: %v", w.groupOf(id))
 		}
-		for _, m := range w.machines {
-			m.parted = 0
-		}
-		w.await("the shard to be back on its three machines", func() bool {
-			group, plan := w.groupOf(id), w.view.Shard(id)
-			return len(plan.Members) == 3 && len(group.Voters) == 3 && !group.Joint() && !slices.ContainsFunc(plan.Members, func(m *api.Member) bool {
-				return m.Node == newcomer.disk.node || membership.Find(group.Voters, m.Replica) == nil
-			})
-		})
+		followers[1].parted = 0
+		w.await("the removal to be sealed", func() bool { return term != 0 && !w.groupOf(id).Joint() && !w.groupOf(id).Unsealed })
 		w.serves("after the move was called off")
+		if group := w.groupOf(id); len(group.Voters) != 3 || slices.ContainsFunc(group.Voters, func(v *api.Member) bool { return v.Node == newcomer }) {
+			t.Errorf("the group is %v", group)
+		}
+		if w.termOf(id) == term {
+			t.Errorf("%s has led on through a group that was never logged", leader)
+		}
 	}
+}
+
+func (w *world) termOf(id api.ShardID) (term api.Term) {
+	for _, p := range w.processes() {
+		for _, l := range p.logs.Logs()[1:] {
+			meta := &wire.ReplicaMeta{}
+			if wire.MustDecode(meta, l.Meta()); meta.Shard == id {
+				stored, _, _ := l.HardState()
+				term = max(term, api.Term(stored))
+			}
+		}
+	}
+	return term
 }

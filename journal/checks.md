@@ -16,6 +16,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `68c0214` | 270107 | 33 | 1,672,610 | held, by the unchanged check |
 | `29162ab` | 270108 | 33 | 1,640,388 | held, by the unchanged check |
 | `b3fbdee` | 270109 | 33 | 1,633,300 | held, by the unchanged check |
+| `a8517e6` | 270201 | 33 | 1,490,291 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -82,7 +83,7 @@ About one term in a thousand that owes a restart begins during a hand-over, when
 | `transport/fork_test.go`, and the fork in `detour_test.go` | `host/fence_test.go` replaces both, and tries more cases. The sender's stamp is held only by the simulation. |
 | `checker/pages.go` | As strict about rows: it demands progress, and every row up to the cursor. It is **looser** about length, for it takes any short page that says it stopped early, however little that examined. So it missed the short pages above. |
 | `TestRefusals` | As strict. Only the numbers of formats changed. |
-| `TestSessionNamesOnlyWhatItMust` | Its successor is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
+| The test of a Go session's tokens | Its successor, `TestASessionNamesItsWritesToTheTableHoweverOld`, is stricter. It demands the token of an old write, which the former let a small lag stand in for. |
 
 A second reader, who had made none of these changes, took the rest. Where a verdict names a fault, that was put in to see the test fail.
 

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// atStepOfMove moves one replica of a shard to a new machine, and calls act when the leader applies the nth change of the group.
+// The first adds the learner, the second promotes it, and the fourth removes the old replica. The third and fifth are seals.
+func (w *world) atStepOfMove(id api.ShardID, from *machine, n int, act func(to *machine)) {
+	to, steps := w.newMachine(), 0
+	to.boot()
+	w.await("the newcomer to join", func() bool { return to.process != nil })
+	w.onChange = func(shard api.ShardID, _ *machine, _ *wire.GroupChange) {
+		if shard == id {
+			if steps++; steps == n {
+				w.after(0, func() { act(to) })
+			}
+		}
+	}
+	w.drain(from, time.Hour)
+	w.await("the step", func() bool { return steps >= n })
+	w.sleep(time.Millisecond)
+	w.onChange = nil
+}
+
+func (w *world) groupOf(id api.ShardID) *wire.Group {
+	newest := &wire.Group{}
+	for _, p := range w.processes() {
+		if _, group, _ := p.stored(id); group.GetIndex() > newest.Index {
+			newest = group
+		}
+	}
+	return newest
+}
+
+// The new replica and the one that it relieves stand for the two in one zone.
+func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
+	for step := 1; step <= 5; step++ {
+		for _, leaderMoves := range []bool{false, true} {
+			w, load := worldWithTables(t, uint64(step), 3)
+			id, from, followers := w.baseShardWith()
+			if !leaderMoves {
+				from = followers[0]
+			}
+			load.startClients()
+			var zone []*machine
+			w.atStepOfMove(id, from, step, func(to *machine) {
+				zone = []*machine{from, to}
+				from.crash(true)
+				to.crash(true)
+			})
+			w.sleep(2 * time.Second)
+			for _, s := range w.view.Shards() {
+				if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 }) {
+					t.Fatalf("two seconds after its zone was lost at step %d, shard %d has no leader", step, s.Id)
+				}
+			}
+			for _, m := range zone {
+				m.boot()
+			}
+			w.serves("once the zone is back")
+		}
+	}
+}
+
+// The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,
+// under which the leader must commit nothing.
+func TestAJointGroupGoesBackToItsOldVoters(t *testing.T) {
+	for seed := range uint64(3) {
+		w, load := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		load.startClients()
+		var newcomer api.NodeID
+		w.atStepOfMove(id, followers[0], 2, func(to *machine) {
+			newcomer, followers[1].parted = to.disk.node, id
+			to.crash(true)
+		})
+		w.await("the catalog to give the new replica up", func() bool {
+			return slices.ContainsFunc(w.view.Shard(id).Members, func(m *api.Member) bool { return m.Node == newcomer && m.Leaving })
+		})
+		if group := w.groupOf(id); !group.Joint() {
+			t.Fatalf("the group is not joint: %v", group)
+		}
+		var term api.Term
+		w.onRemoval = func(shard api.ShardID, by *machine, _ api.ReplicaID) {
+			if shard == id {
+				leader, term = by, w.termOf(id)
+			}
+		}
+		followers[1].parted = 0
+		w.await("the removal to be sealed", func() bool { return term != 0 && !w.groupOf(id).Joint() && !w.groupOf(id).Unsealed })
+		w.serves("after the move was called off")
+		if group := w.groupOf(id); len(group.Voters) != 3 || slices.ContainsFunc(group.Voters, func(v *api.Member) bool { return v.Node == newcomer }) {
+			t.Errorf("the group is %v", group)
+		}
+		if w.termOf(id) == term {
+			t.Errorf("%s has led on through a group that was never logged", leader)
+		}
+	}
+}
+
+func (w *world) termOf(id api.ShardID) (term api.Term) {
+	for _, p := range w.processes() {
+		for _, l := range p.logs.Logs()[1:] {
+			meta := &wire.ReplicaMeta{}
+			if wire.MustDecode(meta, l.Meta()); meta.Shard == id {
+				stored, _, _ := l.HardState()
+				term = max(term, api.Term(stored))
+			}
+		}
+	}
+	return term
+}

@@ -1,17 +1,28 @@
-# Open: slow nodes refuse the ids that a right caller draws itself
+# Slow nodes refused the ids that a right caller draws itself
 
-**How it shows.** Most nodes' clocks are over 15 s slow, and a caller with a right clock gives its own `request_id`. The write is `invalid`.
+**How it showed.** Most nodes' clocks were over 15 s slow, and a caller with a right clock gave its own `request_id`. The write was `invalid`.
 
 **Cause.** To a shard that is the same as right nodes and a fast caller. If it took a fast caller's ids and later forgot them, it would refuse right callers when that time came.
 
-**What is mended.** The refusal names [a time that will do](bug-39-clocks-set-right.md), and our clients, commands and nodes draw again by it. Half of the clocks being slow refuses nobody.
+**Fix.** Results are kept for ten minutes anyway, so an id that is less far ahead has passed by when it expires. A shard now takes an id that any node's clock agrees with, up to five minutes ahead of the cluster's time.
+It holds back the expiry of times that are so near, whatever the retention. Safety reads no clock, as before.
 
-**What was considered,** and not built.
+**Tests.** `TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow`, `TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing`, `TestOneClockThatIsAheadIsBelievedOnlyForMinutes`.
 
-| | Why not |
-|---|---|
-| Take every id | One fast caller then has all right callers refused. |
-| Judge by the latest of the nodes' clocks | One fast machine that runs a node and an application brings back bug 38. |
-| Keep each early id until its time has come | That is unbounded, and a dropped table can hand on only spans. So a fast caller would have right ones refused in the next table of the name. |
+**Cost.** If it is the one node and its caller that are fast, and their table is dropped and created again within those minutes, the new table refuses callers' own ids of the times that the old one took.
 
-**Test.** `TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow`, marked as expected to fail.
+## Open: what no store of bounded size can do
+
+Ids are random, so telling any n that were used from fresh ones takes some bits for each. A store of bounded size must therefore forget ids, and must then refuse fresh ones of their times, or let a late try take effect twice.
+It cannot ask the caller either, who may send one id again at any time. Three cases follow.
+
+| The nodes see | If they took the id | |
+|---|---|---|
+| Callers and a few nodes that are far ahead | Those may be the wrong ones. Their ids would have to be kept until that time comes, which is any number for any time. | Most nodes are over five minutes slow. |
+| Callers that are ahead of every node | The same, but for the first ten minutes. A drop ends even those, since it frees the table's disk and hands on only spans. Any one caller with a wrong clock could then have right ones refused. | All nodes are over 15 s slow. |
+| Ids of times that they have forgotten | It may be a late try of a write that was made. Clocks that were fast and are put right look like right ones that are set back. | [All clocks were fast](bug-39-clocks-set-right.md) by more than the retention. |
+
+A quota of early ids would only put the first refusal off, by minutes under load. The same count holds for the catalog, which keeps 4,096 outcomes: an admin who makes more in a minute has the own ids of that table's other admins refused.
+
+Each refusal writes nothing, and names [a time that will do](bug-39-clocks-set-right.md). Our clients, commands and nodes draw again by it.
+`TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid` shows the three cases, and is marked as expected to fail.

@@ -74,9 +74,13 @@ func (w *world) misleadClocks() (nearMiss bool) {
 
 // writeByRightClock writes a new record as our clients do, and returns how many ids that took.
 func (l *workload) writeByRightClock(table string, n int64) (draws int) {
+	return l.writeByClock(0, table, n)
+}
+
+func (l *workload) writeByClock(off time.Duration, table string, n int64) (draws int) {
 	c := l.newClient("right")
 	c.timeout = leasesOver
-	_, err := idtime.Draw(l.trueTime(), func(drawn time.Time) (reply *api.WriteReply, err error) {
+	_, err := idtime.Draw(l.trueTime().Add(off), func(drawn time.Time) (reply *api.WriteReply, err error) {
 		draws++
 		req, done := l.newWrite(api.WriteRequest_PUT, table, fields{"id": 100 + n}, fields{}), false
 		req.RequestId = schema.NewRequestID(drawn, uint64(l.stamps)).Bytes()
@@ -93,18 +97,66 @@ func (l *workload) writeByRightClock(table string, n int64) (draws int) {
 	return draws
 }
 
-func TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow(t *testing.T) {
-	w := plainWorld(t, 1)
+// withClocks returns a world at rest in which the first machine's clock is off by some time, and all others by another.
+func withClocks(t *testing.T, first, others, retention time.Duration) *workload {
+	w := plainWorld(t, 1, func(s *settings) { s.retention = retention })
 	load := newWorkload(w)
 	load.createTables()
 	w.rest()
+	w.machines[0].jumpClockBy(first)
 	for _, m := range w.machines[1:] {
-		m.jumpClockBy(-time.Minute)
+		m.jumpClockBy(others)
 	}
 	w.sleep(4 * time.Second)
-	var broken error
-	if draws := load.writeByRightClock(orders, 0); draws > 1 {
-		broken = errors.New("an id of the right time was refused")
+	return load
+}
+
+func TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow(t *testing.T) {
+	for _, slow := range []time.Duration{time.Minute, schema.MaxMinorityLead - time.Second} {
+		if withClocks(t, 0, -slow, 0).writeByRightClock(orders, 0) > 1 {
+			t.Errorf("with most clocks %v slow, an id of the right time was refused", slow)
+		}
 	}
-	xfail.Known(t, "slow nodes refuse the ids of right callers", broken)
+}
+
+// To the nodes this is the same as the test above. The results must outlast the times in their ids.
+func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
+	const fast = 40 * time.Second
+	load := withClocks(t, fast, 0, time.Second)
+	for range 5 {
+		if load.writeByClock(fast, orders, int64(load.stamps)) > 1 {
+			t.Fatal("the fast caller's id was refused")
+		}
+		load.sleep(time.Second)
+	}
+	load.machines[0].jumpClockBy(-fast)
+	for range fast / time.Second {
+		if load.sleep(time.Second); load.writeByRightClock(orders, int64(load.stamps)) > 1 {
+			t.Fatal("an id of the right time was refused")
+		}
+	}
+}
+
+// No store of bounded size passes these: journal/bug-slow-nodes-refuse-own-ids.md.
+func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing.T) {
+	const bug = "wrong clocks have the ids of right callers refused"
+	refusal := func(load *workload) error {
+		if load.writeByRightClock(orders, int64(load.stamps)) > 1 {
+			return errors.New("an id of the right time was refused")
+		}
+		return nil
+	}
+	xfail.Known(t, bug+": most are an hour slow", refusal(withClocks(t, 0, -time.Hour, 0)))
+	xfail.Known(t, bug+": all are a minute slow", refusal(withClocks(t, -time.Minute, -time.Minute, 0)))
+
+	const fast = 20 * time.Second
+	load := withClocks(t, fast, fast, time.Second)
+	for range 2 * fast / time.Second {
+		load.writeByClock(fast, orders, int64(load.stamps))
+		load.sleep(time.Second)
+	}
+	for _, m := range load.machines {
+		m.jumpClockBy(-fast)
+	}
+	xfail.Known(t, bug+": all were fast for longer than results are kept", refusal(load))
 }

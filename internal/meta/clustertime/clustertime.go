@@ -22,13 +22,13 @@ type Clock struct {
 	origin, dispute atomic.Int64
 }
 
-// Set says what the cluster's time is at a reading of the monotonic clock, and how far half of the clocks are ahead of it.
+// Set says what the cluster's time is at a reading of the monotonic clock, and how far clocks that may be right are ahead of it.
 func (c *Clock) Set(told time.Time, dispute, now time.Duration) {
 	c.origin.Store(told.Add(-now).UnixNano())
 	c.dispute.Store(int64(dispute))
 }
 
-// Dispute returns how far half of the clocks are ahead of the cluster's time.
+// Dispute returns how far clocks that may be right are ahead of the cluster's time.
 func (c *Clock) Dispute() time.Duration { return time.Duration(c.dispute.Load()) }
 
 // Read returns the cluster's time.

@@ -11,6 +11,10 @@ import (
 // It is short because the name of a dropped table is not free until the time in its last id has come.
 const MaxClockLead = 15 * time.Second
 
+// MaxMinorityLead is how far a few nodes' clocks may be ahead of the cluster's time, and still have ids taken that agree with them.
+// Results are kept for twice as long, so if those clocks are the wrong ones, their ids' times have passed before they expire.
+const MaxMinorityLead = 5 * time.Minute
+
 const uuidTextBytes = 36
 
 // RequestID names a write, so that it takes effect once. It is a UUID of version 7 (RFC 9562), which begins

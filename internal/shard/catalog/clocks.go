@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -45,6 +46,12 @@ func (r *roll) agreeOnTime() {
 	}
 	r.origin = clustertime.Median(origins)
 	r.dispute = later.Sub(r.origin)
+	// Even one may be right, though it is believed only as far as that costs nothing if it is not.
+	for _, origin := range origins {
+		if lead := origin.Sub(r.origin); lead <= schema.MaxMinorityLead {
+			r.dispute = max(r.dispute, lead)
+		}
+	}
 }
 
 // castingVote is the cluster's time so far. A new leader takes it from the nodes that were told it, since its own node may have

@@ -81,3 +81,14 @@ func TestLateHeartbeatsDoNotSetTheClustersTimeBack(t *testing.T) {
 	}
 	w.keepsTime(5 * time.Second)
 }
+
+func TestOneClockThatIsAheadIsBelievedOnlyForMinutes(t *testing.T) {
+	for ahead, want := range map[time.Duration]time.Duration{4 * time.Minute: 4 * time.Minute, 6 * time.Minute: 0, -4 * time.Minute: 0} {
+		w := newWorld(t, 3)
+		w.nodes[1].ahead = ahead
+		w.keepsTime(10 * time.Second)
+		if got := w.nodes[0].dispute; (got - want).Abs() > time.Second {
+			t.Errorf("with a clock %v ahead, callers may be %v ahead", ahead, got)
+		}
+	}
+}

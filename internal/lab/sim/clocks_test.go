@@ -151,6 +151,7 @@ func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing
 
 	const fast = 20 * time.Second
 	load := withClocks(t, fast, fast, time.Second)
+	load.misled = true
 	for range 2 * fast / time.Second {
 		load.writeByClock(fast, orders, int64(load.stamps))
 		load.sleep(time.Second)

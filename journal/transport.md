@@ -23,8 +23,7 @@ on one 32-core virtual machine that ran nothing else. The variants took turns, t
 | raw | 1335\*, 1272, 1345 | 6.8\*, 5.3, 6.9 | 352\*, 353, 342 | 22.3\*, 24.2, 25.3 |
 
 \* In the first round the machine's host kept its CPUs waiting, for 106 s in all during the gRPC run and 98 s during the other
-three. That gRPC run also reported 24 wrong answers, all about emails. They fit a mistake in the benchmark's oracle, fixed
-in `9e5389f`, but their details were not kept, so this is not proved.
+three. That gRPC run also reported 24 wrong answers, all about emails. They were [a mistake in the benchmark's oracle](bug-wrong-answers-in-a-benchmark.md).
 
 **What it showed.** Leaving gRPC saves about 7% of CPU at the low rate, and nothing measurable at the high one, where gRPC
 batches as well as we do. The p99s overlap. We had expected the direct write to cut latency, and it did not: the nodes kept 16

@@ -2,8 +2,15 @@ package client
 
 import (
 	"context"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -30,7 +37,8 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 	view := c.view()
 	req := view.Read()
 	req.Fresh = fresh
-	delta, err := node.Catalog(ctx, req)
+	var header metadata.MD
+	delta, err := node.Catalog(ctx, req, grpc.Header(&header))
 	switch {
 	case err != nil:
 		return nil, err
@@ -38,6 +46,9 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node has not joined a cluster yet")
 	case delta.Cluster != view.Cluster && view.Version != 0:
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the node belongs to another cluster than the one that this client dialled")
+	}
+	if millis, err := strconv.ParseInt(strings.Join(header.Get(clustertime.Header), ""), 10, 64); err == nil {
+		c.data.SetTime(time.UnixMilli(millis))
 	}
 	view = view.Reset(delta)
 	c.data.Adopt(view)

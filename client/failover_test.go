@@ -52,6 +52,31 @@ func TestAClientWhoseClockIsWrongDrawsIDsByTheClusters(t *testing.T) {
 	}
 }
 
+func TestTheFirstWriteByAFastClockOutlivesAFailover(t *testing.T) {
+	f := newFake(t)
+	f.told = time.Now().Add(-time.Hour)
+	f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case !req.Write.Retry:
+			return &api.NativeReply{Error: &api.Error{Code: api.Error_OUTCOME_UNKNOWN}}
+		case schema.RequestID(req.Write.RequestId).Millis() > f.told.Add(time.Hour/2).UnixMilli():
+			return &api.NativeReply{Error: &api.Error{Code: api.Error_INVALID, ClusterTimeMs: f.told.UnixMilli()}}
+		}
+		return ledBy(1)(node, req)
+	}
+	if _, err := f.dial(patient).Write(t.Context(), put()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAClientDoesNotFollowAFastClusterUnasked(t *testing.T) {
+	f := newFake(t)
+	f.told = time.Now().Add(time.Hour)
+	if ahead := time.Until(f.dial(patient).Now()); ahead > time.Minute {
+		t.Errorf("its ids are %v ahead", ahead)
+	}
+}
+
 func TestLostWriteIsRetriedUnderItsID(t *testing.T) {
 	for name, lose := range map[string]func(*fake){
 		"killed":  func(f *fake) { f.servers[1].Stop() },

@@ -8,13 +8,16 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
@@ -38,7 +41,9 @@ type fake struct {
 	catalog, copied *api.Delta
 	catalogDown     bool
 	freshReads      int
-	frozen          map[api.NodeID]bool
+	// told, unless zero, is the cluster's time.
+	told   time.Time
+	frozen map[api.NodeID]bool
 	// answer returns nil to leave a request unanswered.
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
 	// alterErrors are the answers to the next changes.
@@ -219,6 +224,9 @@ func (n fakeNode) serve(conn *framed.Conn) {
 
 func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *api.Delta, err error) {
 	n.with(func() {
+		if !n.told.IsZero() {
+			_ = grpc.SetHeader(ctx, metadata.Pairs(clustertime.Header, strconv.FormatInt(n.told.UnixMilli(), 10)))
+		}
 		switch {
 		case n.frozen[n.id]:
 		case !req.Fresh:

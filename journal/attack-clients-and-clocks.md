@@ -26,8 +26,8 @@ Bugs 10, 19 to 30 and 38 to 40, by someone who wrote none of their fixes. Runs w
 
 ## What is left as it is
 
-- A client's or a command's first write from a wrong clock ends as `outcome_unknown` if it meets a failover: 330 of those 10,000 puts did. That is true, but a right clock would get an answer.
-- A row that moves between two pages may be in both or in neither, also with a token. That holds too for the pages that `query` and `Lookup` join after an early stop.
+- A client's or a command's first write from a wrong clock ended as `outcome_unknown` if it met a failover. That is [mended since](bug-first-write-by-a-fast-clock.md) for a fast one.
+- A row that moves between two pages may be in both or in neither, also with a token. The pages that `query` and `Lookup` joined after an early stop are [mended since](bug-joined-pages.md).
 - An import that is killed between removing its bookmark and exiting looks finished to the next. Any mark that it left would be bug 19 again.
 - An export that gets SIGKILL leaves its `.partial` file.
 - While half of the clocks are fast, callers with those clocks are believed. That leads to the README's known issue on ids that callers draw themselves.

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpconn"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 )
 
@@ -31,7 +32,10 @@ const (
 
 func (s *Server) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, nil) })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header()[clustertime.Header] = s.backend.Load().timeHeader()
+		verdict(w, nil)
+	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.ready()) })
 	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
 		verdict(w, s.clusterReady(r.Context()))

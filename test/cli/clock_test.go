@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
@@ -28,4 +29,25 @@ func TestCommandsWorkThoughTheirClockIsAhead(t *testing.T) {
 	s.ok("import notes notes.jsonl", ``)
 	s.ok("get notes id=3", ``)
 	s.ok("table drop notes --yes", ``)
+}
+
+func TestAClientLearnsThatItsClockIsAheadBeforeItWrites(t *testing.T) {
+	faults := filepath.Join(t.TempDir(), "faults")
+	if err := os.WriteFile(failpoint.ClockFile(faults), []byte(failpoint.ClockFault{Jump: -time.Hour}.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Env: func(int) []string { return []string{"LEDGERLINE_FAILPOINTS=" + faults} }})
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) { // The node must have been told itself.
+		c, err := client.Dial(t.Context(), client.Config{Addresses: []string{cluster.Nodes()[0].GRPC}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		behind := time.Since(c.Now())
+		if err := c.Close(); err != nil || time.Now().After(deadline) {
+			t.Fatalf("the client's ids are %v behind its clock (%v)", behind, err)
+		}
+		if (behind - time.Hour).Abs() < time.Minute {
+			return
+		}
+	}
 }

@@ -12,7 +12,7 @@ import threading
 import time
 import unittest
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from decimal import Decimal
 from pathlib import Path
 from unittest import mock
@@ -22,6 +22,17 @@ from ledgerline._tokens import _crc32c
 
 NODES = json.loads(Path(os.environ["LEDGERLINE_CLUSTER_JSON"]).read_text())["nodes"]
 ADDRESSES = [node["http"] for node in NODES]
+
+
+def told_time() -> str:
+    """Returns the header in which a node names the cluster's time, once it has heard that."""
+    for _ in range(100):
+        with closing(http.client.HTTPConnection(ADDRESSES[0])) as node:
+            node.request("GET", "/healthz")
+            if told := node.getresponse().getheader("Ledgerline-Time"):
+                return told
+        time.sleep(0.1)
+    raise AssertionError("the node names no time")
 
 
 @contextmanager
@@ -43,6 +54,11 @@ def losing_replies(count: int) -> Iterator[str]:
                 self.wfile.write(body)
 
         do_DELETE = do_POST
+
+        def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.send_header("Ledgerline-Time", told_time())
+            self.end_headers()
 
     with http.server.HTTPServer(("127.0.0.1", 0), Handler) as proxy:
         threading.Thread(target=proxy.serve_forever).start()
@@ -184,6 +200,10 @@ class ClientTest(unittest.TestCase):
             with self.assertRaisesRegex(ledgerline.Invalid, "set the clock"):
                 self.table.put({"id": 2}, request_id=ledgerline.new_request_id())
         self.assertRaisesRegex(ledgerline.Invalid, "version 7", self.table.put, {"id": 2}, request_id="order-2")
+
+    def test_the_first_write_by_a_fast_clock_outlives_a_lost_reply(self) -> None:
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9), losing_replies(1) as proxy:
+            self.connect(proxy).table(self.name).put({"id": 1}, if_absent=True)
 
     def test_a_clock_that_is_ahead_fails_no_change(self) -> None:
         with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):

@@ -34,11 +34,26 @@ func (c *Clock) Dispute() time.Duration { return time.Duration(c.dispute.Load())
 // Read returns the cluster's time.
 func (c *Clock) Read(own sched.Clock) time.Time {
 	wall, origin := own.Wall(), c.origin.Load()
-	if told := time.Unix(0, origin).Add(own.Now()); origin != 0 && told.Sub(wall).Abs() > tolerance {
+	if told := time.Unix(0, origin).Add(own.Now()); origin != 0 && Error(wall, told) != 0 {
 		return told
 	}
 	return wall
 }
+
+// Told reports whether the clock has been set.
+func (c *Clock) Told() bool { return c.origin.Load() != 0 }
+
+// Error returns how far a wall clock is ahead of the cluster's time, or 0 if it is the better guide.
+func Error(wall, told time.Time) time.Duration {
+	if ahead := wall.Sub(told); ahead.Abs() > tolerance {
+		return ahead
+	}
+	return 0
+}
+
+// Header names the cluster's time for a client, in milliseconds since 1970: on the catalog by gRPC, and on /healthz by HTTP.
+// An id from far ahead would leave its write in doubt after any failover, since the refusal of a retry says nothing of the first try.
+const Header = "Ledgerline-Time"
 
 // Median returns the middle one of some times, which it sorts. Of two it takes the later, which refuses less.
 func Median(times []time.Time) time.Time {

@@ -67,7 +67,7 @@ type Dispatcher struct {
 	// unfinished has when each build's queries last read the catalog.
 	unfinished registry[api.BuildID, *atomic.Int64]
 	relays     relays
-	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a request id was last refused for that.
+	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
 }
 

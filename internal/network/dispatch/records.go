@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -17,7 +18,7 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 		return d.write(ctx, req, req.RequestId)
 	}
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
-	return idtime.Draw(d.timeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
+	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
 		reply, err := d.write(ctx, req, schema.NewRequestID(drawn, rand.Uint64()).Bytes())
 		if usable, refused := idtime.Refused(err); refused {
 			d.clockError.Store(int64(time.Since(usable)))
@@ -99,7 +100,16 @@ func recordShard(table *api.Table, key []byte) target {
 	return target{shard: schema.RecordShard(table, key)}
 }
 
-func (d *Dispatcher) timeForIDs() time.Time {
+// SetTime takes a node's word for the cluster's time. Only a refusal moves ids forward: if the
+// cluster is fast, ids of its time would have right ones refused later, while those that are behind cost nobody else anything.
+func (d *Dispatcher) SetTime(told time.Time) {
+	if ahead := clustertime.Error(time.Now(), told); ahead > 0 {
+		d.clockError.Store(int64(ahead))
+	}
+}
+
+// TimeForIDs returns the time to put into a new request id.
+func (d *Dispatcher) TimeForIDs() time.Time {
 	if d.config.Local != nil {
 		return d.config.Local.ClusterTime()
 	}

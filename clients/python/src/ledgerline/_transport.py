@@ -21,6 +21,8 @@ _SHARE_OF_ONE_TRY = 1 / 3
 _SHARE_OF_THE_NODE = 0.8
 _MAX_IDLE_CONNECTIONS = 16
 _CLUSTER_HEADER = "Ledgerline-Cluster"
+_TIME_HEADER = "Ledgerline-Time"
+_MAX_TIME_TRIES = 3
 
 # It has no state, so forked workers do not pause in step, and an application's seed is left alone.
 _random = random.SystemRandom()
@@ -83,18 +85,42 @@ class Transport:
             raise unknown from setback
         raise Unavailable(str(setback)) if isinstance(setback, OutcomeUnknown) else setback
 
+    def cluster_time_ns(self, seconds: float) -> int | None:
+        """Asks a few nodes in turn, each for so long at most."""
+        for _ in self._addresses[:_MAX_TIME_TRIES]:
+            node = self._node
+            with suppress(Unavailable, OutcomeUnknown, TypeError, ValueError):
+                response, _body = self._exchange(self._addresses[node], "GET", "/healthz", None, seconds)
+                return int(response.headers[_TIME_HEADER]) * 1_000_000
+            self._node = (node + 1) % len(self._addresses)
+        return None
+
     def _try(self, address: str, method: str, path: str, body: Mapping[str, object], seconds: float) -> Any:
         url = f"/v1/{path}?timeout_ms={int(seconds * _SHARE_OF_THE_NODE * 1000) + 1}"
         payload = _json.encode(body).encode() if body else None
+        response, text = self._exchange(address, method, url, payload, seconds)
+        try:
+            reply = _json.decode(text)
+            refusal = None if response.status == 200 else from_reply(reply["error"])
+        except (ValueError, KeyError, TypeError) as cause:
+            raise OutcomeUnknown(f"no usable reply from {address}: {cause!r}") from cause
+        if refusal:
+            raise refusal
+        if not self.cluster and path.startswith("tables/"):  # A cluster without tables may be a mistake, and give way.
+            self.cluster = response.getheader(_CLUSTER_HEADER)
+        return reply
+
+    def _exchange(
+        self, address: str, method: str, url: str, payload: bytes | None, seconds: float
+    ) -> tuple[http.client.HTTPResponse, bytes]:
         idle = self._idle.get()[address]
         connection = self._connect(address, idle, seconds)
         headers = {**self._headers, _CLUSTER_HEADER: self.cluster} if self.cluster else self._headers
         try:
             connection.request(method, url, payload, headers)
             response = connection.getresponse()
-            reply = _json.decode(response.read())
-            refusal = None if response.status == 200 else from_reply(reply["error"])
-        except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError) as cause:
+            text = response.read()
+        except (OSError, http.client.HTTPException, ValueError) as cause:
             connection.close()
             raise OutcomeUnknown(f"no usable reply from {address}: {cause!r}") from cause
         except BaseException:  # KeyboardInterrupt, or a worker's own timeout: the reply is still to come.
@@ -104,11 +130,7 @@ class Transport:
             idle.append(connection)
         else:
             connection.close()
-        if refusal:
-            raise refusal
-        if not self.cluster and path.startswith("tables/"):  # A cluster without tables may be a mistake, and give way.
-            self.cluster = response.getheader(_CLUSTER_HEADER)
-        return reply
+        return response, text
 
     def _connect(self, address: str, idle: deque[http.client.HTTPConnection], seconds: float) -> http.client.HTTPConnection:
         try:

@@ -118,7 +118,7 @@ func (l *Log) rewriteStranded(taken damage) {
 	for i, s := range taken.stranded {
 		index := l.LastIndex() + 1 + uint64(i)
 		if e := taken.fetched[index]; e != nil {
-			l.write(kindEntry, e.Data, index, e.GetTerm(), uint64(e.GetType()))
+			l.write(kindEntry, e.Data, entryNumbers(index, e.GetTerm(), 0, e.GetType())...)
 		} else if s.term != 0 || taken.fetched[index+1] != nil {
 			l.summarizeThrough(index, s.term)
 		}

@@ -335,3 +335,22 @@ func TestEntriesAfterAHoleOutliveTheirSegments(t *testing.T) {
 		t.Fatalf("the log ends at %d", l.LastIndex())
 	}
 }
+
+// The next term's first entry says which one it follows, so the commit index is not needed for that.
+func TestAGapCastsNoDoubtOnTheEntryThatANewTermFollows(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	s := mustOpen(t, cfg)
+	idle := fill(t, s, 1)
+	busy := idle.writer.Create(idle.id + 1)
+	for range 2 {
+		appendEntry(busy, []byte("a write"))
+		busy.writer.Submit(nil)
+		mustSync(t, s)
+	}
+	idle.Append([]*raftpb.Entry{{Index: new(uint64(2)), Term: new(idle.slot(1).term + 1)}})
+	summarize(t, idle)
+	flipByte(t, s, busy.slot(2).at)
+	if kept := reopenLog(t, cfg).LastIndex(); kept != 2 {
+		t.Errorf("the idle log keeps %d entries of 2", kept)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -74,13 +76,32 @@ type kind byte
 // The kinds of record, and what their numbers mean. Only entries add to what
 // came before, so the last record of each other kind is all that must be kept.
 const (
-	kindEntry     kind = iota + 1 // index, term, type; replaces the entries from index on
+	kindEntry     kind = iota + 1 // index, term, type and rise (see entryNumbers); replaces the entries from index on
 	kindHardState                 // term, vote, commit
 	kindMeta                      // data alone
 	kindReset                     // index, term; drops all entries
 	kindSummary                   // term, vote, commit; the data is the log's bounds, then its meta
 	kindRemove
 )
+
+// typeBits is the room of an entry's type in its third number.
+const typeBits = 2
+
+// entryNumbers also says by how much the term has risen since the entry before, or 0 if that is not known. So the first entry
+// after a gap shows that those before the gap still stand, even if it begins a term.
+func entryNumbers(index, term, termBefore uint64, entryType raftpb.EntryType) []uint64 {
+	third := uint64(entryType)
+	if termBefore != 0 && termBefore < term {
+		third |= (term - termBefore) << typeBits
+	}
+	return []uint64{index, term, third}
+}
+
+func (r record) entryType() raftpb.EntryType {
+	return raftpb.EntryType(r.numbers[2] & (1<<typeBits - 1))
+}
+
+func (r record) termBefore() uint64 { return r.numbers[1] - r.numbers[2]>>typeBits }
 
 // bounds are the entry before a log's first, and its last. A term of 0 is not known.
 type bounds struct{ base, baseTerm, last, lastTerm uint64 }

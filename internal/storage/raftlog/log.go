@@ -140,7 +140,7 @@ func (l *Log) readBack(s slot) (*raftpb.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := &raftpb.Entry{Index: &r.numbers[0], Term: &r.numbers[1], Type: raftpb.EntryType(r.numbers[2]).Enum()}
+	entry := &raftpb.Entry{Index: &r.numbers[0], Term: &r.numbers[1], Type: r.entryType().Enum()}
 	if len(r.data) > 0 {
 		entry.Data = r.data
 	}
@@ -161,7 +161,7 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 		l.abandonStranded()
 		replaced := int(l.LastIndex() + 1 - index)
 		start := len(l.writer.records)
-		l.write(kindEntry, e.Data, index, e.GetTerm(), uint64(e.GetType()))
+		l.write(kindEntry, e.Data, entryNumbers(index, e.GetTerm(), l.anySlot(index-1).term, e.GetType())...)
 		l.slots = append(l.slots[:len(l.slots)-replaced], newSlot(e.GetTerm(), unsubmitted+position(start), l.writer.records[start:]))
 		l.cache = append(slices.Delete(l.cache, max(0, len(l.cache)-replaced), len(l.cache)), e)
 	}

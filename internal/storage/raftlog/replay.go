@@ -33,7 +33,7 @@ func (l *replayed) apply(r record, p position, encoded []byte) {
 	index, term := r.numbers[0], r.numbers[1]
 	switch r.kind {
 	case kindEntry:
-		l.judgeSuspects(index, term)
+		l.judgeSuspects(index-1, r.termBefore())
 		l.append(index, newSlot(term, p, encoded))
 	case kindHardState:
 		l.term, l.vote, l.commit = r.numbers[0], r.numbers[1], r.numbers[2]

@@ -4,7 +4,7 @@
 // Commits reach Pebble in order (queue.go). It flushes whole memtables, oldest first,
 // and a batch lies in one memtable. So a crash keeps a prefix of all commits, whatever their spaces.
 //
-// Damage to the files costs at most the spaces that it touches: see repair.go and manifest.go.
+// Damage to the files costs at most the spaces that it touches: see repair.go, manifest.go and remains.go.
 package pebblekv
 
 import (
@@ -16,6 +16,7 @@ import (
 	"math"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -45,6 +46,9 @@ type Config struct {
 	// Fatal is told when the disk fails, is full or is corrupt. It may be called
 	// from any goroutine, and must not return. After ErrCorrupt, the next Open salvages what is sound.
 	Fatal func(error)
+
+	// flushAfter may be lowered by a test.
+	flushAfter time.Duration
 }
 
 // Engine is a kv.Engine on disk.
@@ -60,6 +64,8 @@ type Engine struct {
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
 	serving atomic.Bool
+	// written says that Pebble has been given a commit since the last flush for age.
+	written atomic.Bool
 	stalls  atomic.Uint64
 	waited  atomic.Int64
 	damage  []error

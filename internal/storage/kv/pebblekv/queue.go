@@ -129,4 +129,5 @@ func (e *Engine) write(p *pending) {
 	}
 	e.must(batch.Commit(pebble.NoSync))
 	e.must(batch.Close())
+	e.written.Store(true)
 }

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 
 const (
 	watchInterval = 100 * time.Millisecond
+
+	// Until a flush the owner's log is a commit's only copy on this disk, and nothing reads that before the next
+	// start. It could rot unseen for months on a quiet node. So no commit waits much longer than this.
+	defaultFlushAfter = time.Minute
 
 	// Without cgo each block in the cache is three objects for the collector to follow, and a gigabyte of them
 	// takes it a quarter of a second. The page cache holds the same blocks at no such cost, and compressed.
@@ -42,8 +47,10 @@ func (e *Engine) Behind() float64 {
 func (e *Engine) watch(cache *pebble.Cache) {
 	tick := time.NewTicker(watchInterval)
 	defer tick.Stop()
+	var flushed flushes
 	for release := func() {}; ; {
 		m := e.measure()
+		e.flushIfStale(&flushed, m.Flush.Count)
 		// Pebble takes its memtables out of the cache's size. So that is all of our memory, and what neither needs is reserved.
 		needed := int64(m.MemTable.Size+m.MemTable.ZombieSize) + minBlockCacheBytes + m.Total().TablesSize/blockCacheShare
 		release()
@@ -55,6 +62,26 @@ func (e *Engine) watch(cache *pebble.Cache) {
 		case <-tick.C:
 		}
 	}
+}
+
+// flushes is when the memtable was last seen to be flushed.
+type flushes struct {
+	count int64
+	at    time.Time
+}
+
+// flushIfStale spares a full disk, on which each flush would only deepen level 0.
+func (e *Engine) flushIfStale(last *flushes, count int64) {
+	now := time.Now()
+	if count != last.count || last.at.IsZero() {
+		*last = flushes{count, now}
+	}
+	if now.Sub(last.at) < cmp.Or(e.cfg.flushAfter, defaultFlushAfter) || e.cfg.Disk.Full() || e.condition.stalled.Load() || !e.written.Swap(false) {
+		return
+	}
+	last.at = now
+	_, err := e.db.AsyncFlush()
+	e.must(err)
 }
 
 func (e *Engine) measure() *pebble.Metrics {

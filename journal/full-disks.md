@@ -47,5 +47,5 @@ With disks of 1000, 1000 and 100 MiB, all 1,200 writes of 100 KB are taken, and 
 In one run of `bench steady` at 3,000 operations a second on three nodes, another program kept one disk full for 25 of the 50 s. No call failed, the audit passed, and the full node's free space did not change in the last 15 s of that.
 The writes' p99 was 12 to 25 ms in the second in which it filled, and 49 to 137 ms in the one in which it caught up, against 2 to 10 ms in most others.
 
-**What is left.** If another program takes all the space and then the ballast's too, the node stops as it used to, and starts once there is room. If it takes only part, deletes may
+**What is left.** If another program takes all the space and then the ballast's too, the node goes down, and [starts again by itself](bug-node-stops-for-good.md) once there is room. If it takes only part, deletes may
 free nothing until a compaction fits; a drop still does. The Raft log's segments are given back only below half of the reserve. None of this was measured on disks of a realistic size.

@@ -49,6 +49,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				return err
 			}
 			cfg.Log = newLogger(logLevel, logJSON)
+			if !thisRestart().wait(cmd.Context()) {
+				return nil
+			}
 			began := time.Now()
 			cfg.Fatal = func(err error) {
 				restartToRepair(cfg.Log, err, began)

@@ -212,3 +212,28 @@ func TestADropGivesItsSpaceBackOnAQuietNode(t *testing.T) {
 	})
 	check(t, c, "records", 20)
 }
+
+// Another program takes whatever is free, and so the ballast's room too. Then it lets go.
+func TestANodeGoesOnUnaidedOnceItsDiskHasRoomAgain(t *testing.T) {
+	cluster := onSmallDisks(t, 200)
+	if cluster == nil {
+		return
+	}
+	c, n := connect(t, cluster), cluster.Nodes()[0]
+	fill(t, c, "records", 20)
+	cluster.Kill(0)
+	must(t, os.RemoveAll(filepath.Join(n.Dir, "BALLAST")))
+	stray := filepath.Join(n.Dir, "stray")
+	if err := os.WriteFile(stray, make([]byte, freeBytes(t, n.Dir)+1), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	started := make(chan error, 1)
+	go func() { started <- cluster.Restart(0) }()
+	eventually(t, "the node to find no room", func() bool {
+		log, _ := os.ReadFile(n.Log)
+		return strings.Contains(string(log), "no space left on device")
+	})
+	must(t, os.Remove(stray))
+	must(t, <-started)
+	check(t, c, "records", 20)
+}

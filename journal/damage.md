@@ -71,4 +71,4 @@ The simulation now flips bits in, cuts and deletes the log's files, sets the eng
 - A log that outlasts its state's term was drawn in only 1 of 200 schedules aimed at it, since a leader has two entries in flight and our records are small. The fault now adds the long unsent end that large writes leave.
 - Keeping entries that a gap may have replaced was not caught by 600 schedules of damage. A fault now aims at the frame that replaces them, and seed 56 caught it.
 
-**Not done.** A shard with one replica loses all its state to one bad block, unless its log still reaches back to the start. Nothing reads the Raft log in the background, so damage there is found at a start or when a follower needs the entry.
+**Since then,** [`extract` reads around a bad block](bug-damaged-last-copies.md) of a shard's only replica, and [the log is no write's only copy for long](bug-log-rots-unseen.md).

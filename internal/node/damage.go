@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
@@ -20,24 +19,27 @@ func Repairable(err error) bool {
 	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)
 }
 
+func (n *node) keepDamaged() {
+	if kept, err := n.dataDir.KeepDamaged(); err != nil {
+		n.Fatal(err)
+	} else if kept != "" {
+		n.Log.Warn("the damaged files may have the last copy of some writes, and are kept until you delete them", "dir", kept)
+	}
+}
+
 // discardDamaged deletes the engine's files that were set aside, once no replica lacks anything that they may hold.
 func (n *node) discardDamaged(ctx context.Context, h *host.Host) {
 	dir := n.dataDir.DamagedDir()
 	if _, err := os.Stat(dir); err != nil {
 		return
 	}
-	if n.AcceptLoss { // They may be the last copy, so they get a name that no start deletes.
-		kept := fmt.Sprintf("%s-%d", dir, time.Now().Unix())
-		if err := os.Rename(dir, kept); err != nil {
-			n.Fatal(err)
-		}
-		n.Log.Warn("the damaged files are kept until you delete them", "dir", kept)
-		return
-	}
 	for h.Stats().Damaged > 0 {
 		if !sleep(ctx, time.Second) {
 			return
 		}
+	}
+	if _, err := os.Stat(dir); err != nil {
+		return // They are kept.
 	}
 	if err := os.RemoveAll(dir); err != nil {
 		n.Log.Warn("cannot delete the damaged files", "error", err)

@@ -30,6 +30,8 @@ type rack struct {
 	// power is held exclusively while the disks have none.
 	power sync.RWMutex
 	stop  func()
+	// reads is held exclusively while the first node's reads hang.
+	reads sync.RWMutex
 }
 
 func newRack(t *testing.T, nodes int) *rack {
@@ -60,8 +62,15 @@ func (r *rack) start() {
 	})
 	for i, address := range r.addresses {
 		name := fmt.Sprint("n", i+1)
+		readable := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if i == 0 && op.Kind == errorfs.OpFileReadAt {
+				r.reads.RLock()
+				defer r.reads.RUnlock()
+			}
+			return nil
+		})
 		cfg := node.Config{
-			Name: name, Dir: r.dirs[i], FS: errorfs.Wrap(r.disks[i], powered),
+			Name: name, Dir: r.dirs[i], FS: errorfs.Wrap(errorfs.Wrap(r.disks[i], powered), readable),
 			Listen: address, HTTP: "127.0.0.1:0", Peers: r.addresses,
 			// The log is so small that power often fails while it is being compacted.
 			Lanes: 2, MemoryBytes: 64 << 20, LogRetainBytes: 128 << 10,

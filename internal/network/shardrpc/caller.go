@@ -162,10 +162,10 @@ func (c cluster) Health(node api.NodeID) router.Health {
 	switch peer := c.Peer(node); {
 	case peer.Down:
 		return router.Down
-	case peer.Watched:
-		return router.Up
 	case peer.Suspect:
 		return router.Suspect
+	case peer.Watched:
+		return router.Up
 	}
 	return router.Unwatched
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base"
@@ -45,7 +46,7 @@ type Table struct {
 // Shard is one replica of a base shard.
 type Shard struct {
 	ID api.ShardID
-	// Damaged says that it has lost entries or state, and so may lack writes that it once had.
+	// Damaged says that it has lost entries or state, and so may lack records, or have some as they were earlier.
 	Damaged bool
 	// Records are valid only during their turn.
 	Records iter.Seq[record.Doc]
@@ -63,7 +64,11 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
-	engine, err := pebblekv.Open(pebblekv.Config{Dir: dir.DataDir(), DamagedDir: dir.DamagedDir(), MemoryBytes: engineBytes, Log: cfg.Log, Fatal: cfg.Fatal})
+	files := pebblekv.Config{Dir: dir.DataDir(), DamagedDir: dir.DamagedDir(), MemoryBytes: engineBytes, Log: cfg.Log, Fatal: cfg.Fatal}
+	if err := pebblekv.Inspect(files); err != nil {
+		return err
+	}
+	engine, err := pebblekv.Open(files)
 	if err != nil {
 		return err
 	}
@@ -73,7 +78,7 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 	}
 
 	var tables []*Table
-	writer := logs.NewWriter()
+	writer, spaces := logs.NewWriter(), engine.Spaces()
 	for _, log := range logs.Logs() {
 		meta := &wire.ReplicaMeta{}
 		if log.ID() != 0 { // That one is the node's own.
@@ -83,6 +88,12 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 			continue
 		}
 		writer.Adopt(log)
+		partial := false
+		if !slices.Contains(spaces, meta.Space) && !replica.Replayable(log, meta) {
+			if partial, err = fillFromRemains(engine, dir, meta); err != nil {
+				return err
+			}
+		}
 		machine, space, whole, err := replica.Replay(log, meta, engine, openBase)
 		defer space.Close()
 		if err != nil {
@@ -96,10 +107,29 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 		if at < 0 {
 			at, tables = len(tables), append(tables, &Table{Table: table})
 		}
-		tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, !whole, records})
+		tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, partial || !whole, records})
 	}
 	slices.SortFunc(tables, func(a, b *Table) int { return cmp.Compare(a.Id, b.Id) })
 	return use(tables)
+}
+
+// fillFromRemains gives a replica whose state was damaged what can still be read of it.
+func fillFromRemains(engine *pebblekv.Engine, dir *datadir.Dir, meta *wire.ReplicaMeta) (found bool, err error) {
+	if found, err = engine.FillFromRemains(meta.Space); !found || err != nil {
+		return false, err
+	}
+	whole, err := dir.LoadView()
+	if err != nil {
+		return false, err
+	}
+	view := new(topology.View).Apply(whole)
+	if table := view.Table(view.Shard(meta.Shard).GetTable()); table != nil {
+		space := engine.Space(meta.Space)
+		defer space.Close()
+		base.DefineIfLost(space, table)
+		space.Commit()
+	}
+	return true, nil
 }
 
 func openBase(id api.ShardID, _ api.Shard_Kind, space kv.Space, state []byte) shard.Machine {

@@ -84,7 +84,7 @@ func (p *endpoint) View() *topology.View { return p.view }
 
 func (p *endpoint) Peer(node api.NodeID) liveness.Peer {
 	if node == p.host.cfg.Node {
-		return liveness.Peer{Watched: true, Sick: p.host.sick.Load(), Disk: p.host.cfg.Disk().GetState()}
+		return liveness.Peer{Watched: true, Suspect: p.host.stuck.Load(), Sick: p.host.sick.Load(), Disk: p.host.cfg.Disk().GetState()}
 	}
 	return p.peers[node]
 }

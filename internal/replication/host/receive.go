@@ -22,6 +22,7 @@ const (
 	maxTimeout     = time.Minute
 	// A lane with so many posts waiting drops what peers send it.
 	maxBacklog = 1 << 16
+	hangsAfter = time.Second
 	// A frame's answers to rounds seldom need more.
 	answerBytes = 2 << 10
 )
@@ -30,6 +31,12 @@ const (
 // called once, and must not block. Cancelled, unless nil, reports whether the client has gone.
 func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
+	if w.hangs() && req.NextHop == 0 {
+		refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
+		refusal.Avoid = true
+		respond(&wire.Reply{Error: refusal})
+		return
+	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
 		respond(&wire.Reply{Error: err})
@@ -53,6 +60,12 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	} else {
 		w.lane.Post(serve)
 	}
+}
+
+// hangs reports whether a lane is waiting for a stuck disk, and so cannot even send its callers elsewhere.
+func (w *worker) hangs() bool {
+	h := w.host
+	return h.stuck.Load() && h.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter
 }
 
 func (w *worker) admit(req *wire.Request) *api.Error {

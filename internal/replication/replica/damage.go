@@ -83,7 +83,15 @@ func (r *replica) markDamaged(end *wire.LogEnd) {
 
 // markWhole notes that every loss is made good. The caller stores the meta.
 func (r *replica) markWhole() {
+	r.keepRemainsIfGivenUp()
 	r.meta.Damaged, r.meta.FormerEnd = false, nil
+}
+
+// keepRemainsIfGivenUp is called when a replica stops counting as damaged. After a give-up that does not show that the others had all that it lost.
+func (r *replica) keepRemainsIfGivenUp() {
+	if r.meta.Damaged && r.rejoin != nil && r.rejoin.CountGivenUp() > 0 {
+		r.set.KeepDamagedFiles()
+	}
 }
 
 func endsBefore(a, b *wire.LogEnd) bool {

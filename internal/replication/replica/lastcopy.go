@@ -21,12 +21,13 @@ func (s *Set) holdsOnlyCopy(shard api.ShardID) bool {
 func (s *Set) mustBeRepairable(shard api.ShardID) {
 	if s.holdsOnlyCopy(shard) && !s.AcceptLoss {
 		s.Fatal(fmt.Errorf("the only replica of shard %d has lost part of its log or state; keep the data directory, and restore a backup, "+
-			"or copy the directory and start the node once with --accept-data-loss, which goes on without what is lost", shard))
+			"or save what can still be read with `ledgerline extract`, and start the node once with --accept-data-loss, which goes on without what is lost", shard))
 	}
 }
 
 func (r *replica) goOnAlone() {
 	r.set.mustBeRepairable(r.shard)
+	r.set.KeepDamagedFiles()
 	plan := r.set.View().Shard(r.shard)
 	if r.applied.Index <= 1 && len(r.applied.Group.Voters) != 1 {
 		r.meta.Founders = &wire.Group{Voters: plan.Members, Index: 1}

@@ -64,6 +64,13 @@ func (s *Set) shelve(r *replica) {
 	r.meta.Shelved = true
 	r.log.SetMeta(wire.Encode(r.meta))
 	s.takeOut(r)
+	s.noteShelved(r, r.meta.Damaged)
+}
+
+func (s *Set) noteShelved(r *replica, damaged bool) {
+	if damaged {
+		s.KeepDamagedFiles()
+	}
 	s.shelved = append(s.shelved, r)
 	s.Counters.Shelved.Add(1)
 }
@@ -86,8 +93,7 @@ func (s *Set) shelveCopy(r *replica) {
 	term, _, commit := r.log.HardState()
 	log.SetHardState(term, 0, max(commit, r.applied.Index))
 	log.SetMeta(wire.Encode(&wire.ReplicaMeta{Shard: r.shard, Kind: r.meta.Kind, Space: r.meta.Space, BornVersion: r.meta.BornVersion, Shelved: true}))
-	s.shelved = append(s.shelved, &replica{log: log})
-	s.Counters.Shelved.Add(1)
+	s.noteShelved(&replica{log: log}, r.meta.Damaged)
 }
 
 // tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.

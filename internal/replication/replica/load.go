@@ -66,8 +66,8 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		s.Logs.Submit(nil) // Another lane may make it again.
 		return
 	}
-	named, replayable := found.byID(meta.Space), meta.Founders != nil && log.FirstIndex() <= 2
-	if !named.whole() && !replayable && log.LastIndex() > 0 {
+	named := found.byID(meta.Space)
+	if !named.whole() && !Replayable(log, meta) && log.LastIndex() > 0 {
 		if named != nil {
 			named.kept = false // It is part of a snapshot.
 			meta.Space = s.newSpace()
@@ -83,6 +83,11 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		partial.kept = true
 		s.byShard[meta.Shard].incoming.Resume(partial.id)
 	}
+}
+
+// Replayable reports whether a log reaches back to its shard's first state, and so needs none from the engine.
+func Replayable(log *raftlog.Log, meta *wire.ReplicaMeta) bool {
+	return meta.Founders != nil && log.FirstIndex() <= 2
 }
 
 // loadFromState opens a replica that has lost its whole log, if its state is there.

@@ -290,6 +290,14 @@ func (l *leader) remember(c *wire.Commit) {
 func Records(of shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
 	m := of.(*machine)
 	return m.table, func(yield func(record.Doc) bool) {
-		m.scanRecords(nil, func(_ []byte, stored *wire.Stored) bool { return stored.Version == 0 || yield(stored.Record) })
+		// Damage may have taken the counts of patches and tombstones.
+		recordReader{m.space, true, true}.scan(nil, nil, func(_ []byte, stored *wire.Stored) bool { return stored.Version == 0 || yield(stored.Record) })
+	}
+}
+
+// DefineIfLost gives what is left of a damaged state its table, so that Records can name it.
+func DefineIfLost(space kv.Space, table *api.Table) {
+	if key := []byte{tablePrefix}; space.Get(key) == nil {
+		space.Set(key, wire.Encode(table))
 	}
 }

@@ -65,6 +65,19 @@ func (f *Dir) finishRetiring() (string, error) {
 	return aside, syncDir(f.dir)
 }
 
+// KeepDamaged gives the DamagedDir a name under which nothing deletes it, and returns that, or "" if there is none. It is safe for concurrent use.
+func (f *Dir) KeepDamaged() (kept string, err error) {
+	for number := 1; kept == "" || exists(kept); number++ {
+		kept = fmt.Sprint(f.DamagedDir(), "-", number)
+	}
+	if err := os.Rename(f.DamagedDir(), kept); errors.Is(err, fs.ErrNotExist) {
+		kept = ""
+	} else if err != nil {
+		return "", err
+	}
+	return kept, syncDir(f.dir) // Another caller may be about to.
+}
+
 // SetAside returns the full paths of the stores that Retire has left in the directory.
 func (f *Dir) SetAside() (paths []string) {
 	entries, _ := os.ReadDir(f.dir) // A directory that cannot be read stops the node in other ways.

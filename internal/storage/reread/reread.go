@@ -4,6 +4,8 @@
 // share fails for all of them at once, and often only for a moment. So while a node starts, which is when
 // it decides what it has lost, reads wait for the disk. Later they do not, since a whole lane would wait
 // with them. A read that fails then makes the node start again.
+//
+// It also tells whether reads return at all.
 package reread
 
 import (
@@ -25,6 +27,9 @@ const (
 type FS struct {
 	vfs.FS
 	pausesLeft atomic.Int64
+	// open counts the reads under way, by the parity of the round in which they began.
+	open  [2]atomic.Int64
+	round atomic.Uint32
 }
 
 // New returns a file system whose reads may wait for so long in all, however many of them fail.
@@ -37,11 +42,29 @@ func New(inner vfs.FS, patience time.Duration) *FS {
 // StopWaiting leaves reads only their quick tries.
 func (f *FS) StopWaiting() { f.pausesLeft.Store(0) }
 
+// Progress reports whether the reads of the last round have all returned, and if so begins another. So
+// while any read hangs it reports true twice at most. Only one goroutine may call it.
+func (f *FS) Progress() bool {
+	if f.open[(f.round.Load()+1)%2].Load() > 0 {
+		return false
+	}
+	f.round.Add(1)
+	return true
+}
+
+// begin counts a read in, and returns the count to take it out of.
+func (f *FS) begin() *atomic.Int64 {
+	open := &f.open[f.round.Load()%2]
+	open.Add(1)
+	return open
+}
+
 // Unwrap lets Pebble see which file system it is on.
 func (f *FS) Unwrap() vfs.FS { return f.FS }
 
 // Open opens a file to read.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	defer f.begin().Add(-1)
 	return f.wrap(f.FS.Open(name, options...))
 }
 
@@ -77,6 +100,7 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	defer f.fs.begin().Add(-1)
 	for tries := 1; ; tries++ {
 		n, err := f.File.ReadAt(p, offset)
 		if !f.fs.again(err, tries) {
@@ -86,6 +110,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Read(p []byte) (int, error) {
+	defer f.fs.begin().Add(-1)
 	for tries := 1; ; tries++ {
 		n, err := f.File.Read(p)
 		if n > 0 || !f.fs.again(err, tries) {

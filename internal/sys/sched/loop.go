@@ -219,7 +219,7 @@ func (p *Loop) interrupt(l *Lane, now time.Duration) {
 	if standIn {
 		p.poll(now)
 		for _, other := range p.lanes {
-			if other.urgent.length.Load() > 0 && !other.away.Swap(true) {
+			if !l.Aloof && other.urgent.length.Load() > 0 && !other.away.Swap(true) {
 				other.runUrgent()
 				other.away.Store(false)
 				other.Post(func() {}) // A turn must follow, to store what they have done.

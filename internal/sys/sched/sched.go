@@ -32,6 +32,9 @@ type Clock interface {
 // Lane is one event loop. Only Post, PostUrgent, Backlog and Delay may be called from outside it.
 type Lane struct {
 	Clock
+	// Aloof keeps other lanes' events out of this one's turns, so that it goes on however long one of those blocks.
+	Aloof bool
+
 	rand    *rand.Rand
 	offload func(work func())
 	owner   Owner

@@ -141,18 +141,27 @@ func (r *repair) salvage() error {
 	if err := errors.Join(err, to.Close()); err != nil {
 		return err
 	}
-	// The first is kept, since it has the most. Later ones take each other's place.
-	aside := r.FS.PathJoin(r.DamagedDir, "first")
-	if r.exists(aside) {
-		aside = r.FS.PathJoin(r.DamagedDir, "latest")
+	// Each may have the last of another space, so none takes another's place.
+	number := 1
+	for r.exists(r.asideDir(number)) {
+		number++
 	}
-	if err := errors.Join(r.FS.MkdirAll(r.DamagedDir, 0o750), r.FS.RemoveAll(aside), syncDir(r.FS, r.FS.PathDir(r.Dir))); err != nil {
+	aside := r.asideDir(number)
+	if err := errors.Join(r.FS.MkdirAll(r.DamagedDir, 0o750), syncDir(r.FS, r.FS.PathDir(r.Dir))); err != nil {
 		return err
 	}
 	if err := rename(r.FS, r.Dir, aside); err != nil {
 		return err
 	}
 	return r.finishSalvage()
+}
+
+// asideDir is where the files are that the salvage with a number has set aside.
+func (r *repair) asideDir(number int) string {
+	if number == 1 {
+		return r.FS.PathJoin(r.DamagedDir, "first")
+	}
+	return r.FS.PathJoin(r.DamagedDir, fmt.Sprint(number))
 }
 
 // finishSalvage puts a new engine in its place, or deletes one that a crash has left with nothing that counts.

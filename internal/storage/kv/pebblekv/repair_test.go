@@ -13,6 +13,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -246,5 +247,54 @@ func TestASalvageNeedsLittleRoomAndSurvivesACrashAtEveryStep(t *testing.T) {
 	}
 	if kept := tables(disk, "/data.damaged/first"); len(kept) != 1 {
 		t.Errorf("%v are kept, and only one is damaged", kept)
+	}
+}
+
+func TestTheRemainsOfASpaceLackOnlyTheKeysOfItsBadBlock(t *testing.T) {
+	dir := written(t)
+	harmFirst(t, dir, "*.sst", "flipped")
+	cfg := Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}
+	must(t, Inspect(cfg))
+	e, err := Open(cfg)
+	must(t, err)
+	found, err := e.FillFromRemains(spaceIDs[1])
+	must(t, err)
+	keys := 0
+	e.Space(spaceIDs[1]).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
+	if !found || keys == spaceKeys || keys < spaceKeys*3/4 {
+		t.Errorf("%d of %d keys are left", keys, spaceKeys)
+	}
+	must(t, e.Close())
+}
+
+func TestNoSalvageDeletesWhatAnEarlierOneHasSetAside(t *testing.T) {
+	const salvages = 3
+	dir := written(t)
+	for range salvages {
+		harmFirst(t, dir, "*.sst", "truncated")
+		e, err := Open(Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+		must(t, err)
+		space := e.Space(1)
+		space.Set([]byte("key"), []byte("value"))
+		space.Commit()
+		must(t, e.Close())
+	}
+	if kept, _ := filepath.Glob(dir + ".damaged/*"); len(kept) != salvages {
+		t.Errorf("only %v are kept", kept)
+	}
+}
+
+// Otherwise damage to a quiet node's log would take writes of any age.
+func TestAQuietEngineFlushesUnasked(t *testing.T) {
+	e, err := Open(Config{FS: vfs.NewMem(), Dir: "/data", flushAfter: time.Millisecond})
+	must(t, err)
+	defer func() { must(t, e.Close()) }()
+	space := e.Space(1)
+	space.Set([]byte("key"), []byte("value"))
+	space.Commit()
+	for deadline := time.Now().Add(20 * time.Second); e.db.Metrics().Flush.Count == 0; time.Sleep(watchInterval) {
+		if time.Now().After(deadline) {
+			t.Fatal("the commit is only in memory")
+		}
 	}
 }

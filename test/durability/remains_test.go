@@ -1,0 +1,102 @@
+package durability
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+)
+
+func TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt(t *testing.T) {
+	t.Parallel()
+	const written, spoiled = 300, 5
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return smallLog }})
+	l := &lab{ledger: &ledger{t: t, client: dial(t, cluster.Addresses())}, Cluster: cluster}
+	l.table = l.client.Table("accounts")
+	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	notes := make([]string, written)
+	for id := range notes {
+		for len(notes[id]) < largeNote {
+			notes[id] += rand.Text() // It does not compress, so it can be found in the files.
+		}
+		_, err := l.table.Put(t.Context(), account{ID: id, Note: notes[id]})
+		must(t, err)
+	}
+	l.Terminate(a)
+	l.damage(a, "data/*.sst", flipIn(notes[spoiled][100:120]))
+
+	extract := func() {
+		t.Helper()
+		dir := t.TempDir()
+		must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found"))
+		files, _ := filepath.Glob(filepath.Join(dir, "found", "accounts-*.jsonl"))
+		lines, err := os.ReadFile(files[0])
+		must(t, err)
+		count := 0
+		for line := range bytes.Lines(lines) {
+			var found account
+			if must(t, json.Unmarshal(line, &found)); found.Note != notes[found.ID] {
+				t.Fatalf("account %d has changed", found.ID)
+			}
+			count++
+		}
+		// A block's range of keys may hide those of older tables too.
+		if count == written || count < written-spoiled-1 {
+			t.Fatalf("%d of %d accounts are left", count, written)
+		}
+	}
+	extract() // The node has yet to find the damage.
+
+	_ = l.Restart(a)
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, _ = l.table.Get(ctx, client.Fields{"id": spoiled}, &account{}); l.Running(a) {
+			return errors.New("the node is still running")
+		}
+		return nil
+	})
+	l.awaitExit(a, "ledgerline extract")
+	extract()
+}
+
+// The writes are on two nodes. One of those is given up, and the other's copy is in its damaged files.
+func TestDamagedFilesOutlastAGiveUp(t *testing.T) {
+	l := newLab(t, 3, largeNote, smallLog...)
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	l.write(300)
+	l.Kill(b)
+	l.Terminate(a)
+	l.damage(a, "data/*.sst", halve)
+	l.restart(a, c)
+	l.mustGiveUp(c, "n2")
+	l.awaitStatus(func(status *api.StatusReply) error {
+		for _, n := range status.Nodes {
+			if n.Damage.GetReplicas() > 0 {
+				_, _ = l.giveUp(c, "n1") // It is what `status` advises next.
+				return errors.New("a node still has damaged replicas")
+			}
+		}
+		return nil
+	})
+	eventually(t, func() error {
+		if _, err := os.Stat(filepath.Join(l.Nodes()[a].Dir, "data.damaged")); err == nil {
+			return errors.New("the node has yet to decide about its damaged files")
+		}
+		return nil
+	})
+	if kept, _ := filepath.Glob(filepath.Join(l.Nodes()[a].Dir, "data.damaged-*/*/*.sst")); len(kept) == 0 {
+		t.Fatal("the last copy of some writes has been deleted")
+	}
+}

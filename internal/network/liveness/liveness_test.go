@@ -16,6 +16,7 @@ type node struct {
 	now        time.Duration
 	peers      map[api.NodeID]Peer
 	heartbeats int
+	saidBehind bool
 	syncs      []func(time.Duration)
 }
 
@@ -26,9 +27,13 @@ func newNode() *node {
 	return n
 }
 
-func (n *node) Send(api.NodeID, *wire.PeerHeartbeat) { n.heartbeats++ }
-func (n *node) Changed(id api.NodeID, peer Peer)     { n.peers[id] = peer }
-func (n *node) Sync(done func(time.Duration))        { n.syncs = append(n.syncs, done) }
+func (n *node) Send(_ api.NodeID, heartbeat *wire.PeerHeartbeat) {
+	n.heartbeats++
+	n.saidBehind = heartbeat.Behind
+}
+
+func (n *node) Changed(id api.NodeID, peer Peer) { n.peers[id] = peer }
+func (n *node) Sync(done func(time.Duration))    { n.syncs = append(n.syncs, done) }
 
 func (n *node) Retransmissions() int64 { return 0 }
 
@@ -101,5 +106,31 @@ func TestANodeThatIsNotWatchedIsSuspectedForAWhileAfterItsConnectionBreaks(t *te
 	}
 	if n.live(suspectFor, nil); n.peers[4] != (Peer{}) {
 		t.Errorf("later it is %+v", n.peers[4])
+	}
+}
+
+func TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood(t *testing.T) {
+	n := newNode()
+	// everySecond notes something for a while, and returns what the peers were told after the last time.
+	everySecond := func(note func(time.Duration), d time.Duration) bool {
+		for range d / time.Second {
+			n.live(time.Second-2*Interval, nil)
+			note(n.now)
+			n.syncs[len(n.syncs)-1](n.now) // A node whose disk is stuck sends nothing.
+			n.live(2*Interval, nil)
+		}
+		return n.saidBehind
+	}
+	for range 2 {
+		if !everySecond(n.NoteBacklog, backlogCountsFor) {
+			t.Error("a new backlog does not count")
+		}
+		if everySecond(n.NoteBacklog, time.Second) || everySecond(n.NoteBacklog, time.Minute) {
+			t.Error("a backlog counts for ever")
+		}
+		n.live(backlogEndsAfter, nil)
+	}
+	if !everySecond(n.NoteDetour, time.Minute) {
+		t.Error("a detour has ceased to count")
 	}
 }

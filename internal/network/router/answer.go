@@ -22,6 +22,8 @@ const (
 	freeRedirects = 3
 	// maxRefusals bounds the retries of a write in doubt that is refused, but not for good.
 	maxRefusals = 3
+	// They go on for so long after the first probes, if the doubt would pass with the answers to those.
+	awaitProbesFor = time.Second
 	// After so many pauses of a call, or probes of a shard, the view is suspected of being behind.
 	failuresToRefresh = 4
 )
@@ -115,7 +117,7 @@ func (r *Router) settles(c *Call, err *api.Error, fromLeader bool) bool {
 		return !r.policy.Persistent
 	case c.InDoubt():
 		c.refusals++
-		return c.refusals > maxRefusals
+		return c.refusals > maxRefusals && (c.inDoubt || r.now >= c.slowAt+awaitProbesFor)
 	case err.Code == api.Error_INDEX_NOT_READY:
 		r.cluster.RefreshView() // The index may have been built anew.
 	}

@@ -258,3 +258,32 @@ func TestAShardWithNoReplicaInReachIsFoundByTheDriversDetours(t *testing.T) {
 		t.Errorf("the next call goes to %+v", first.Try)
 	}
 }
+
+// A key without the right is refused at the door, and so never in the log.
+func TestARefusedWriteWaitsAMomentForTheProbeThatKeepsItInDoubt(t *testing.T) {
+	forbidden := api.Errorf(api.Error_FORBIDDEN, "no")
+	for delay, want := range map[time.Duration]api.Error_Code{500 * time.Millisecond: api.Error_FORBIDDEN, Never: api.Error_OUTCOME_UNKNOWN} {
+		d := newDriver(t)
+		r := d.start(Call{Write: true})
+		d.tick()
+		for slow := []sent{}; !r.done; d.tick() {
+			for _, s := range d.take() {
+				if s.Node == 3 {
+					slow = append(slow, s)
+				} else if !r.done {
+					d.answer(s, forbidden)
+				}
+			}
+			if d.now >= delay && len(slow) > 0 && !r.done {
+				d.answer(slow[0], forbidden)
+				slow = nil
+			}
+			if r.done {
+				break
+			}
+		}
+		if r.err.GetCode() != want || d.now > 2*time.Second {
+			t.Errorf("with a follower that answers after %v, it ended at %v with %v", delay, d.now, r.err)
+		}
+	}
+}

@@ -90,6 +90,31 @@ func TestFullDiskIsFatal(t *testing.T) {
 	})
 }
 
+func TestEachFailedSyncOfTheDirectoryIsFatalAndNoPanic(t *testing.T) {
+	for failing := int32(1); ; failing++ {
+		var syncs atomic.Int32
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync && op.Path == "state" && syncs.Add(1) == failing {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		ended := make(chan error, 1)
+		go func() {
+			e, err := open(Config{FS: fs, Dir: "state", Fatal: func(err error) { ended <- err; select {} }}, func(*pebble.Options) {})
+			if err == nil {
+				err = e.Close()
+			}
+			ended <- err
+		}()
+		if err := <-ended; syncs.Load() < failing && failing > 1 {
+			return
+		} else if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("sync %d failed, and the engine said %v", failing, err)
+		}
+	}
+}
+
 func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)

@@ -1,0 +1,27 @@
+package pebblekv
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// strictFS reports a failed sync of a directory as it would any other failure of the disk. Pebble would panic at some of them.
+type strictFS struct {
+	vfs.FS
+	engine *Engine
+}
+
+func (s strictFS) OpenDir(path string) (vfs.File, error) {
+	dir, err := s.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return strictDirectory{dir, s.engine}, nil
+}
+
+type strictDirectory struct {
+	vfs.File
+	engine *Engine
+}
+
+func (d strictDirectory) Sync() error {
+	d.engine.must(d.File.Sync())
+	return nil
+}

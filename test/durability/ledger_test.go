@@ -64,6 +64,8 @@ type ledger struct {
 	client    *client.Client
 	table     client.Table
 	noteBytes int
+	// options go with every write.
+	options []client.WriteOption
 
 	mu    sync.Mutex
 	next  int
@@ -98,7 +100,7 @@ func (l *ledger) put(ctx context.Context) error {
 	l.next++
 	id := l.next
 	l.mu.Unlock()
-	if _, err := l.table.Put(ctx, l.account(id)); err != nil {
+	if _, err := l.table.Put(ctx, l.account(id), l.options...); err != nil {
 		return err
 	}
 	l.mu.Lock()

@@ -31,8 +31,8 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 	sideBySide(t)
 	cfg := smallChaos(t, 1)
 	cfg.Duration = 45 * time.Second
-	// That one takes a quarter of such a run, and has a test of its own.
-	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "restored-majority" })
+	// Each of these would take a quarter of such a run or more.
+	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "restored-majority" || name == "lost-majority" })
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ func (n *nemesis) alterState() (string, func()) {
 		return "", nil
 	}
 	i := nodes[n.aim.IntN(len(nodes))]
-	n.damaged, n.doubts.lost = time.Now(), name(i)
+	n.damaged, n.doubts.lost = time.Now(), []string{name(i)}
 	n.ExpectDifference(shard)
 	n.Arm(fmt.Sprintf("intact-state@%d skip", shard), i)
 	// The first answer may be that of a check which began earlier.

@@ -25,7 +25,7 @@ func (n *nemesis) damageFiles() (string, func()) {
 	}
 	n.damaged = time.Now()
 	i := n.node()
-	n.doubts.lost = name(i)
+	n.doubts.lost = []string{name(i)}
 	how := [...]string{"running", "stopped", "stopped", "killed"}[n.aim.IntN(4)]
 	switch how {
 	case "stopped":
@@ -33,6 +33,17 @@ func (n *nemesis) damageFiles() (string, func()) {
 	case "killed":
 		n.Kill(i)
 	}
+	did := n.harmSome(i, how == "running")
+	n.Revive(i)
+	return fmt.Sprintf("while %s was %s: %s", name(i), how, did), func() {
+		if how == "running" {
+			n.Kill(i)
+		}
+		n.reviveDamaged(i)()
+	}
+}
+
+func (n *nemesis) harmSome(i int, running bool) string {
 	var did []string
 	harmed := map[string]bool{}
 	for range 1 + n.aim.IntN(3) {
@@ -42,20 +53,14 @@ func (n *nemesis) damageFiles() (string, func()) {
 		if original := strings.TrimSuffix(kind, ".copy"); len(files) > 0 && !harmed[original] {
 			harmed[original] = true
 			file := files[n.aim.IntN(len(files))]
-			if how != "running" && n.aim.IntN(4) == 0 {
+			if !running && n.aim.IntN(4) == 0 {
 				did = append(did, n.misplace(file, i, kind))
 			} else {
 				did = append(did, n.harm(file))
 			}
 		}
 	}
-	n.Revive(i)
-	return fmt.Sprintf("while %s was %s: %s", name(i), how, strings.Join(did, "; ")), func() {
-		if how == "running" {
-			n.Kill(i)
-		}
-		n.reviveDamaged(i)()
-	}
+	return strings.Join(did, "; ")
 }
 
 // misplace overwrites a node's file with a sound one of the same kind from another node.
@@ -109,7 +114,7 @@ func (n *nemesis) mixedAges() (string, func()) {
 	}
 	n.damaged = time.Now()
 	i := n.node()
-	n.doubts.lost = name(i)
+	n.doubts.lost = []string{name(i)}
 	dir, part := n.Cluster.Nodes()[i].Dir, [...]string{"log", "data"}[n.aim.IntN(2)]
 	var first string
 	if n.aim.IntN(2) == 0 {

@@ -25,7 +25,7 @@ func (n *nemesis) emptyDisk() (string, func()) {
 	n.damaged = time.Now()
 	n.Kill(i)
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[i].Dir))
-	n.doubts.lost, n.doubts.emptied = name(i), true
+	n.doubts.lost, n.doubts.emptied = []string{name(i)}, true
 	return "killed " + name(i) + " and emptied its disk", n.reviveDamaged(i)
 }
 
@@ -88,7 +88,7 @@ func (n *nemesis) copyDisk(i int) (did string) {
 
 // restoreDisk leaves the machine's marker, which shows that the log once went further.
 func (n *nemesis) restoreDisk(i int) {
-	n.doubts.lost = name(i)
+	n.doubts.lost = []string{name(i)}
 	n.Kill(i)
 	n.complain(replaceDir(n.Cluster.Nodes()[i].Dir, n.oldCopy(i)))
 }

@@ -47,6 +47,7 @@ var faults = []fault{
 	{"failpoint-clocks", 3, (*nemesis).upsetClocks},
 	{"broken-links", 2, (*nemesis).brokenLinks},
 	{"restored-majority", 3, (*nemesis).restoredMajority},
+	{"lost-majority", 3, (*nemesis).lostMajority},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -32,7 +32,7 @@ type nemesis struct {
 	// undos end the faults that are in force.
 	undos []func()
 	// damaged is when a disk was last lost or set back, until the cluster is whole
-	// again. Three replicas are promised to survive only one such disk at a time.
+	// again. Three replicas survive more than one such disk only if the third has every write, which restores.go sees to.
 	damaged time.Time
 	doubts  doubts
 	// giveUps counts the times that it has played the operator.
@@ -107,10 +107,8 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 			}
 			f := deck[0]
 			deck = deck[1:]
-			if did, undo := f.begin(n); did != "" {
+			if n.begin(f) {
 				count++
-				n.Say("fault %s: %s", f.name, did)
-				n.undos = append(n.undos, func() { undo(); n.Say("  end of %s", f.name) })
 			}
 			n.pause(ctx, 0, 700)
 		}
@@ -118,6 +116,16 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 		n.endRound(ctx)
 	}
 	return count
+}
+
+// begin reports whether the fault could be done now.
+func (n *nemesis) begin(f fault) bool {
+	did, undo := f.begin(n)
+	if did != "" {
+		n.Say("fault %s: %s", f.name, did)
+		n.undos = append(n.undos, func() { undo(); n.Say("  end of %s", f.name) })
+	}
+	return did != ""
 }
 
 func (n *nemesis) endRound(ctx context.Context) {

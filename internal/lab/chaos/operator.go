@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,8 +17,8 @@ const patience = 5 * time.Second
 
 // doubts are what the nemesis has done since the cluster was last whole, and the nodes cannot see through.
 type doubts struct {
-	// lost names the node whose disk has lost writes, and shows it. Emptied says that it has lost them all.
-	lost    string
+	// lost names the nodes whose disks have lost writes, and show it. Emptied says that one has lost them all.
+	lost    []string
 	emptied bool
 	// The disks of the rebooted may be old copies.
 	rebooted []int
@@ -27,7 +28,7 @@ type doubts struct {
 
 // playOperator runs once every node runs again.
 func (n *nemesis) playOperator() {
-	if d := n.doubts; d.lost == "" || len(d.rebooted) == 0 && (!d.emptied || !d.demoted) {
+	if d := n.doubts; len(d.lost) == 0 || len(d.rebooted) == 0 && (!d.emptied || !d.demoted) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
@@ -37,25 +38,26 @@ func (n *nemesis) playOperator() {
 		if status, err := n.Admin().Status(ctx, &api.StatusRequest{}); err != nil || !n.doubts.explain(status) {
 			continue
 		}
-		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{n.doubts.lost}}); err == nil && !gaveUp {
-			n.Say("  gave up what %s has lost", n.doubts.lost)
+		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: n.doubts.lost}); err == nil && !gaveUp {
+			n.Say("  gave up what %s has lost", strings.Join(n.doubts.lost, " and "))
 			gaveUp = true
 			n.giveUps++
 		}
 	}
 }
 
-// explain reports whether some shard waits for the lost disk, and every such shard is right to.
+// explain reports whether some shard waits for a lost disk, and every such shard is right to.
 func (d doubts) explain(status *api.StatusReply) (waits bool) {
 	names := map[api.NodeID]string{}
 	for _, n := range status.Nodes {
 		names[n.Node.Id] = n.Node.Name
 	}
+	lost := func(node api.NodeID) bool { return slices.Contains(d.lost, names[node]) }
 	mayBeOld := func(m *api.Member) bool {
-		return names[m.Node] != d.lost && slices.ContainsFunc(d.rebooted, func(i int) bool { return name(i) == names[m.Node] })
+		return !lost(m.Node) && slices.ContainsFunc(d.rebooted, func(i int) bool { return name(i) == names[m.Node] })
 	}
 	for _, s := range status.Shards {
-		if !slices.ContainsFunc(s.WaitingFor, func(node api.NodeID) bool { return names[node] == d.lost }) {
+		if !slices.ContainsFunc(s.WaitingFor, lost) {
 			continue
 		}
 		// Two disks are a majority only of three voters. In a move, count the fewest that there may be.
@@ -63,7 +65,9 @@ func (d doubts) explain(status *api.StatusReply) (waits bool) {
 		staying := len(slices.DeleteFunc(slices.Clone(members), (*api.Member).GetLeaving)) - len(s.Shard.Joining)
 		// Once most of a shard has rebooted, every member must answer, and for the catalog every listed node. An emptied disk never will.
 		rebooted := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !mayBeOld(m) }))
-		if d.emptied && rebooted > staying/2 {
+		// Several lost disks may be most of a shard by themselves, or with those that may be old.
+		lostHere := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !lost(m.Node) }))
+		if d.emptied && rebooted > staying/2 || lostHere > 1 && lostHere+rebooted > staying/2 {
 			waits = true
 			continue
 		}

@@ -39,7 +39,7 @@ func (n *nemesis) playOperator() {
 			continue
 		}
 		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: n.doubts.lost}); err == nil && !gaveUp {
-			n.Say("  gave up what %s has lost", strings.Join(n.doubts.lost, " and "))
+			n.Say("  gave up what was lost on %s", strings.Join(n.doubts.lost, " and "))
 			gaveUp = true
 			n.giveUps++
 		}

@@ -22,7 +22,7 @@ func (p peer) Identify(context.Context, *emptypb.Empty) (*wire.Identity, error) 
 
 func (p peer) Discover(_ context.Context, req *wire.DiscoverRequest) (*wire.DiscoverReply, error) {
 	reply := &wire.DiscoverReply{Identity: p.Transport.Identity()}
-	if b := p.backend.Load(); b != nil && p.Transport.Learn(req.From) {
+	if b := p.backend.Load(); b != nil && (req.From == nil || p.Transport.Learn(req.From)) {
 		view := b.Host.View()
 		for _, id := range req.Wanted[:min(len(req.Wanted), view.Size())] {
 			if view.Node(id) != nil {

@@ -101,9 +101,15 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 	return place, err
 }
 
-// checkPlace refuses to serve a store that was put among another cluster's nodes.
+// checkPlace refuses to serve a store that was put among another cluster's nodes, or that is being served elsewhere.
 func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
+	original := make(chan string, 1)
+	go func() { original <- n.findOriginal(ctx, view) }()
 	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
+	if address := <-original; address != "" {
+		return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, and would take its place; "+
+			"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
+	}
 	if bootstrap.Misplaced(n.transport.Identity(), view, peers) {
 		return fmt.Errorf("data directory %s is from another cluster (%s) than --peers; check --dir and --peers", n.Dir, api.ClusterName(view.Cluster))
 	}

@@ -3,16 +3,64 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// standByMisses is how many times in a row the other process must fail to answer.
-const standByMisses = 3
+const (
+	// standByMisses is how many times in a row the other process must fail to answer.
+	standByMisses = 3
+	// originalLook is how long a start is held up by a former address of the node that is silent.
+	originalLook = time.Second
+)
+
+// findOriginal returns the address at which another process serves this store, or "". Whichever starts later supersedes the other,
+// and this one may be a backup. So it looks where its own view has the node, at its peers, and where those have it.
+func (n *node) findOriginal(ctx context.Context, view *topology.View) (found string) {
+	self := n.transport.Identity()
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	asked := map[string]bool{self.Node.Address: true, "": true}
+	var ask func(address string, patience time.Duration)
+	ask = func(address string, patience time.Duration) { // The caller holds mu.
+		if asked[address] {
+			return
+		}
+		asked[address] = true
+		wg.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			var reply *wire.DiscoverReply
+			_ = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) { // One that does not answer is down, or hung and will be fenced.
+				reply, err = peer.Discover(ctx, &wire.DiscoverRequest{Wanted: []api.NodeID{self.Node.Id}})
+				return err
+			})
+			mu.Lock()
+			defer mu.Unlock()
+			if other := reply.GetIdentity(); other.GetNode().GetStore() == self.Node.Store && other.GetRun() != self.Run {
+				found = address
+			}
+			if len(reply.GetFound()) > 0 && reply.Found[0].GetStore() == self.Node.Store {
+				ask(reply.Found[0].Address, originalLook)
+			}
+		})
+	}
+	mu.Lock()
+	ask(view.Node(self.Node.Id).GetAddress(), originalLook)
+	for _, address := range n.Peers {
+		ask(address, firstLook)
+	}
+	mu.Unlock()
+	wg.Wait()
+	return found
+}
 
 // superseded ends a run because another process has recovered from a copy of its disk.
 type superseded struct {

@@ -29,6 +29,7 @@ type peer struct {
 	learned atomic.Pointer[sighting]
 	// unreachable is set while dials fail.
 	unreachable atomic.Bool
+	failedDials int // Only the goroutine that sends uses it.
 
 	incoming struct {
 		sync.Mutex

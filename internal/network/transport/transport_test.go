@@ -186,6 +186,12 @@ func TestAPeerThatHasMovedIsFollowed(t *testing.T) {
 	b.reach(t, a, 2)
 }
 
+func TestAPeerIsFoundAgainWhenACopyOfItHasGone(t *testing.T) {
+	a, b := pair(t, &Dialer{})
+	b.Learn(&wire.Identity{Cluster: cluster, Node: &api.Node{Id: 1, Name: "a", Store: 11, Address: "127.0.0.1:1"}})
+	b.reach(t, a, 1)
+}
+
 func TestABrokenConnectionIsReportedWithoutASend(t *testing.T) {
 	a, b := pair(t, &Dialer{})
 	a.reach(t, b, 1)

@@ -146,3 +146,30 @@ func TestStatusDoesNotAdviseGivingUpBothOfTwoHistories(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestStatusAdvisesNoGiveUpAcrossAFork(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	waiting := func(rivals []string, nodes ...api.NodeID) Heard {
+		return Heard{Reports: []*wire.Report{{Shard: w.orders().Ranges[0].Shard, WaitingFor: nodes}}, OtherHistories: &api.OtherHistories{Rivals: rivals}}
+	}
+	heard := map[api.NodeID]Heard{1: waiting([]string{"n2", "n3"}, 2, 3), 2: waiting([]string{"n1"}, 1), 3: waiting([]string{"n1"}, 1)}
+	if said := strings.Join(Status(w.view(), false, heard).Problems, "\n"); strings.Contains(said, "ledgerline give-up") || !strings.Contains(said, "has forked") {
+		t.Error(said)
+	}
+}
+
+// The shard heard of a give-up from a view that no node had saved when the power failed.
+func TestAGiveUpThatOnlyItsShardRemembersIsFinished(t *testing.T) {
+	w := worldWithOrders(t, 4)
+	w.rest()
+	s := w.view().Shard(w.orders().Ranges[0].Shard)
+	lost := s.Members[slices.IndexFunc(s.Members, func(m *api.Member) bool { return m.Node != s.PreferredLeader })].Replica
+	w.tamper = func(of *api.Shard, report *wire.Report) {
+		if of.Id == s.Id {
+			report.GivenUp = []api.ReplicaID{lost}
+		}
+	}
+	w.until("the replica to be replaced", func() bool {
+		return !slices.ContainsFunc(w.view().Shard(s.Id).Members, func(m *api.Member) bool { return m.Replica == lost })
+	})
+}

@@ -1,11 +1,15 @@
-# An emptied replica passes an abandoned crash vector on (open)
+# An emptied replica passed an abandoned crash vector on (open after a fast clock)
 
-**How it shows.** A cluster has been restored. Two more old disks then return, one of them of the abandoned history, and meet before they reach the intact node. That node starts again as after a reboot, and its shards wait. Nothing is lost.
+**How it showed.** A cluster has been restored. Two more old disks then return, one of them of the abandoned history, and meet before they reach the intact node. That node started again as after a reboot, and its shards waited. Nothing was lost.
 
-**Cause.** One old replica is emptied by the other. It then has no history by which to judge, takes the other's vector, and passes it on. That names later incarnations of the intact node.
+**The cause.** One old replica is emptied by the other. It then has no history by which to judge, takes the other's vector, and passes it on. That named later incarnations of the intact node, since a restore set their numbers back too.
 
-**What was tried.** An emptied replica kept the restarts of whoever emptied it. But those may be the abandoned ones, and it then [refused the intact disk](attack-restores.md), which was worse.
+**What failed.** An emptied replica kept the restarts of whoever emptied it. But those may be the abandoned ones, and it then [refused the intact disk](attack-restores.md), which was worse.
 
-**The way out.** Stop the node of the abandoned disk, and give it up. If `status` says that the cluster has forked, follow "Two histories" in the operating guide.
+**The fix.** A disk that may be old numbers its new incarnation by the time, if that is the higher. So it outbids those that a restore has made everybody forget. Safety needs only that the number rises, and leans on no clock.
 
-**Test.** `TestAnEmptiedReplicaSupersedesNobody`, which is expected to fail.
+**What is left.** If the clock was further ahead in the abandoned history than it is at the restore, all is as before. Stop the node of the abandoned disk, and give it up.
+
+**The tests.** `TestAnEmptiedReplicaSupersedesNobody`. `TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead` is expected to fail.
+
+**The cost.** Five more bytes for each replica in a crash vector.

@@ -28,7 +28,7 @@ At first a bound node took only an era that followed the very version that it ha
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
-- A new or emptied replica that hears a stale disk before any other may [pass its vector on](bug-relayed-vector.md). A live node then starts again as after a reboot, and the shard may wait until the stale disk's node is given up.
+- If a clock was ahead in the abandoned history, an emptied replica may [pass a stale vector on](bug-relayed-vector.md), and the shard waits for an operator.
 
 ## Tests that the rule changed
 

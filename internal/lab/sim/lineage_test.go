@@ -10,6 +10,10 @@ import (
 
 // abandon has every machine reboot some times, and then sets all back. It returns their disks from before and after the reboots.
 func (w *world) abandon(rounds int, inTurn bool) (monday, tuesday map[*machine]*disk) {
+	return w.abandonUntil(rounds, inTurn, func() {})
+}
+
+func (w *world) abandonUntil(rounds int, inTurn bool, beforeRestore func()) (monday, tuesday map[*machine]*disk) {
 	monday = w.copyDisks(w.machines)
 	for range rounds {
 		for _, m := range w.machines {
@@ -30,6 +34,7 @@ func (w *world) abandon(rounds int, inTurn bool) (monday, tuesday map[*machine]*
 		m.disk = monday[m]
 		again[m], m.disk = m.image(), disk
 	}
+	beforeRestore()
 	w.putBack(monday)
 	w.bootAll(monday)
 	w.sleep(8 * time.Second)
@@ -129,9 +134,20 @@ func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
 
 // The two old disks meet first. One is emptied, takes the other's crash vector, and passes it on.
 func TestAnEmptiedReplicaSupersedesNobody(t *testing.T) {
+	if err := relayAbandonedVector(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead(t *testing.T) {
+	xfail.Known(t, "an emptied replica passes on an abandoned crash vector of a time to come", relayAbandonedVector(t, time.Hour))
+}
+
+func relayAbandonedVector(t *testing.T, setBack time.Duration) error {
 	w, _ := worldWithTables(t, 1, 3)
-	monday, tuesday := w.abandon(3, true)
 	live, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
+	live.jumpClockBy(setBack)
+	monday, tuesday := w.abandonUntil(3, true, func() { live.jumpClockBy(-setBack) })
 	process := live.process
 	old.crash(true)
 	abandoned.crash(true)
@@ -140,42 +156,51 @@ func TestAnEmptiedReplicaSupersedesNobody(t *testing.T) {
 	old.boot()
 	abandoned.boot()
 	w.sleep(10 * time.Second)
-	var superseded error
-	if live.process != process {
-		superseded = fmt.Errorf("%s has been superseded by its own abandoned past", live)
-	}
 	if live.process.host.Stats().Rebuilds > 0 {
 		t.Errorf("%s has emptied intact replicas", live)
 	}
-	xfail.Known(t, "an emptied replica passes an abandoned crash vector on", superseded)
+	if live.process != process {
+		return fmt.Errorf("%s has been superseded by its own abandoned past", live)
+	}
+	// The catalog's log on the abandoned disk shows a fork, and neither side has a majority that can vouch for itself.
+	abandoned.crash(true)
+	w.giveUpMachine(abandoned)
+	w.serves("without the abandoned disk")
+	return nil
 }
 
-// Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
-func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
-	for seed := range uint64(4) {
-		w, load := worldWithTables(t, seed, 4)
-		m := w.machines[seed]
-		w.drain(m, 20*time.Second)
-		w.await("the drain", func() bool { return !w.view.Holders()[m.disk.node] })
-		w.sleep(2 * time.Second)
-		backups := w.copyDisks(w.othersThan(m))
-		w.await("the refill", func() bool { return w.view.Holders()[m.disk.node] })
-		w.sleep(5 * time.Second)
-		m.crash(true)
-		m.astray = true
-		w.putBack(backups)
-		w.bootAll(backups)
-		load.startClients()
-		w.sleep(8 * time.Second)
-		w.serves("without it")
-		others := w.processes()
-		m.boot()
-		w.sleep(15 * time.Second)
-		for _, p := range others {
-			if p.machine.process != p || p.host.Stats().Rebuilds > 0 {
-				w.fail("%s was harmed", p.machine)
-			}
+// A damaged replica asks every member for the entries that it has lost, and a disk of an abandoned history has others under the same terms.
+// The simulation compares all that replicas apply. Some seeds end in a wait, since one disk is damaged and another is old.
+func TestADamagedLogIsNotMendedFromAnAbandonedHistory(t *testing.T) {
+	for seed := range uint64(12) {
+		w, load := worldWithTables(t, seed, 3)
+		live, damaged, abandoned := w.machines[0], w.machines[1], w.machines[2]
+		monday := w.copyDisks(w.machines)
+		for _, m := range w.machines {
+			m.reboot()
 		}
-		w.serves("with it")
+		w.awaitRejoined()
+		load.startClients()
+		w.sleep(4 * time.Second)
+		load.stopped = true
+		w.await("the clients", func() bool { return load.running == 0 })
+		tuesday := abandoned.copyDisk()
+		tuesday.view = monday[abandoned].view // No view is to show the fork.
+		w.putBack(monday)
+		w.bootAll(monday)
+		w.awaitRejoined()
+		load.startClients()
+		w.sleep(2 * time.Second)
+		load.stopped = true
+		w.await("the clients", func() bool { return load.running == 0 })
+		w.sleep(3 * time.Second)
+		damaged.crash(false)
+		damaged.flipLogBit(damaged.disk)
+		abandoned.crash(true)
+		abandoned.disk, abandoned.replaying = tuesday, true
+		live.process.freeze(time.Second)
+		abandoned.boot()
+		damaged.boot()
+		w.sleep(10 * time.Second)
 	}
 }

@@ -159,6 +159,14 @@ func (w *world) giveUpReplicas(id api.ShardID, lost func(*machine) bool) {
 	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: word}}, func(*wire.CatalogReply, *api.Error) {})
 }
 
+func (w *world) giveUpMachine(m *machine) {
+	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
+	for _, p := range w.processes() {
+		p.do(func() { p.host.GiveUp(lost) })
+	}
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(*wire.CatalogReply, *api.Error) {})
+}
+
 func TestALastCopyThatHasMissedAMoveServes(t *testing.T) {
 	for seed := range uint64(3) {
 		w, _ := worldWithTables(t, seed, 4)
@@ -375,6 +383,29 @@ func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
 		if !m.hasShelved(id) {
 			w.fail("%s has deleted writes that no other replica had", m)
 		}
+	}
+}
+
+// It was no majority, but the other two were old copies.
+func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
+	w, load := worldWithTables(t, 1, 3)
+	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
+	backups := w.copyDisks(w.machines[:2])
+	load.startClients()
+	w.sleep(2 * time.Second)
+	load.stopped = true
+	w.await("the clients to finish", func() bool { return load.running == 0 })
+	intact.crash(true)
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(3 * time.Second)
+	w.giveUpMachine(intact)
+	w.sleep(15 * time.Second)
+	w.serves("without the intact machine")
+	intact.replaying = true
+	intact.boot()
+	if w.sleep(15 * time.Second); !intact.hasShelved(id) {
+		w.fail("%s has deleted writes that no other replica had", intact)
 	}
 }
 

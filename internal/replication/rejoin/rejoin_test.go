@@ -176,6 +176,8 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			}
 		case "confirmed":
 			p.PlanMayBeOld = value == "false"
+		case "hearsay":
+			p.PlanIsHearsay = true
 		case "promoting":
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":

@@ -131,7 +131,7 @@ func (r *replica) askForTail(node api.NodeID, end *wire.LogEnd) {
 	}
 }
 
-// receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
+// receiveMend needs no term and no phase. An index and a term name the same entries in every log of one history.
 func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
 	if len(m.Entries) == 0 {

@@ -40,17 +40,20 @@ func (s *Set) Follow(saved *topology.View) {
 }
 
 // dispensable reports whether a replica holds nothing, has been written off, or knows for itself that it is no member.
+// One that has only just been removed may alone know that this is committed, and the others may yet need its vote.
 func (r *replica) dispensable() bool {
-	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp || r.normal() && !lists(r.applied.Group, r.id)
+	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp || r.normal() && doesWithout(r.applied.Group, r.id)
 }
+
+func doesWithout(g *wire.Group, id api.ReplicaID) bool { return !lists(g, id) && g.GetRemoved().GetReplica() != id }
 
 func lists(g *wire.Group, id api.ReplicaID) bool {
 	return membership.Find(g.GetVoters(), id) != nil || membership.Find(g.GetLearners(), id) != nil
 }
 
-// partWith deletes a replica, unless it has records and was given up with a majority. The rest may then have gone on without some writes.
+// partWith deletes a replica, unless it has records and was given up. The rest may have been a minority, or old copies, and so lack some writes.
 func (s *Set) partWith(r *replica) {
-	if r.meta.Kind == api.Shard_BASE && r.rejoin.Phase() == rejoin.GivenUp && r.majorityGivenUp() && !r.blank() {
+	if r.meta.Kind == api.Shard_BASE && r.rejoin.Phase() == rejoin.GivenUp && !r.blank() {
 		s.shelve(r)
 	} else {
 		s.remove(r)
@@ -96,7 +99,11 @@ func (r *replica) tickUnlisted(now time.Duration) {
 		r.removeSoon()
 	} else if r.normal() && now >= r.askAt {
 		r.askAt = now + askInterval
-		for _, m := range r.plan().GetMembers() {
+		// The members' nodes may all keep unlisted replicas too, so its own voters are asked as well.
+		for _, m := range slices.Concat(r.plan().GetMembers(), r.applied.Group.Voters) {
+			if m.Replica == r.id {
+				continue
+			}
 			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{Lineage: r.lineage(), Plan: r.planOfGiveUps(), From: r.id, To: m.Replica, Vector: r.rejoin.Vector()}}})
 		}
 	}
@@ -104,7 +111,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 
 // leftBehind removes an unlisted replica if an answer shows that the shard has gone on from it.
 func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
-	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && !lists(a.Group, r.id)
+	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && doesWithout(a.Group, r.id)
 	if left {
 		r.merge(a.From, a.Vector, a.Plan) // It may have been given up.
 		r.removeSoon()

@@ -147,7 +147,10 @@ func (r *replica) step(m *raftpb.Message) {
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
-		r.receiveMend(from, body.Mend)
+		// Only replicas of one history come to have the same vector. Another history has other entries under the same terms.
+		if len(body.Mend.Entries) == 0 || e.VectorHash == r.rejoin.Hash() {
+			r.receiveMend(from, body.Mend)
+		}
 	case *wire.Envelope_Raft:
 		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
 			r.receiveRaft(from, body.Raft)

@@ -11,7 +11,7 @@
 | **Ask, name, count, keep, with the fence on each frame** (chosen) | It passes every history that we have. |
 
 **Why a canvass binds.** A node that calls just as the catalog goes on could win some replicas over to its history while the others leave it. So the last round has all who have spoken heed nobody else.
-That is kept in memory, so a replica of the catalog that restarts before its era is saved canvasses again. The nodes may then be split between two histories, and wait for an operator.
+A node that restarts before its era is saved [keeps to that for a while](bug-restart-ends-a-binding.md), and its replica of the catalog canvasses again. The nodes may then be split between two histories, and wait for an operator.
 At first a bound node took only an era that followed the very version that it had shown. But the log may have one change more, and the catalog then stayed without a leader (seed 2886 at b9c91ba).
 
 ## The price

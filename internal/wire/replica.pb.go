@@ -1339,6 +1339,9 @@ type NodeMeta struct {
 	SavedView uint64 `protobuf:"varint,5,opt,name=saved_view,json=savedView,proto3" json:"saved_view,omitempty"`
 	// Since the incarnation began, the saved view has been found to list no revoked API key.
 	KeysConfirmed bool `protobuf:"varint,40,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"`
+	// The nodes that a canvass last bound this one to heed, and the version of its view then.
+	BoundTo       []api.NodeID `protobuf:"varint,50,rep,packed,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
+	BoundAt       uint64       `protobuf:"varint,51,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1402,20 @@ func (x *NodeMeta) GetKeysConfirmed() bool {
 		return x.KeysConfirmed
 	}
 	return false
+}
+
+func (x *NodeMeta) GetBoundTo() []api.NodeID {
+	if x != nil {
+		return x.BoundTo
+	}
+	return nil
+}
+
+func (x *NodeMeta) GetBoundAt() uint64 {
+	if x != nil {
+		return x.BoundAt
+	}
+	return 0
 }
 
 // Incarnation is the life of a replica from one recovery to the next. They are ordered by number, then by nonce.
@@ -2360,13 +2377,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
-	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\"\x84\x01\n" +
+	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\"\xc6\x01\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"saved_view\x18\x05 \x01(\x04R\tsavedView\x12%\n" +
-	"\x0ekeys_confirmed\x18( \x01(\bR\rkeysConfirmed\"~\n" +
+	"\x0ekeys_confirmed\x18( \x01(\bR\rkeysConfirmed\x12%\n" +
+	"\bbound_to\x182 \x03(\x04B\n" +
+	"\xca\xf3\x18\x06NodeIDR\aboundTo\x12\x19\n" +
+	"\bbound_at\x183 \x01(\x04R\aboundAt\"~\n" +
 	"\vIncarnation\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

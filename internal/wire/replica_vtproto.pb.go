@@ -474,6 +474,12 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.Incarnation = m.Incarnation
 	r.SavedView = m.SavedView
 	r.KeysConfirmed = m.KeysConfirmed
+	r.BoundAt = m.BoundAt
+	if rhs := m.BoundTo; rhs != nil {
+		tmpContainer := make([]api.NodeID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.BoundTo = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1456,6 +1462,18 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 		return false
 	}
 	if this.KeysConfirmed != that.KeysConfirmed {
+		return false
+	}
+	if len(this.BoundTo) != len(that.BoundTo) {
+		return false
+	}
+	for i, vx := range this.BoundTo {
+		vy := that.BoundTo[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.BoundAt != that.BoundAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3165,6 +3183,35 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BoundAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundAt))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.BoundTo) > 0 {
+		var pksize2 int
+		for _, num := range m.BoundTo {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.BoundTo {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.KeysConfirmed {
 		i--
 		if m.KeysConfirmed {
@@ -4550,6 +4597,16 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.KeysConfirmed {
 		n += 3
+	}
+	if len(m.BoundTo) > 0 {
+		l = 0
+		for _, e := range m.BoundTo {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.BoundAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8069,6 +8126,101 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeysConfirmed = bool(v != 0)
+		case 50:
+			if wireType == 0 {
+				var v api.NodeID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.NodeID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.BoundTo = append(m.BoundTo, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.BoundTo) == 0 {
+					m.BoundTo = make([]api.NodeID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.NodeID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.NodeID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.BoundTo = append(m.BoundTo, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundTo", wireType)
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BoundAt", wireType)
+			}
+			m.BoundAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BoundAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

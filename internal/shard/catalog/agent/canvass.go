@@ -17,7 +17,7 @@ import (
 // Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
 // taken writes. Only an operator's word stands in for that. The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
-// cannot win some of them over to its history while the others leave it.
+// cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
 
 const (
 	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.
@@ -27,6 +27,8 @@ const (
 	bindWithin = 2 * time.Second
 	// boundFor outlasts an election. It ends at all because the canvass may fail. A node whose own replica has gone on stays bound.
 	boundFor = 10 * time.Second
+	// inheritFor lets a node that has restarted while it was bound hear of the era. It takes part in no other canvass meanwhile, since it may be deaf to a node that knows better.
+	inheritFor = 3 * time.Second
 )
 
 type standing struct {
@@ -43,6 +45,8 @@ type standing struct {
 	heeded     map[api.NodeID]bool
 	boundUntil time.Duration
 	wentOn     bool
+	// inherited says that the binding is an earlier run's.
+	inherited bool
 }
 
 // canvass is one round of asking the nodes whether they have a version.
@@ -56,7 +60,7 @@ type canvass struct {
 
 func (a *agent) tickStanding() {
 	if a.heeded != nil && !a.wentOn && a.env.Now() >= a.boundUntil {
-		a.heeded = nil
+		a.heeded, a.inherited = nil, false
 	}
 	reports, _ := a.env.Reports()
 	switch inDoubt := slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.InDoubt }); {
@@ -92,7 +96,7 @@ func (a *agent) confirm() {
 			return
 		}
 		if a.takeKeys(delta); doubts == a.doubts && a.has(delta) {
-			a.confirmed, a.heeded, a.wentOn = true, nil, false
+			a.confirmed, a.heeded, a.wentOn, a.inherited = true, nil, false, false
 			clear(a.excused)
 			a.publish()
 		}
@@ -103,7 +107,7 @@ func (a *agent) beginRound(binds []api.NodeID) {
 	a.wentOn = false
 	a.canvass = &canvass{
 		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
-		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: true},
+		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: binds == nil},
 	}
 }
 
@@ -113,7 +117,8 @@ func (a *agent) askNodes() {
 		a.beginRound(nil)
 	case c.binds == nil && len(a.unheard()) == 0 && now-a.began >= listenTime && !a.outnumbered:
 		a.beginRound(slices.Sorted(maps.Keys(c.answered)))
-		a.bind(a.canvass.binds)
+		round := a.canvass
+		a.bindDurably(round.binds, func() { round.answered[a.Node.Id] = true })
 	}
 	c := a.canvass
 	if a.env.Now() < c.askAt {
@@ -121,7 +126,7 @@ func (a *agent) askNodes() {
 	}
 	c.askAt = a.env.Now() + askInterval
 	for _, n := range a.env.View().Nodes() {
-		if !c.answered[n.Id] && (c.binds == nil || slices.Contains(c.binds, n.Id)) {
+		if n.Id != a.Node.Id && !c.answered[n.Id] && (c.binds == nil || slices.Contains(c.binds, n.Id)) {
 			a.tellHistory(n.Id, &wire.History{Asks: c.id, Binds: c.binds})
 		}
 	}
@@ -147,12 +152,30 @@ func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
 	if c := a.canvass; c != nil && told.Answers == c.id {
 		c.answered[from] = true
 	}
-	if len(told.Binds) > 0 {
-		a.bind(told.Binds)
+	answer := func() { a.tellHistory(from, &wire.History{Answers: told.Asks}) }
+	switch {
+	case told.Asks == 0 || a.inherited && len(told.Binds) == 0:
+	case len(told.Binds) > 0:
+		a.bindDurably(told.Binds, answer)
+	default:
+		answer()
 	}
-	if told.Asks != 0 {
-		a.tellHistory(from, &wire.History{Answers: told.Asks})
+}
+
+// bindDurably calls done once a restart would not end the binding. A disk that hangs must not hold the cluster up, though.
+func (a *agent) bindDurably(nodes []api.NodeID, done func()) {
+	if a.bind(nodes); a.env.DiskStuck() {
+		done()
+		return
 	}
+	a.env.StoreBinding(slices.Sorted(maps.Keys(a.heeded)), done)
+}
+
+// inherit goes on with the binding of an earlier run. The time for which this node listens begins only after that.
+func (a *agent) inherit(nodes []api.NodeID) {
+	a.bind(nodes)
+	a.boundUntil = a.env.Now() + inheritFor
+	a.began, a.inherited = a.boundUntil, true
 }
 
 func (a *agent) bind(nodes []api.NodeID) {
@@ -161,7 +184,7 @@ func (a *agent) bind(nodes []api.NodeID) {
 	for _, node := range nodes {
 		heeded[node] = true
 	}
-	a.heeded, a.boundUntil = heeded, a.env.Now()+boundFor
+	a.heeded, a.boundUntil, a.inherited = heeded, a.env.Now()+boundFor, false
 	a.doubt()
 	a.publish()
 }
@@ -179,7 +202,7 @@ func (a *agent) hearNews(from api.NodeID, whole *api.Delta) {
 
 // unbind follows a new view, which the catalog has gone on to.
 func (a *agent) unbind() {
-	a.heeded, a.wentOn = nil, false
+	a.heeded, a.wentOn, a.inherited = nil, false, false
 	a.publish()
 }
 

@@ -15,11 +15,12 @@ type viewer struct {
 	view *topology.View
 }
 
-func (v *viewer) View() *topology.View        { return v.view }
-func (v *viewer) SetView(view *topology.View) { v.view = view }
-func (*viewer) Now() time.Duration            { return 0 }
-func (*viewer) SetStanding(*shard.Standing)   {}
-func (*viewer) Offload(_, _ func())           {}
+func (v *viewer) View() *topology.View         { return v.view }
+func (v *viewer) SetView(view *topology.View)  { v.view = view }
+func (*viewer) Now() time.Duration             { return 0 }
+func (*viewer) SetStanding(*shard.Standing)    {}
+func (*viewer) InheritedBinding() []api.NodeID { return nil }
+func (*viewer) Offload(_, _ func())            {}
 
 func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {
 	const member, other, canvassed = 2, 3, 43

@@ -67,6 +67,32 @@ func TestStatusSaysWhenAGiveUpRisksNothing(t *testing.T) {
 	}
 }
 
+// The catalog may not have heard yet that 4 has taken the place of 1.
+func TestAGiveUpDuringAMoveRisksWhatEitherGroupHolds(t *testing.T) {
+	for _, c := range []struct {
+		joining []api.ReplicaID
+		lost    []api.NodeID
+		safe    bool
+	}{
+		{nil, []api.NodeID{2, 3}, false},
+		{nil, []api.NodeID{2, 4}, false},
+		{nil, []api.NodeID{1, 4}, true},
+		{nil, []api.NodeID{1, 2}, true},
+		{[]api.ReplicaID{4}, []api.NodeID{2, 4}, false},
+		{[]api.ReplicaID{4}, []api.NodeID{1, 2}, false},
+		{[]api.ReplicaID{4}, []api.NodeID{1, 4}, true},
+		{[]api.ReplicaID{4}, []api.NodeID{2}, true},
+	} {
+		s := &api.Shard{Joining: c.joining}
+		for i := range 4 {
+			s.Members = append(s.Members, &api.Member{Replica: api.ReplicaID(i + 1), Node: api.NodeID(i + 1), Leaving: i == 0})
+		}
+		if _, safe := survivors(s, &wire.Lost{Nodes: c.lost}); safe != c.safe {
+			t.Errorf("with %v joining, is it safe to give up %v? %v", c.joining, c.lost, safe)
+		}
+	}
+}
+
 func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
 	w := newWorld(t, 3)
 	w.nodes[2].stop()
@@ -119,4 +145,31 @@ func TestStatusDoesNotAdviseGivingUpBothOfTwoHistories(t *testing.T) {
 	if strings.Contains(said, "ledgerline give-up") || !strings.Contains(said, "2 pairs (n1 - n3, n2 - n3) hold different histories") {
 		t.Error(said)
 	}
+}
+
+func TestStatusAdvisesNoGiveUpAcrossAFork(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	waiting := func(rivals []string, nodes ...api.NodeID) Heard {
+		return Heard{Reports: []*wire.Report{{Shard: w.orders().Ranges[0].Shard, WaitingFor: nodes}}, OtherHistories: &api.OtherHistories{Rivals: rivals}}
+	}
+	heard := map[api.NodeID]Heard{1: waiting([]string{"n2", "n3"}, 2, 3), 2: waiting([]string{"n1"}, 1), 3: waiting([]string{"n1"}, 1)}
+	if said := strings.Join(Status(w.view(), false, heard).Problems, "\n"); strings.Contains(said, "ledgerline give-up") || !strings.Contains(said, "has forked") {
+		t.Error(said)
+	}
+}
+
+// The shard heard of a give-up from a view that no node had saved when the power failed.
+func TestAGiveUpThatOnlyItsShardRemembersIsFinished(t *testing.T) {
+	w := worldWithOrders(t, 4)
+	w.rest()
+	s := w.view().Shard(w.orders().Ranges[0].Shard)
+	lost := s.Members[slices.IndexFunc(s.Members, func(m *api.Member) bool { return m.Node != s.PreferredLeader })].Replica
+	w.tamper = func(of *api.Shard, report *wire.Report) {
+		if of.Id == s.Id {
+			report.GivenUp = []api.ReplicaID{lost}
+		}
+	}
+	w.until("the replica to be replaced", func() bool {
+		return !slices.ContainsFunc(w.view().Shard(s.Id).Members, func(m *api.Member) bool { return m.Replica == lost })
+	})
 }

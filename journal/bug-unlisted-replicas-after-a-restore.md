@@ -6,6 +6,9 @@
 
 **The fix.** A removed voter stays until some group shows the seal. A node answers for every replica that it cannot make and that somebody awaits. An unlisted replica asks its own voters too.
 
-**The test.** `TestARemovedVoterStaysUntilItsRemovalIsSealed`, and the scenario `node-answers-for-a-learner-that-it-cannot-make`.
+Two rarer stalls came from the same runs. A demoted voter was promoted because its node was up, though that had deleted it. It must now answer first, if it makes a majority larger.
+And an empty replica that had been told of the lost history refused the restored voters in silence. It now tells them that it has nothing.
+
+**The test.** `TestAnEmptiedReplicaHoldsUpNoRestore`, the script `demoted-voter-that-was-replaced`, `TestARemovedVoterStaysUntilItsRemovalIsSealed`, and the scenario `node-answers-for-a-learner-that-it-cannot-make`.
 
 **The cost.** None.

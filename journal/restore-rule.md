@@ -28,6 +28,8 @@ At first a bound node took only an era that followed the very version that it ha
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
+  The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. `TestOwnDisksOutrankSnapshotsThatWereStartedByMistake` is expected to fail.
+  A copy [does not start](bug-backup-beside-its-original.md) beside an original that answers.
 - If a clock was ahead in the abandoned history, an emptied replica may [pass a stale vector on](bug-relayed-vector.md), and the shard waits for an operator.
 
 ## Tests that the rule changed

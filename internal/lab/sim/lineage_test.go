@@ -204,3 +204,54 @@ func TestADamagedLogIsNotMendedFromAnAbandonedHistory(t *testing.T) {
 		w.sleep(10 * time.Second)
 	}
 }
+
+// An emptied replica holds others to the history that it was emptied for. Then that is abandoned in its turn.
+func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	id, _, _ := w.baseShardWith()
+	monday := w.copyDisks(w.machines)
+	for _, m := range w.machines {
+		m.reboot()
+	}
+	w.awaitRejoined()
+	w.sleep(time.Second)
+	emptied := w.machines[2]
+	emptied.crash(true)
+	monday[emptied].view = emptied.disk.view // A stranded machine hears nothing of the catalog.
+	emptied.disk, emptied.stranded = monday[emptied], id
+	emptied.boot()
+	w.await("the old replica to be emptied", func() bool { return emptied.hasShelved(id) })
+	w.sleep(time.Second)
+	if meta, group, _ := emptied.process.stored(id); len(meta.Restarts) == 0 || group.GetIndex() > 0 {
+		t.Fatalf("it has the group %v, and the restarts %v", group, meta.Restarts)
+	}
+	delete(monday, emptied)
+	w.putBack(monday)
+	emptied.stranded = 0
+	w.bootAll(monday)
+	w.sleep(time.Second)
+	w.serves("beside an emptied replica")
+}
+
+// Nothing tells this from a restore that was meant. By the time that the intact disks are back, the others may have taken writes.
+func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
+	w, load := worldWithTables(t, 1, 3)
+	id, snapshots := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
+	load.startClients()
+	w.sleep(time.Second)
+	load.stopped = true
+	w.await("the clients to finish", func() bool { return load.running == 0 })
+	own := w.copyDisks(w.machines)
+	w.putBack(snapshots)
+	w.bootAll(snapshots)
+	w.sleep(8 * time.Second)
+	m := w.machines[0]
+	m.crash(true)
+	m.disk, m.replaying = own[m], true
+	m.boot()
+	var shelved error
+	if w.sleep(5 * time.Second); m.hasShelved(id) {
+		shelved = fmt.Errorf("the records that only %s has are shelved", m)
+	}
+	xfail.Known(t, "a cluster goes on from snapshots that were started by mistake", shelved)
+}

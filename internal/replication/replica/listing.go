@@ -45,7 +45,9 @@ func (r *replica) dispensable() bool {
 	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp || r.normal() && doesWithout(r.applied.Group, r.id)
 }
 
-func doesWithout(g *wire.Group, id api.ReplicaID) bool { return !lists(g, id) && g.GetRemoved().GetReplica() != id }
+func doesWithout(g *wire.Group, id api.ReplicaID) bool {
+	return !lists(g, id) && g.GetRemoved().GetReplica() != id
+}
 
 func lists(g *wire.Group, id api.ReplicaID) bool {
 	return membership.Find(g.GetVoters(), id) != nil || membership.Find(g.GetLearners(), id) != nil

@@ -39,6 +39,8 @@ type fake struct {
 	catalogDown     bool
 	freshReads      int
 	frozen          map[api.NodeID]bool
+	// status, unless nil, says what a node reports.
+	status func(api.NodeID) *api.StatusReply
 	// answer returns nil to leave a request unanswered.
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
 	// alterErrors are the answers to the next changes.

@@ -7,8 +7,12 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// Status freezes the first node that is asked.
+// Status freezes the first node that is asked, unless the test has said what to report.
 func (n fakeNode) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusReply, error) {
+	var status func(api.NodeID) *api.StatusReply
+	if n.with(func() { status = n.status }); status != nil {
+		return status(n.id), nil
+	}
 	first := false
 	n.with(func() {
 		first = len(n.frozen) == 0
@@ -25,4 +29,22 @@ func TestANodeThatHangsOnceItIsAskedIsPassedOver(t *testing.T) {
 	if _, err := newFake(t).dial(patient).Status(t.Context(), &api.StatusRequest{}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAClientDoesNotStayWithANodeThatIsCutOffFromTheCatalog(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	c.config.Addresses = c.config.Addresses[:1]
+	f.with(func() {
+		f.status = func(node api.NodeID) *api.StatusReply { return &api.StatusReply{CatalogUp: node != 3} }
+	})
+	c.admin.prefer(f.catalog.Nodes[2].Address) // It has once been the first to answer a probe.
+	for range 10 {
+		if status, err := c.Status(t.Context(), &api.StatusRequest{}); err != nil {
+			t.Fatal(err)
+		} else if status.CatalogUp {
+			return
+		}
+	}
+	t.Error("every call says that the catalog is down")
 }

@@ -41,9 +41,11 @@ type fake struct {
 	catalog, copied *api.Delta
 	catalogDown     bool
 	freshReads      int
+	frozen          map[api.NodeID]bool
 	// told, unless zero, is the cluster's time.
-	told   time.Time
-	frozen map[api.NodeID]bool
+	told time.Time
+	// status, unless nil, says what a node reports.
+	status func(api.NodeID) *api.StatusReply
 	// answer returns nil to leave a request unanswered.
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
 	// alterErrors are the answers to the next changes.

@@ -63,7 +63,7 @@ everybody's ids for a while, so the creation waits until that time has come. A s
 ## What is left
 
 - While the base shards log an index's removal one by one, one may accept a shared value and another later refuse one. Both answers are true of the records, and the drop is not yet acknowledged.
-- An index cannot be dropped while a base shard of its table has no copy left. The table can.
+- An index could not be dropped while a base shard of its table had no copy left. That is [mended since](bug-drop-beside-a-shard-with-no-copy.md).
 
 ## Giving the disk back
 

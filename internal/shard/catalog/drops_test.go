@@ -230,6 +230,31 @@ func TestAShardThatIsGivenUpNoLongerHoldsUpADrop(t *testing.T) {
 	w.do(drop)
 }
 
+// Its rebuild cannot end either, so a unique index would refuse the whole table's new values for good.
+func TestAnIndexCanBeDroppedThoughAShardOfItsTableHasNoCopyLeft(t *testing.T) {
+	w := worldWithOrders(t, 6)
+	w.do(w.createIndex(true))
+	w.settlesAt("READY")
+	lost := &wire.Lost{}
+	for _, m := range w.view().Shard(2).Members {
+		w.nodes[m.Node-1].stop()
+		lost.Nodes = append(lost.Nodes, m.Node)
+	}
+	w.run(downAfter + time.Second)
+	drop := w.dropIndex()
+	giveUp := func(nodes []api.NodeID) {
+		w.pending(drop, "2")
+		w.do(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: nodes}}})
+		w.run(time.Minute)
+	}
+	giveUp(lost.Nodes[:1])
+	giveUp(lost.Nodes)
+	w.do(drop)
+	if s := w.view().Shard(2); abandoned(s) {
+		t.Errorf("its last copies are no longer kept: %v", s)
+	}
+}
+
 // A shard that has not heard of its build's end tells clients that the index is not ready, and they believe it.
 func TestAnIndexIsNotReadyWhileAShardOfAnUnfinishedBuildMayDenyIt(t *testing.T) {
 	for name, end := range map[string]func(*wire.IndexReport){

@@ -41,7 +41,9 @@ type stripe struct {
 func (s *stripe) init(d *Dispatcher) {
 	s.owner = d
 	s.dueAt.Store(int64(router.Never))
-	s.router = router.New(router.ClientPolicy, cluster{d}, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	policy := router.ClientPolicy
+	policy.AnyNode = d.config.Local == nil
+	s.router = router.New(policy, cluster{d}, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 }
 
 // stripeOf hashes the id, since placement deals out consecutive ids in rounds.

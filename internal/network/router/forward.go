@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,7 +12,7 @@ import (
 //
 // It bypasses a broken link. A leader goes on leading though some client cannot reach it, and moving it would only trade
 // that client for another. So the client goes by way of the replica that names the leader, or a gateway by way of its
-// own node, if that has a detour. journal/detours.md has the numbers.
+// own node, if that has a detour. A client that reaches no replica goes by way of any node. journal/detours.md has the numbers.
 
 const (
 	// bypassAfter outlasts the silence after which followers give up a leader that is really gone.
@@ -22,9 +23,11 @@ const (
 
 type forwarding struct {
 	bypasses map[api.NodeID]bypass // by the node that is out of reach
+	// aloneUntil spares a client that reaches no node at all from going through all of them at every probe.
+	aloneUntil time.Duration
 }
 
-// bypass is kept for a node that replicas name as their leader, and that does not answer us.
+// bypass is kept for a node that does not answer us, if replicas name it as their leader or none of them answers either.
 type bypass struct {
 	// via is 0 until the node has been missed for long enough.
 	via api.NodeID
@@ -77,6 +80,41 @@ func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 	}
 	r.bypasses[leader] = b
 	return changed
+}
+
+// goRound sends a probe by way of a node outside the shard, once a call has long found all replicas out of reach.
+// That is far more often a shard that is dead, so another node is tried whenever a bypass lapses without an answer.
+func (r *Router) goRound(c *Call) {
+	if !r.policy.AnyNode || r.now < max(c.slowAt+bypassAfter, r.aloneUntil) {
+		return
+	}
+	view, inReach := r.cluster.View(), func(node api.NodeID) bool { return r.cluster.Health(node) < Suspect }
+	members := view.Shard(c.Shard).GetMembers()
+	if slices.ContainsFunc(members, func(m *api.Member) bool { return inReach(m.Node) }) {
+		return
+	}
+	for _, m := range members {
+		if r.via(m.Node) == 0 {
+			others := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE || !inReach(n.Id) })
+			if len(others) == 0 {
+				r.aloneUntil = r.now + missedFor
+				return
+			}
+			r.bypasses[m.Node] = bypass{via: others[r.rand.IntN(len(others))].Id, since: r.now, until: r.now + missedFor}
+		}
+		if via := r.via(m.Node); m.Node != c.route.leader && c.find(m.Node, via) < 0 {
+			r.makeRoom(c)
+			_ = r.send(c, Try{Node: m.Node, Via: via})
+		}
+	}
+	r.makeRoom(c)
+}
+
+// makeRoom withdraws the direct tries at followers if they leave no place for another, as five replicas' can.
+func (r *Router) makeRoom(c *Call) {
+	if len(c.tries) == MaxTries {
+		r.withdraw(c, func(t Try) bool { return t.Via == 0 && t.Node != c.route.leader })
+	}
 }
 
 // heard notes by which way an answer has come.

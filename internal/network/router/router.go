@@ -73,11 +73,13 @@ type Policy struct {
 	ProbeLive bool
 	// Bypass reaches a leader that does not answer by way of a replica that names it. Nodes have detours instead.
 	Bypass bool
+	// AnyNode reaches a shard none of whose replicas answers by way of some other node. A gateway has its own node for that.
+	AnyNode bool
 }
 
 // ClientPolicy is for an application's requests, over connections that report what they lose.
 var ClientPolicy = Policy{
-	Persistent: true, ProbeLive: true, Bypass: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
+	Persistent: true, ProbeLive: true, Bypass: true, AnyNode: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
 }
 
 // Router holds a driver's open calls. The driver bounds how many there are.

@@ -258,3 +258,36 @@ func TestAShardWithNoReplicaInReachIsFoundByTheDriversDetours(t *testing.T) {
 		t.Errorf("the next call goes to %+v", first.Try)
 	}
 }
+
+// Only the last replica leads, the first is dead, and of the two other nodes only one reaches the rest.
+func TestAClientThatReachesNoReplicaIsServedByWayOfAnotherNode(t *testing.T) {
+	for _, last := range []api.NodeID{3, 5} {
+		d := newDriver(t)
+		listed := &api.Shard{Id: shard, PreferredLeader: 1}
+		for node := api.NodeID(1); node <= last; node++ {
+			listed.Members, d.health[node] = append(listed.Members, &api.Member{Node: node}), Suspect
+		}
+		d.view = d.view.Apply(&api.Delta{Since: 1, Version: 2, Shards: []*api.Shard{listed}, Nodes: []*api.Node{{Id: 8}, {Id: 9}}})
+		for call := range 3 {
+			began, r := d.now, d.start(Call{Write: true})
+			for !r.done {
+				if len(d.sent) == 0 {
+					d.tick()
+				}
+				for _, s := range d.take() {
+					switch {
+					case s.Via != 9 || s.Node == 1 || r.done || r.find(s.Node, s.Via) < 0:
+					case s.Node == last:
+						d.answer(s, nil)
+					default:
+						d.answer(s, notLeader(last))
+					}
+				}
+			}
+			if r.err != nil || call > 0 && d.now > began {
+				t.Fatalf("with %d replicas, call %d ended after %v with %v", last, call, d.now-began, r.err)
+			}
+			d.take()
+		}
+	}
+}

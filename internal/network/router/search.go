@@ -221,6 +221,7 @@ func (r *Router) probe(rt *route) {
 		if c.parked && rt.probes%failuresToRefresh == 0 {
 			r.cluster.RefreshView()
 		}
+		r.goRound(c)
 		if rt.leader != 0 {
 			_ = r.sendToLeader(c)
 		}

@@ -52,7 +52,9 @@ func (p printer) status(status describe.Status, allShards bool) {
 			state = "up"
 			up++
 		}
-		if n.State != "active" {
+		if n.State == "draining" && n.Replicas == 0 {
+			state += ", drained"
+		} else if n.State != "active" {
 			state += ", " + n.State
 		}
 		free := "-"

@@ -51,4 +51,4 @@ In `chaos` two traps forbid detours with a failpoint. Frames can now overtake ea
 - A follower whose links each worked one way only was in touch with no peer, but still heard its leader (seed 911541 at 1f4dfe0). So it took a login, and held it until its deadline for a base shard's answer that could not come.
   A node that is cut off now turns reads away whether or not it knows a leader.
 
-**Not covered.** A client that can reach no replica of a shard is not served, though it may reach other nodes. A `status` without the catalog, and a new node's joining, use direct connections only.
+**Mended since:** [a client that reaches no replica](bug-client-reaches-no-replica.md), and [`status` without the catalog](bug-status-behind-a-broken-link.md). A new node needs a direct link to one of its `--peers`, which does the rest for it.

@@ -150,3 +150,57 @@ func TestAChainOfNodesServesAndSaysWhichLinksAreBroken(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// onFive runs a scene on five nodes, whose links to each other and to the clients can be cut.
+func onFive(t *testing.T, scene func(*stage)) {
+	sideBySide(t)
+	cfg := chaos.Config{
+		Workload: workload.Config{Seed: 1, Shards: 12}, Nodes: 5, ProxyClients: true,
+		Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Out: t.Output(),
+	}
+	err := chaos.Script(t.Context(), cfg, func(lab *chaos.Lab) error {
+		t.Run("scene", func(t *testing.T) { scene(&stage{T: t, lab: lab, Caller: lab.Caller("operator")}) })
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A scan goes through every shard of its table.
+func TestAClientIsServedByAShardNoneOfWhoseReplicasItReaches(t *testing.T) {
+	onFive(t, func(s *stage) {
+		status, err := s.lab.AdminAt(0).Status(s.Context(), &api.StatusRequest{})
+		s.must(err)
+		first := slices.IndexFunc(status.Shards, func(listed *api.ShardStatus) bool { return listed.Shard.Kind == api.Shard_BASE })
+		for _, node := range s.lab.Replicas(status.Shards[first].Shard.Id) {
+			defer s.lab.CutBetween(node, network.Clients)()
+		}
+		for _, table := range []string{s.lab.Accounts, s.lab.Orders} {
+			s.await(func() error {
+				if op := s.Scan(table, 1000); op.Failure != "" {
+					return fmt.Errorf("a scan of %s is %s: %s", table, op.Failure, op.Message)
+				}
+				return nil
+			})
+		}
+	})
+}
+
+func TestStatusWithoutTheCatalogHearsANodeBehindABrokenLink(t *testing.T) {
+	onFive(t, func(s *stage) {
+		dead := s.lab.Replicas(api.CatalogShard)[:2]
+		left := slices.DeleteFunc(s.lab.All(), func(node int) bool { return slices.Contains(dead, node) })
+		defer s.lab.CutBetween(left[0], left[1])()
+		s.lab.Kill(dead...)
+		defer s.lab.Revive(dead...)
+		s.await(func() error {
+			status, err := s.lab.AdminAt(left[0]).Status(s.Context(), &api.StatusRequest{})
+			heard := slices.DeleteFunc(status.GetNodes(), func(n *api.NodeStatus) bool { return !n.Up || n.Disk == nil })
+			if err == nil && (status.CatalogUp || len(heard) != len(left)) {
+				return fmt.Errorf("status says %q", status.Problems)
+			}
+			return err
+		})
+	})
+}

@@ -74,6 +74,7 @@ func (r *replica) load() {
 		r.applied = &wire.Applied{Index: 1, Term: 1, Group: r.meta.Founders}
 		r.unsaved = true
 	}
+	consistency.NoteCopy(r.applied, r.id)
 	r.machine = r.set.Open(r.shard, r.meta.Kind, r.space, r.applied.State)
 	r.applied.State = nil
 	machine := r.machine
@@ -97,6 +98,8 @@ func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          512 << 10, // backlog.go bounds the sum over the shards.
 		Logger:                    logger,
+		// The library knows only its own way out of a joint group. A term has one change under way at most: see term.changing.
+		DisableConfChangeValidation: true,
 	}
 }
 

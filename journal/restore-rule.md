@@ -11,7 +11,7 @@
 | **Ask, name, count, keep, with the fence on each frame** (chosen) | It passes every history that we have. |
 
 **Why a canvass binds.** A node that calls just as the catalog goes on could win some replicas over to its history while the others leave it. So the last round has all who have spoken heed nobody else.
-That is kept in memory, so a replica of the catalog that restarts before its era is saved canvasses again. The nodes may then be split between two histories, and wait for an operator.
+A node that restarts before its era is saved [keeps to that for a while](bug-restart-ends-a-binding.md), and its replica of the catalog canvasses again. The nodes may then be split between two histories, and wait for an operator.
 At first a bound node took only an era that followed the very version that it had shown. But the log may have one change more, and the catalog then stayed without a leader (seed 2886 at b9c91ba).
 
 ## The price
@@ -28,7 +28,9 @@ At first a bound node took only an era that followed the very version that it ha
 - An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
-- A new or emptied replica that hears a stale disk before any other may [pass its vector on](bug-relayed-vector.md). A live node then starts again as after a reboot, and the shard may wait until the stale disk's node is given up.
+  The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. `TestOwnDisksOutrankSnapshotsThatWereStartedByMistake` is expected to fail.
+  A copy [does not start](bug-backup-beside-its-original.md) beside an original that answers.
+- If a clock was ahead in the abandoned history, an emptied replica may [pass a stale vector on](bug-relayed-vector.md), and the shard waits for an operator.
 
 ## Tests that the rule changed
 

@@ -22,7 +22,7 @@ func (p peer) Identify(context.Context, *emptypb.Empty) (*wire.Identity, error) 
 
 func (p peer) Discover(_ context.Context, req *wire.DiscoverRequest) (*wire.DiscoverReply, error) {
 	reply := &wire.DiscoverReply{Identity: p.Transport.Identity()}
-	if b := p.backend.Load(); b != nil && p.Transport.Learn(req.From) {
+	if b := p.backend.Load(); b != nil && (req.From == nil || p.Transport.Learn(req.From)) {
 		view := b.Host.View()
 		for _, id := range req.Wanted[:min(len(req.Wanted), view.Size())] {
 			if view.Node(id) != nil {
@@ -75,6 +75,11 @@ func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error)
 	}
 	if lost.Cluster != b.Host.View().Cluster {
 		return nil, api.Errorf(api.Error_INVALID, "this node belongs to another cluster")
+	}
+	if b.Judge != nil {
+		if refusal := b.Judge(&wire.Request{Account: lost.Account}); refusal != nil {
+			return nil, refusal
+		}
 	}
 	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
 	b.Host.GiveUp(lost)

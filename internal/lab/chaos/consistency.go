@@ -24,7 +24,8 @@ func (n *nemesis) alterState() (string, func()) {
 		return "", nil
 	}
 	i := nodes[n.aim.IntN(len(nodes))]
-	n.damaged, n.doubts.lost = time.Now(), name(i)
+	n.damaged, n.doubts.lost = time.Now(), []string{name(i)}
+	n.checkSpan(shard) // A recent copy then counts as a witness, so that the shard must mend itself unaided.
 	n.ExpectDifference(shard)
 	n.Arm(fmt.Sprintf("intact-state@%d skip", shard), i)
 	// The first answer may be that of a check which began earlier.

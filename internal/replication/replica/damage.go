@@ -83,7 +83,15 @@ func (r *replica) markDamaged(end *wire.LogEnd) {
 
 // markWhole notes that every loss is made good. The caller stores the meta.
 func (r *replica) markWhole() {
+	r.keepRemainsIfGivenUp()
 	r.meta.Damaged, r.meta.FormerEnd = false, nil
+}
+
+// keepRemainsIfGivenUp is called when a replica stops counting as damaged. After a give-up that does not show that the others had all that it lost.
+func (r *replica) keepRemainsIfGivenUp() {
+	if r.meta.Damaged && r.rejoin != nil && r.rejoin.CountGivenUp() > 0 {
+		r.set.KeepDamagedFiles()
+	}
 }
 
 func endsBefore(a, b *wire.LogEnd) bool {
@@ -131,7 +139,7 @@ func (r *replica) askForTail(node api.NodeID, end *wire.LogEnd) {
 	}
 }
 
-// receiveMend needs no term and no phase. An index and a term name the same entries in every log of the shard.
+// receiveMend needs no term and no phase. An index and a term name the same entries in every log of one history.
 func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
 	if len(m.Entries) == 0 {

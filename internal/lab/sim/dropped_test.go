@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // A replica takes writes with the leader alone, and is then moved away without hearing of that from its shard. Its node hears it from the catalog.
@@ -36,5 +39,54 @@ func TestADroppedReplicaKeepsWhatTheMembersForget(t *testing.T) {
 		w.truths[id].witnessed, dropped.parted = held, 0
 		w.bootAll(backups)
 		w.serves("after the restore")
+	}
+}
+
+// One machine hears nothing of a unique index's drop. It follows in the index, and leads a base shard, which goes on vouching for its
+// records as the only ones. So the other base shards must take no duplicate until that one has heard.
+func TestNoDuplicateIsTakenWhileALookupCanStillPass(t *testing.T) {
+	staged := 0
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		r := &reuser{workload: newWorkload(w), emails: 2}
+		table := &api.CreateTable{Name: trials, Key: []string{"id"}, Shards: 6}
+		name, def := &api.IndexName{Table: trials, Index: trialIndex}, &api.IndexDefinition{Partition: []string{"email"}, Unique: true, CheckOnRead: seed%2 == 0, Shards: 1}
+		w.history.Tables, w.history.Indexes = []history.Table{{Name: trials, Key: table.Key}}, []history.Index{history.Definition(trials, trialIndex, def)}
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, func() {
+			w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: name, Definition: def}}}, nil)
+		})
+		w.rest()
+		before := w.view
+		created := before.TableNamed(trials)
+		index := created.Indexes[0].Ranges[0].Shard
+		for id := range int64(trialKeys) {
+			put := r.newWrite(api.WriteRequest_PUT, trials, fields{"id": id}, fields{"email": "e0", "kind": "a"})
+			m := w.truths[schema.RecordShard(created, must(schema.WriteKey(created, put)))].leader().machine
+			if m == w.truths[index].leader().machine || m == w.truths[api.CatalogShard].leader().machine {
+				continue
+			}
+			staged++
+			w.newClient("owner").write(put, func(*api.WriteReply) {})
+			w.sleep(time.Second)
+			m.stranded = index
+			r.change(&api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}}, func(call history.Call) *history.Op {
+				return history.Drop(call, trials, trialIndex, nil)
+			}, func() {})
+			for other := int64(trialKeys); other < trialKeys+16; other++ {
+				w.newClient("rival").write(r.newWrite(api.WriteRequest_PUT, trials, fields{"id": other}, fields{"email": "e0", "kind": "a"}), func(*api.WriteReply) {})
+				w.sleep(time.Second / 4)
+				reader := &visitor{reuser: r, client: w.newClient("reader"), home: m, seen: before}
+				reader.lookUp(fields{"email": "e0"}, func() {})
+			}
+			m.stranded = 0
+			break
+		}
+		w.rest()
+		if err := checker.History(&w.history, checker.Options{}).Err(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+	if staged == 0 {
+		t.Error("no machine was fit to be stranded")
 	}
 }

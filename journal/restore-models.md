@@ -19,7 +19,7 @@ Each is a rule of the model now, and the check fails without it.
 
 `REACH_BY_VOTERS` and `STARTING_OVER_AT_GIVE_UP` were also seen as scenarios of package `rejoin`. The others come from Spin's traces alone.
 
-**A binding has to outlast its election.** It ends after 10 s, or with its process. `canvass -DEXPIRY` shows the cost, with every rule in place. Two replicas of the catalog
+**A binding has to outlast its election.** It ends after 10 s, or 3 s after [a restart](bug-restart-ends-a-binding.md). `canvass -DEXPIRY` shows the cost, with every rule in place. Two replicas of the catalog
 lose their binding once an era is committed, and before their views have it. They take the newcomer's view and begin another era. A third that has taken a write gives way, and its store is set aside.
 
 ## Scopes that hold

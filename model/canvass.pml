@@ -9,7 +9,7 @@
  * about LATE, which has moved the shard; or heeds a replica of the lost branch, whose term may be the later; or sets its store aside.
  * No write may be undone, and no era may lack LATE if a node that is awaited had it. Nor may an era leave such a node out.
  *
- * A binding is taken to outlast the election that it was made for. Under -DEXPIRY it need not, and that must fail.
+ * A binding is taken to outlast the election that it was made for, also across a restart. Under -DEXPIRY it need not, and that must fail.
  * Under -DQUEUE a view may wait between the fence and the agent. -DBY_OUTCOME checks only what becomes of writes.
  * Each -DNO_* removes one rule, and must fail.
  */

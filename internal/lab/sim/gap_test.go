@@ -56,3 +56,50 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 		w.serves("after the restore")
 	}
 }
+
+// Every start finds a gap again until its segment is dropped. It must not make a mere restart wait for a dead partner.
+func TestAGapThatWasMadeGoodLeavesTheMarkerInForce(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	m := w.machines[0]
+	m.crash(false)
+	m.flipBit(m.disk, logNames(m.disk)[0], 600)
+	m.boot()
+	w.rest()
+	w.machines[1].crash(true)
+	m.crash(false)
+	m.boot()
+	w.serves("after the restart")
+}
+
+// Two logs lose their ends with the power, and the third never had those entries. Nobody may lead without them.
+func TestTwoLogsThatAreCutShortKnowIt(t *testing.T) {
+	for _, oneIsOld := range []bool{false, true} {
+		w, load := worldWithTables(t, 1, 3)
+		pair, third := w.machines[:2], w.machines[2]
+		third.crash(false)
+		before := w.copyDisks(pair)
+		load.startClients()
+		w.sleep(2 * time.Second)
+		load.stopped = true
+		whole := map[*machine]*disk{}
+		for i, m := range pair {
+			m.crash(true)
+			whole[m] = m.image()
+			end := readFile(m.disk.files, "log.end")
+			if m.disk = before[m]; i > 0 || !oneIsOld {
+				writeFile(m.disk.files, "log.end", end)
+				syncDir(m.disk.files, "/")
+			}
+		}
+		for _, m := range w.machines {
+			m.boot()
+		}
+		w.sleep(10 * time.Second)
+		for _, m := range pair {
+			m.crash(true)
+			m.disk = whole[m]
+			m.boot()
+		}
+		w.serves("with the whole logs")
+	}
+}

@@ -81,3 +81,28 @@ func TestAStalledLogExpiresNoTimeThatIsYetToCome(t *testing.T) {
 	w.sleep(2 * time.Second)
 	write(2) // A refusal fails the schedule.
 }
+
+// The old table took an id from a clock that was a little ahead. A new one would refuse the ids of right clocks until then, so it has to wait.
+func TestATableThatIsMadeAgainTakesTheIDsOfRightClocks(t *testing.T) {
+	w := plainWorld(t, 1)
+	r := &reuser{workload: newWorkload(w)}
+	write := func(lead time.Duration) {
+		req, done := r.newWrite(api.WriteRequest_PUT, trials, fields{"id": int64(1)}, fields{}), false
+		req.IfAbsent, req.RequestId = false, schema.NewRequestID(w.trueTime().Add(lead), uint64(r.stamps)).Bytes()
+		w.newClient("writer").write(req, func(*api.WriteReply) { done = true })
+		w.await("a write", func() bool { return done })
+	}
+	create := func() {
+		created := false
+		r.createTable(func() { created = true })
+		w.await("the table", func() bool { return created })
+	}
+	create()
+	write(0)
+	write(schema.MaxClockLead / 2)
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: trials}}, nil)
+	w.await("the drop", func() bool { return w.altering == 0 })
+	create()
+	w.sleep(time.Second / 10)
+	write(0)
+}

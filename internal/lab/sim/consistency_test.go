@@ -21,19 +21,25 @@ func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
 	}
 }
 
-// The stray key is a shard's last, so only a check that goes on through every span finds it.
+// The stray key is a shard's last, so only a check that goes on through every span finds it. A leader that has it is rebuilt like any other.
 func TestACheckReachesTheLastSpan(t *testing.T) {
-	w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
-	load := newWorkload(w)
-	load.createTables()
-	w.rest()
-	load.startClients()
-	w.sleep(time.Second)
-	id, _, followers := w.baseShardWith()
-	w.truths[id].altered, followers[0].process.replicas[id].stray = true, true
-	w.await("the replica to be altered", func() bool { return !followers[0].process.replicas[id].stray })
-	w.recovers(load)
-	if w.sumUp(); w.stats.Differences == 0 {
-		w.fail("a check missed the altered replica of shard %d", id)
+	for _, leads := range []bool{false, true} {
+		w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
+		load := newWorkload(w)
+		load.createTables()
+		w.rest()
+		load.startClients()
+		w.sleep(time.Second)
+		id, m, followers := w.baseShardWith()
+		if !leads {
+			m = followers[0]
+		}
+		altered := m.process.replicas[id]
+		w.truths[id].altered, altered.stray = true, true
+		w.await("the replica to be altered", func() bool { return !altered.stray })
+		w.recovers(load)
+		if w.sumUp(); w.stats.Differences == 0 {
+			w.fail("a check missed the altered replica of shard %d", id)
+		}
 	}
 }

@@ -199,7 +199,10 @@ func (m *machine) start(run uint64) {
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Expelled: p.expel, Outnumbered: p.outnumbered,
-				Disk: m.space, Save: func(view *api.Delta) { d.view = view }})
+				Disk: m.space, Save: func(view *api.Delta) {
+					p.checkDeleted(d)
+					d.view = view
+				}})
 		},
 		Disk:               m.space,
 		Cold:               func() bool { return run%4 == 0 },

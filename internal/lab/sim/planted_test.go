@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -21,7 +22,7 @@ const huntSchedules = 20_000
 //
 //	text              what the bug is
 //	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count
-//	by: TEST          the test of this package that is aimed at it, if schedules seldom meet it
+//	by: TEST [PATH]   the test that is aimed at it, if schedules seldom meet it, and its package unless it is this one
 //	in: PATH          starts an edit to that file
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
@@ -101,12 +102,13 @@ func (b bug) plant(t *testing.T) string {
 
 func (b bug) hunt(t *testing.T, overlay string) {
 	if b.by != "" {
-		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+b.by+"$", ".").CombinedOutput()
-		said := regexp.MustCompile(`(?s)--- FAIL: ` + b.by + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
+		test, path, _ := strings.Cut(b.by, " ")
+		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+test+"$", "../../../"+cmp.Or(path, "internal/lab/sim")).CombinedOutput()
+		said := regexp.MustCompile(`(?s)--- FAIL: ` + test + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
 		if err == nil || said == nil {
 			t.Fatalf("not caught:\n%s", output)
 		}
-		t.Logf("caught by %s: %s", b.by, said[1])
+		t.Logf("caught by %s: %s", test, said[1])
 		return
 	}
 	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "Schedules", ".",

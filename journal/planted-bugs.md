@@ -32,7 +32,7 @@ For `second-cluster-stays`, which has since gone with the rule that it broke, an
 `index-drop-times-out` (984) and `lost-end-not-noticed` (788). Without a bug, every seed that caught one passes.
 
 **What the aimed schedules found.** Seeds 1 to 1,500 pass there. Of 1,500 further aimed ones, four did not settle, and none gave a wrong answer.
-Two were a new trap's own fault: it changed the suspect, and the operator forgot that the former one had rebooted. Two are open:
+Two were a new trap's own fault: it changed the suspect, and the operator forgot that the former one had rebooted. Two were open then, and are [mended since](absent-voters.md):
 
 - 19969: a shard is created 60 ms before one of its machines is lost for good and the others' processes are killed. It waits for the lost one,
   though no other machine has rebooted. Probably a new replica was in its node's saved view, but not yet in its log.

@@ -255,3 +255,33 @@ func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
 	}
 	xfail.Known(t, "a cluster goes on from snapshots that were started by mistake", shelved)
 }
+
+// Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
+func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 4)
+		m := w.machines[seed]
+		w.drain(m, 20*time.Second)
+		w.await("the drain", func() bool { return !w.view.Holders()[m.disk.node] })
+		w.sleep(2 * time.Second)
+		backups := w.copyDisks(w.othersThan(m))
+		w.await("the refill", func() bool { return w.view.Holders()[m.disk.node] })
+		w.sleep(5 * time.Second)
+		m.crash(true)
+		m.astray = true
+		w.putBack(backups)
+		w.bootAll(backups)
+		load.startClients()
+		w.sleep(8 * time.Second)
+		w.serves("without it")
+		others := w.processes()
+		m.boot()
+		w.sleep(15 * time.Second)
+		for _, p := range others {
+			if p.machine.process != p || p.host.Stats().Rebuilds > 0 {
+				w.fail("%s was harmed", p.machine)
+			}
+		}
+		w.serves("with it")
+	}
+}

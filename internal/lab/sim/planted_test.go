@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -27,8 +28,10 @@ const huntSchedules = 20_000
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	caught, by string
-	edits      []*edit
+	caught string
+	// test is empty unless one is aimed at the bug. It is in the folder testDir.
+	test, testDir string
+	edits         []*edit
 }
 
 type edit struct {
@@ -44,6 +47,11 @@ func TestPlantedBugs(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
 			b := parseBug(string(must(os.ReadFile(file))))
 			overlay := b.plant(t)
+			if b.test != "" && !slices.ContainsFunc(must(filepath.Glob(b.testDir+"/*_test.go")), func(file string) bool {
+				return strings.Contains(string(must(os.ReadFile(file))), "func "+b.test+"(")
+			}) {
+				t.Fatalf("the bug names %s, which is gone", b.test)
+			}
 			if *planted {
 				b.hunt(t, overlay)
 			}
@@ -62,7 +70,8 @@ func parseBug(text string) (b bug) {
 		case "caught:":
 			b.caught = rest
 		case "by:":
-			b.by = rest
+			test, path, _ := strings.Cut(rest, " ")
+			b.test, b.testDir = test, "../../../"+cmp.Or(path, "internal/lab/sim")
 		case "in:":
 			e = &edit{path: rest}
 			b.edits = append(b.edits, e)
@@ -101,14 +110,13 @@ func (b bug) plant(t *testing.T) string {
 }
 
 func (b bug) hunt(t *testing.T, overlay string) {
-	if b.by != "" {
-		test, path, _ := strings.Cut(b.by, " ")
-		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+test+"$", "../../../"+cmp.Or(path, "internal/lab/sim")).CombinedOutput()
-		said := regexp.MustCompile(`(?s)--- FAIL: ` + test + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
+	if b.test != "" {
+		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+b.test+"$", b.testDir).CombinedOutput()
+		said := regexp.MustCompile(`(?s)--- FAIL: ` + b.test + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
 		if err == nil || said == nil {
 			t.Fatalf("not caught:\n%s", output)
 		}
-		t.Logf("caught by %s: %s", test, said[1])
+		t.Logf("caught by %s: %s", b.test, said[1])
 		return
 	}
 	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "Schedules", ".",

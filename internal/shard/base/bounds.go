@@ -76,6 +76,6 @@ func (l *leader) sweep() {
 
 func (l *leader) chargeLingering(w *write) {
 	if w.lingering == nil {
-		w.lingering = w.req.ChargeBeyond(l.term, attemptBytes+w.WriteRequest.SizeVT()+w.commit.SizeVT()+len(w.returned))
+		w.lingering = w.req.ChargeBeyond(l.term, attemptBytes+w.SizeVT()+w.commit.SizeVT()+len(w.returned))
 	}
 }

@@ -119,7 +119,7 @@ func (b bug) hunt(t *testing.T, overlay string) {
 		t.Logf("caught by %s: %s", b.test, said[1])
 		return
 	}
-	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "Schedules", ".",
+	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "^TestSchedules$", ".",
 		"-schedules", fmt.Sprint(huntSchedules), "-failures", "1", "-only", b.caught).CombinedOutput()
 	seed := regexp.MustCompile(`(seed \d+) \(replay`).FindSubmatchIndex(output)
 	if seed == nil {

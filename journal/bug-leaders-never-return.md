@@ -10,3 +10,5 @@
 **Test.** `TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood`.
 
 **Cost.** A node that is still behind after ten seconds leads again, if its logs have caught up. [Waiting for it](failover.md) had never shown a gain.
+
+**The fix showed** [two weaknesses of elections](bug-slow-elections.md) on such machines, which no hand-over had met before.

@@ -64,3 +64,54 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 		}
 	}
 }
+
+// syncOnlyEvery has some machines' disks sync together, and at no other times.
+func (w *world) syncOnlyEvery(period time.Duration, machines []*machine) {
+	for _, m := range machines {
+		w.await("a moment with no sync under way", func() bool { return !m.process.syncDue })
+		m.process.syncDue = true
+	}
+	var sync func()
+	sync = func() {
+		for _, m := range machines {
+			m.process.sync()
+			m.process.syncDue = true
+		}
+		w.after(period, sync)
+	}
+	sync()
+}
+
+// An election takes two syncs in a row, here far longer than voters wait for a successor on good disks.
+func TestLeadershipsGoBackThoughEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := plainWorld(t, seed)
+		w.rest()
+		newWorkload(w).createTables()
+		w.rest()
+		w.machines[0].crash(false)
+		w.sleep(time.Second)
+		w.machines[0].boot()
+		w.sleep(time.Second)
+		w.syncOnlyEvery(400*time.Millisecond, w.machines)
+		for _, s := range w.view.Shards() {
+			truth := w.truths[s.Id]
+			w.await("the preferred leader", func() bool { return truth.leader().node == s.PreferredLeader })
+		}
+	}
+}
+
+// Every sync takes longer than a voter waits between two pre-votes that fail.
+func TestALeaderIsElectedThoughEveryDiskIsVerySlow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed)
+		w.rest()
+		catalog := w.truths[api.CatalogShard]
+		lost, term := catalog.leader().machine, catalog.term
+		w.syncOnlyEvery(2*time.Second, w.othersThan(lost))
+		lost.crash(false)
+		w.await("a new leader", func() bool { return catalog.term > term })
+	}
+}

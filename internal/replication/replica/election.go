@@ -25,9 +25,15 @@ const (
 	sickRanks = 4
 	// After a start the order is slower, so that the preferred leader wins even if it starts a little late.
 	startDelay = 300 * time.Millisecond
-	// A campaign is repeated after this long, doubling up to maxCampaignWait for the sake of slow disks.
+	// A campaign is repeated after this long, growing up to maxCampaignWait. While terms begin and nobody wins them,
+	// it grows on up to maxElectionWait, which has room for two syncs in a row on the slowest disks that count as alive.
 	campaignWait    = 60 * time.Millisecond
 	maxCampaignWait = time.Second
+	maxElectionWait = 8 * time.Second
+	// A successor that is bidden again within so long has lost its last election, to voters that took it for too slow. It gets
+	// twice the time at each try, or on slow machines the shard would go from one election to the next.
+	rebiddenWithin                     = 30 * time.Second
+	minSuccessorWait, maxSuccessorWait = 500 * time.Millisecond, 3 * time.Second
 	// A leader whose node is alive is given up after this long without a word.
 	leaderTimeout = 4 * idleHeartbeat
 )
@@ -42,6 +48,8 @@ type election struct {
 
 	campaignAt time.Duration
 	backoff    time.Duration
+	// The term at this replica's last campaign.
+	campaignedIn api.Term
 	// level says that it has led, or that a leader has found it caught up, since it was opened.
 	level bool
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
@@ -53,6 +61,27 @@ type election struct {
 	biddenUnder uint64
 	// Raft is looking for where a follower's log ends, so empty appends matter in this turn.
 	probing bool
+	// The last hand-over that this replica has seen.
+	succession succession
+}
+
+type succession struct {
+	to       api.ReplicaID
+	term     api.Term
+	at, wait time.Duration
+	// Nobody campaigns before this, unless a leader is known or a node is lost meanwhile.
+	until time.Duration
+}
+
+func (s *succession) note(to api.ReplicaID, term api.Term, now time.Duration) {
+	if term <= s.term {
+		return
+	}
+	var wait time.Duration
+	if to == s.to && now-s.at < rebiddenWithin {
+		wait = min(max(2*s.wait, minSuccessorWait), maxSuccessorWait)
+	}
+	*s = succession{to, term, now, wait, now + wait}
 }
 
 func (r *replica) nodeOf(id api.ReplicaID) api.NodeID {
@@ -78,6 +107,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 			return
 		}
 		r.biddenUnder = w.Index
+		r.succession.note(r.id, w.Term+1, r.set.Lane.Now())
 		r.flush() // Raft ignores this while a change of the group is committed and not applied, and the last one often comes in the same frame.
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
@@ -149,6 +179,9 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 			r.deferVote(w, wait)
 			return
 		}
+	}
+	if isHandOver(w) {
+		r.succession.note(w.From, w.Term, now)
 	}
 	candidate := rejoin.Position{Term: w.LogTerm, Index: w.Index}
 	if !r.rejoin.MayVoteFor(candidate) {
@@ -233,6 +266,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
+		r.succession.until = 0
 		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
@@ -245,6 +279,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 }
 
 func (r *replica) peerDown(node api.NodeID) {
+	r.succession.until = 0
 	if r.term != nil {
 		r.term.peerDown(node)
 	} else if r.leader != 0 && r.nodeOf(r.leader) == node {
@@ -292,7 +327,7 @@ func (r *replica) tickFollower(now time.Duration) {
 	switch {
 	case r.term != nil:
 	case r.leader == 0:
-		if now >= r.campaignAt {
+		if now >= max(r.campaignAt, r.succession.until) {
 			r.campaign()
 		}
 	case now-r.heardAt > leaderTimeout || r.set.Peer(r.nodeOf(r.leader)).Down:
@@ -309,8 +344,12 @@ func (r *replica) campaign() {
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
-	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(r.backoff)
-	r.backoff = min(r.backoff*3/2, maxCampaignWait)
+	longest := maxCampaignWait
+	if term := r.raftTerm(); term > r.campaignedIn {
+		longest, r.campaignedIn = maxElectionWait, term
+	}
+	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(min(r.backoff, longest))
+	r.backoff = min(r.backoff*3/2, longest)
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
 }

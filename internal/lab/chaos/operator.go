@@ -65,9 +65,9 @@ func (d doubts) explain(status *api.StatusReply) (waits bool) {
 		staying := len(slices.DeleteFunc(slices.Clone(members), (*api.Member).GetLeaving)) - len(s.Shard.Joining)
 		// Once most of a shard has rebooted, every member must answer, and for the catalog every listed node. An emptied disk never will.
 		rebooted := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !mayBeOld(m) }))
-		// Several lost disks may be most of a shard by themselves, or with those that may be old.
+		// And if the lost disks and those that may be old are most of it, some write may be on no other.
 		lostHere := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !lost(m.Node) }))
-		if d.emptied && rebooted > staying/2 || lostHere > 1 && lostHere+rebooted > staying/2 {
+		if d.emptied && rebooted > staying/2 || lostHere > 0 && lostHere+rebooted > staying/2 {
 			waits = true
 			continue
 		}

@@ -130,11 +130,24 @@ func (h *hall) spring(at moment, nodes []int, errno syscall.Errno, lead func()) 
 	h.trap = t
 	h.mu.Unlock()
 	lead()
-	select {
-	case call := <-t.sprung:
-		h.t.Logf("%s: %v at %s", time.Now().Format(time.TimeOnly), map[bool]any{true: fmt.Sprint("a cut of ", nodes), false: errno}[errno == 0], call)
-	case <-time.After(waitTimeout):
-		h.t.Fatalf("too few calls match %s", at.pattern)
+	// It is writes that lead to the call, so the wait is bounded by those, however slow the machine.
+	const mostWrites = 5000
+	for first, last := len(h.acknowledged()), -1; ; {
+		select {
+		case call := <-t.sprung:
+			fault := errno.Error()
+			if errno == 0 {
+				fault = fmt.Sprint("a cut of ", nodes)
+			}
+			h.t.Logf("%s: %s at %s", time.Now().Format(time.TimeOnly), fault, call)
+			return
+		case <-time.After(waitTimeout):
+			written := len(h.acknowledged()) - first
+			if written == last || written > mostWrites {
+				h.t.Fatalf("too few calls match %s, in %d writes", at.pattern, written)
+			}
+			last = written
+		}
 	}
 }
 

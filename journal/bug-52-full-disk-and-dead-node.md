@@ -1,14 +1,22 @@
-# Bug 52: with one node full and one dead, reads and deletes stop (open)
+# Bug 52: with one node full and one dead, reads and deletes stopped (reads by key and logins are fixed)
 
-**How it shows.** One disk is too small for its shards, and its replicas are off the Raft log. Then a second node dies. The shards that it led elect the third, which cannot commit its first entry, and so serves nothing (`full_disk_and_dead_node_stop_reads`).
+**How it showed.** One disk is too small for its shards, and its replicas are off the Raft log. Then a second node dies. The shards that it led elect the third, which cannot commit its first entry, and so served nothing (`full_disk_and_dead_node_stop_reads`).
 
 **The cause.** That entry needs a second replica which holds all before it, and the full one has no room to.
 
-**What was tried.** The discard of [bug 50](bug-50-full-node-never-recovers.md) heals the full node beforehand if its data fits. It does nothing for a disk that is too small, and must not run once the second node is dead. Two more ways were argued, and not built.
+**The fix.** Such a leader still has a majority's votes and rounds, and its log has all that is committed. It only does not know which of its last entries are. So after half a second it answers gets, scans and other shards' reads of every record that
+those entries do not change, each after a round of its own (`replica/standstill.go`, `base/standstill.go`). A login needs only such a read. It logs and acknowledges nothing, so no write is at risk.
+It refuses a record whose change is still hidden, and everything if those entries change the table, the group or a verdict, or if an era, a restart or a reconciliation is due.
 
-| Option | Why not |
+**The tests.** `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged`, `TestADeposedLeaderAtAStandstillAnswersNothing`, two planted bugs, and `model/standstill.pml`.
+On real processes under eight writers, 191 of 200 gets and logins were answered after the kill, all rightly. The other nine were `unavailable` until the disk had room.
+
+**The cost.** None outside a standstill. Nothing new is stored or sent.
+
+**What is left.** Deletes and drops still wait, and so do the pages, and the denials of a login, of an index shard that is itself at a standstill. `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead` is an expected failure.
+
+| Option for those | Why not |
 |---|---|
-| The full replica acknowledges the position without the state, as a witness | Entries that only the leader holds would count as committed, and be read, and their retries acknowledged. That puts writes at risk. |
-| The leader answers reads before its first commit | It can only if it knows all of its log to be committed, which under load it does not. It would be a second way to read, round hidden changes and leases, and deletes would still stop. |
-
-**The test.** `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead` is an expected failure. It also shows that the shard serves again, with its last write, once the disk has room.
+| The full replica acknowledges positions only, as a witness | A write would be acknowledged with one copy. |
+| It keeps a log without a state, from the leader's commit index on | Each entry would have two copies, so this could be safe. It was not built. That replica can neither lead nor apply, yet may alone have entries beside a dead leader. So elections, the restart rule, lending and give-ups would each need a new case, and a mistake in any loses writes. Its log would also grow on the very disk that is full. |
+| Refusing writes before the follower leaves the log | That was the first design, and made [one full disk worse than a dead node](full-disks.md). |

@@ -168,22 +168,89 @@ func TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks(t *testing.T) {
 	}
 }
 
-// The small disk cannot hold the shard at all, so no second replica can take the new leader's first entry.
-func TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+// standStill leaves a shard with its second replica and the small one, which cannot hold it. So the new leader cannot commit its first entry.
+func standStill(t *testing.T, last func(*smallDisk)) *smallDisk {
 	d := withSmallDisk(t, shortLog, 200*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	d.sleep(10 * time.Second)
+	last(d)
 	d.leader.crash(false)
 	d.sleep(30 * time.Second)
-	var broken error
-	if err := d.get(0); err != nil {
-		broken = fmt.Errorf("a read gets %w", err)
-	}
-	xfail.Known(t, "bug 52", broken)
+	return d
+}
 
+func (d *smallDisk) enlarge() {
 	d.capacity = 1 << 30
 	d.sleep(15 * time.Second)
+}
+
+func TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	for _, id := range []int64{0, 399} {
+		if err := d.get(id); err != nil {
+			d.fail("a read gets %v", err)
+		}
+	}
+	if err := d.get(400); asRefusal(err).GetCode() != api.Error_NOT_FOUND {
+		d.fail("a read of no record gets %v", err)
+	}
+	if reply, err := d.scan(); len(reply.GetScan().GetRecords()) == 0 {
+		d.fail("a scan gets %v", err)
+	}
+
+	d.enlarge()
 	if err := d.get(399); err != nil {
 		d.fail("a read after the disk was enlarged: %v", err)
 	}
+}
+
+func (d *smallDisk) scan() (*wire.Reply, error) {
+	return d.ask(&wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{Table: orders}}})
+}
+
+// The leader dies before its follower has heard that the delete has committed.
+func TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged(t *testing.T) {
+	d := standStill(t, func(d *smallDisk) { d.write(api.WriteRequest_DELETE, 1, 2) })
+	if err := d.get(1); asRefusal(err).GetCode() != api.Error_UNAVAILABLE {
+		d.fail("a read of the deleted record is stale, or was not staged: %v", err)
+	}
+	if _, err := d.scan(); asRefusal(err).GetCode() != api.Error_UNAVAILABLE {
+		d.fail("a scan over the deleted record is stale: %v", err)
+	}
+	if err := d.get(2); err != nil {
+		d.fail("a read of another record gets %v", err)
+	}
+	d.enlarge()
+	if err := d.get(1); asRefusal(err).GetCode() != api.Error_NOT_FOUND {
+		d.fail("a read after the disk was enlarged: %v", err)
+	}
+}
+
+// While it is frozen the first leader returns, and goes on with the small replica, which has got room.
+func TestADeposedLeaderAtAStandstillAnswersNothing(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	const frozen = 30 * time.Second
+	thawsAt, host := d.now+frozen, d.other.process.host
+	d.other.process.freeze(frozen)
+	d.leader.boot()
+	d.enlarge()
+	d.write(api.WriteRequest_DELETE, 1, 2)
+	d.leader.crash(false)
+	d.small.crash(false)
+	var reply *wire.Reply
+	host.Submit(d.shard, &wire.Request{TimeoutMs: 60_000, Op: &wire.Request_Get{Get: &api.GetRequest{Table: orders, Key: fields{"id": int64(1)}.Encode()}}}, nil, func(r *wire.Reply) { reply = r })
+	if d.sleep(thawsAt + 5*time.Second - d.now); reply == nil || reply.Error == nil {
+		d.fail("the read is stale, or has no answer: %v", reply)
+	}
+}
+
+// A delete must be on two disks, and the small one takes no entry that does not follow its own.
+func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), 1).Bytes(), Op: api.WriteRequest_DELETE, Key: fields{"id": int64(0)}.Encode()}
+	var broken error
+	if _, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}}); err != nil {
+		broken = fmt.Errorf("a delete gets %w", err)
+	}
+	xfail.Known(t, "bug 52", broken)
 }

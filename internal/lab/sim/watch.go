@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -146,6 +147,17 @@ func (w *watched) Rows() uint64 {
 		return counted.Rows()
 	}
 	return 0
+}
+
+func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
+	machine, can := w.Machine.(shard.Standstill)
+	if !can {
+		return nil
+	}
+	for i, command := range undecided {
+		undecided[i] = bytes.TrimSuffix(command, nextField)
+	}
+	return machine.ReadBeside(term, undecided)
 }
 
 func (w *watched) Apply(command []byte) any {

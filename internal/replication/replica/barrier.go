@@ -144,7 +144,7 @@ func (t *term) releaseBarriers() {
 			return
 		}
 		c.waiting[0], c.waiting = barrierRound{}, c.waiting[1:]
-		invariant.Check(t.r.applied.Term == t.number, "a leader reads only once it has applied every earlier term")
+		invariant.Check(t.r.applied.Term == t.number || t.standstill != nil, "a leader reads only once it has applied every earlier term, or knows what those leave undecided")
 		first.done()
 	}
 }

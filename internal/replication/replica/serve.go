@@ -81,6 +81,9 @@ func (r *replica) serve(req *shard.Request) {
 	case r.term != nil && r.term.leader != nil:
 		r.served = append(r.served, req)
 		r.term.serve(req)
+	case r.term != nil && r.term.readsAtStandstill(req):
+		r.served = append(r.served, req)
+		r.term.serveAtStandstill(req)
 	case !r.normal():
 		req.Fail(notLeader(r.shard, 0))
 	case r.term == nil && r.avoided():

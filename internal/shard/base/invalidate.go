@@ -97,6 +97,10 @@ func (l *leader) logRevealed(now time.Duration) {
 
 // replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
 func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows func(key []byte) bool) {
+	if l.standstill != nil {
+		l.standstill.reply(req, reply, shows)
+		return
+	}
 	left := 1
 	send := func() {
 		if left--; left == 0 {

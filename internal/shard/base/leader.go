@@ -27,6 +27,8 @@ type leader struct {
 	recent       recent
 	// The committed changes that nobody may see yet, in order. Each holds its key's latch.
 	hidden []*hidden
+	// standstill is nil unless this leader is only for that.
+	standstill *standstill
 
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them

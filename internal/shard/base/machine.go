@@ -22,6 +22,7 @@
 //	checksum.go  the form in which replicas compare it
 //	spans.go     the times of the request ids that it has forgotten
 //	reader.go    reads
+//	standstill.go  reads while nothing can commit
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with

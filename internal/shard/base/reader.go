@@ -25,20 +25,22 @@ func (f follower) Read(req *shard.Request) bool {
 }
 
 func (l *leader) serveRead(req *shard.Request) {
-	l.term.Barrier(req, func() {
-		if l.table.Dropping {
-			req.Fail(l.dropped())
-			return
-		}
-		switch op := req.Op.(type) {
-		case *wire.Request_Get:
-			l.get(req, op.Get)
-		case *wire.Request_Read:
-			l.readMany(req, op.Read)
-		case *wire.Request_Scan:
-			l.page(req, op.Scan)
-		}
-	})
+	l.term.Barrier(req, func() { l.answerRead(req) })
+}
+
+func (l *leader) answerRead(req *shard.Request) {
+	if l.table.Dropping {
+		req.Fail(l.dropped())
+		return
+	}
+	switch op := req.Op.(type) {
+	case *wire.Request_Get:
+		l.get(req, op.Get)
+	case *wire.Request_Read:
+		l.readMany(req, op.Read)
+	case *wire.Request_Scan:
+		l.page(req, op.Scan)
+	}
 }
 
 func (m *machine) dropped() *api.Error {

@@ -1,0 +1,82 @@
+package base
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A leader that cannot commit still reads the records that no undecided command changes, and no hidden change (invalidate.go).
+// It does so with a leader's code, but logs nothing, grants no lease and tells no index shard anything else.
+
+type standstill struct {
+	*leader
+	// undecided has the keys of the records that cannot be read.
+	undecided [][]byte
+	// through is an LSN that no undecided command can pass, and so one at which the other records are as they are now.
+	through api.LSN
+}
+
+// ReadBeside makes a base shard a shard.Standstill. An era that is due or unreconciled needs commits before any answer.
+func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
+	if m.table == nil || m.table.Dropping || m.state.Unreconciled || shard.Era(term.Number()) > shard.Era(m.state.Resolved.GetTerm()) {
+		return nil
+	}
+	s := &standstill{through: m.state.Lsn + termLSNs*api.LSN(term.Number()-m.state.WrittenIn) + api.LSN(len(undecided))}
+	for _, command := range undecided {
+		var c wire.BaseCommand
+		switch wire.MustDecode(&c, command); {
+		case c.Commit.GetOp() != wire.Commit_ABORT:
+			s.undecided = append(s.undecided, bytes.Clone(c.Commit.Key))
+		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0:
+			// These change no answer.
+		default:
+			return nil
+		}
+	}
+	m.scanChanges(max(m.state.Revealed, m.state.Trimmed), func(e *wire.Mutation) {
+		if e.Invalidates {
+			s.undecided = append(s.undecided, bytes.Clone(e.Key[e.RecordAt:]))
+		}
+	})
+	s.leader = &leader{machine: m, term: term, standstill: s}
+	return s
+}
+
+func (s *standstill) Takes(req *shard.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+		return !s.term.MayHaveForgotten(s.state.Vouched)
+	}
+	return false
+}
+
+func (s *standstill) Answer(req *shard.Request) {
+	if req.GetRead().GetTokenLsn() > s.state.Lsn {
+		req.Fail(s.refusal())
+		return
+	}
+	// Commands may be applied between two answers, and no cache would hear of it.
+	s.records, s.oversize = cache.New(nil), oversize{}
+	s.answerRead(req)
+}
+
+// reply sends an answer that was just read, unless it shows an undecided record.
+func (s *standstill) reply(req *shard.Request, reply *wire.Reply, shows func(key []byte) bool) {
+	if slices.ContainsFunc(s.undecided, shows) {
+		req.Fail(s.refusal())
+		return
+	}
+	if read := reply.GetRead(); read != nil {
+		read.Lsn = s.through
+	}
+	req.Reply(reply)
+}
+
+func (s *standstill) refusal() *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "shard %d cannot decide its last writes until another of its replicas is up to date: see `ledgerline status`", s.id)
+}

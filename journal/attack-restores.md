@@ -28,7 +28,7 @@ In 17 of those a live node still started again as after a reboot. In 6 the node 
 ## From reading only
 
 - A shelved copy is never discarded. So a stale disk that is over half full cannot be rebuilt until an operator empties it.
-- A fetch from a replica without a vote could stall if the asker ends in a term that the lender never had, and the lender's applied entry is compacted at the asker, or over 256 KB before the logs part. No loss follows.
+- A fetch from a replica without a vote could stall if the asker ends in a term that the lender never had, and the lender's applied entry is compacted at the asker, or over 256 KB before the logs part. No loss follows. It is [mended](bug-lender-misses-the-fork.md).
 - A node that was drained while it was off does not know that. It could vouch for a revoked key to a node with an old disk, while the catalog is down.
 - Nothing was found in `Deleted`, `LostBy`, `maybeAhead`, or the shelving of a majority that was given up.
 

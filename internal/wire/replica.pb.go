@@ -1577,8 +1577,10 @@ type RejoinQuery struct {
 	// older cannot have removed the replica, though its disk may have forgotten it.
 	PlacementVersion uint64 `protobuf:"varint,4,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Unless absent, the asker wants what the other has beyond this end of its own log.
-	Fetch   *LogEnd  `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Lineage *Lineage `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Fetch *LogEnd `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// With that: where each term ends in the asker's log, the latest first, back to its applied entry.
+	TermEnds []*LogEnd `protobuf:"bytes,12,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	Lineage  *Lineage  `protobuf:"bytes,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// As in CrashVector.
 	Plan          *api.Shard `protobuf:"bytes,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1646,6 +1648,13 @@ func (x *RejoinQuery) GetPlacementVersion() uint64 {
 func (x *RejoinQuery) GetFetch() *LogEnd {
 	if x != nil {
 		return x.Fetch
+	}
+	return nil
+}
+
+func (x *RejoinQuery) GetTermEnds() []*LogEnd {
+	if x != nil {
+		return x.TermEnds
 	}
 	return nil
 }
@@ -2398,13 +2407,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12(\n" +
 	"\x04plan\x18\t \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x122\n" +
 	"\alineage\x18\n" +
-	" \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xbf\x02\n" +
+	" \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xf5\x02\n" +
 	"\vRejoinQuery\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12-\n" +
-	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x122\n" +
+	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x124\n" +
+	"\tterm_ends\x18\f \x03(\v2\x17.ledgerline.wire.LogEndR\btermEnds\x122\n" +
 	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
 	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xbd\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
@@ -2535,23 +2545,24 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	7,  // 23: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
 	15, // 24: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
 	11, // 25: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	7,  // 26: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	26, // 27: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	15, // 28: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 29: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	8,  // 30: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	11, // 31: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 32: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	11, // 33: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	11, // 34: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	7,  // 35: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	20, // 36: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	27, // 37: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 26: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	7,  // 27: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	26, // 28: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	15, // 29: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 30: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	8,  // 31: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	11, // 32: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 33: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	11, // 34: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	11, // 35: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	7,  // 36: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	20, // 37: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	27, // 38: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -561,6 +561,13 @@ func (m *RejoinQuery) CloneVT() *RejoinQuery {
 		}
 		r.Vector = tmpContainer
 	}
+	if rhs := m.TermEnds; rhs != nil {
+		tmpContainer := make([]*LogEnd, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.TermEnds = tmpContainer
+	}
 	if rhs := m.Plan; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Shard }); ok {
 			r.Plan = vtpb.CloneVT()
@@ -1607,6 +1614,23 @@ func (this *RejoinQuery) EqualVT(that *RejoinQuery) bool {
 		}
 	} else if !proto.Equal(this.Plan, that.Plan) {
 		return false
+	}
+	if len(this.TermEnds) != len(that.TermEnds) {
+		return false
+	}
+	for i, vx := range this.TermEnds {
+		vy := that.TermEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LogEnd{}
+			}
+			if q == nil {
+				q = &LogEnd{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3417,6 +3441,18 @@ func (m *RejoinQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TermEnds) > 0 {
+		for iNdEx := len(m.TermEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TermEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if m.Plan != nil {
 		if vtmsg, ok := interface{}(m.Plan).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4709,6 +4745,12 @@ func (m *RejoinQuery) SizeVT() (n int) {
 			l = proto.Size(m.Plan)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.TermEnds) > 0 {
+		for _, e := range m.TermEnds {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8815,6 +8857,40 @@ func (m *RejoinQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Plan); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermEnds = append(m.TermEnds, &LogEnd{})
+			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"sort"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -36,24 +39,49 @@ func (r *replica) handOn(to api.NodeID, q *wire.RejoinQuery) {
 		}
 		return
 	}
-	// If the two logs part, they do so after what is applied here, and before the first entry of a later term than the asker has.
-	if term, err := r.termAt(q.Fetch.Index); err == nil && term == q.Fetch.Term {
-		anchor = q.Fetch
-	} else {
-		anchor = r.lastOfTerm(q.Fetch.Term, anchor)
-	}
+	anchor = cmp.Or(lastShared(r.log, q.TermEnds), anchor)
 	tail := &wire.Mend{First: anchor.Index + 1, Last: r.log.LastIndex(), Anchor: anchor, Lender: r.id}
 	r.lend(to, tail, raftlog.Hole{First: tail.First, Last: tail.Last, Anchor: anchor.Index, AnchorTerm: uint64(anchor.Term)})
 }
 
-// lastOfTerm returns the last entry of a term, if that is after some other, and otherwise the other.
-func (r *replica) lastOfTerm(term api.Term, other *wire.LogEnd) *wire.LogEnd {
-	for index := r.log.LastIndex(); index > other.Index; index-- {
-		if found, err := r.termAt(index); err == nil && found == term {
-			return &wire.LogEnd{Term: term, Index: index}
+// maxTermEnds bounds a question. Terms beyond the applied entry are elections that committed nothing.
+const maxTermEnds = 256
+
+// termEnds returns the last entry of each term in a log, the latest first, back to the term of an entry.
+func termEnds(log *raftlog.Log, backTo uint64) (ends []*wire.LogEnd) {
+	if _, holed := log.Hole(); holed { // Entries that were lent from before the hole would replace those that wait beyond it.
+		index, term := log.End()
+		return []*wire.LogEnd{{Term: api.Term(term), Index: index}}
+	}
+	for index := log.LastIndex(); index >= backTo && len(ends) < maxTermEnds; {
+		term, err := log.Term(index)
+		if err != nil || term == 0 {
+			break
+		}
+		ends, index = append(ends, &wire.LogEnd{Term: api.Term(term), Index: index}), firstAfterTerm(log, term-1)-1
+	}
+	return ends
+}
+
+// firstAfterTerm returns where a log's later terms begin, which may be at the entry before its first, or after its last.
+func firstAfterTerm(log *raftlog.Log, term uint64) uint64 {
+	base := log.FirstIndex() - 1
+	return base + uint64(sort.Search(int(log.LastIndex()+1-base), func(i int) bool {
+		found, _ := log.Term(base + uint64(i))
+		return found > term
+	}))
+}
+
+// lastShared returns the entry after which a log parts from another whose terms end as given, or nil if it does not reach back
+// so far. Two logs that both have a term agree up to where the first of them leaves it. So all that is lent from there is news.
+func lastShared(log *raftlog.Log, ends []*wire.LogEnd) *wire.LogEnd {
+	for _, end := range ends {
+		index := min(end.Index, firstAfterTerm(log, uint64(end.Term))-1)
+		if term, err := log.Term(index); err == nil && term != 0 && api.Term(term) == end.Term {
+			return &wire.LogEnd{Term: end.Term, Index: index}
 		}
 	}
-	return other
+	return nil
 }
 
 // receiveLent takes the entries that this replica has asked a lender for.

@@ -16,3 +16,5 @@ A new term starts afresh. An index shard takes no writes from clients and cannot
 
 **Cost.** While a copy is paced its shard takes writes at half to three quarters of the copy's speed. A base shard that is written at between 0.75 and 2 times that speed now needs a second, paced try, which resumes the first.
 Reports have a new field, in format 3.
+
+**Since then.** A copy under about an eighth of the write rate may still never end, and `status` says so. It was silent about one whose chunks time out while its node is up, and now names that too (`TestACopyThatGetsNoAnswersIsReported`).

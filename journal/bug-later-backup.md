@@ -9,4 +9,4 @@
 
 **Tests.** `TestWhichDisksAreStale`, `TestAnAbandonedHistoryOfManyRestartsSupersedesNobody`, `TestAnEmptiedReplicaCondemnsNobody`, `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk`, `TestAStaleReplicaKeepsWhatItGivesUp`, `TestAnEmptiedReplicaPassesNoAbandonedHistoryOn`, the schedules of `returnLaterBackup`, and the planted bug `later-backup-not-rebuilt`.
 
-**Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up, and its shelved copy takes room until the directory is emptied. So a stale disk that is over half full cannot be rebuilt unaided. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.
+**Cost.** One entry in each shard for every two reboots. A backup from before such a reboot of its machine is rebuilt whole, instead of catching up, and its shelved copy takes room until the directory is emptied. So a stale disk that is over half full cannot be rebuilt unaided: the copy may be the only one of some writes, and only an operator can say that those are not wanted. `status` names such a node and the ways out (`TestStatusSaysWhenShelvedReplicasLeaveNoRoomForARebuild`). `TestAStaleDiskOverHalfFullIsRebuiltUnaided` is an expected failure, and shows that a larger disk ends it. Two sets of disks that each have a restart of their own, and have all rebooted, wait for an operator.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -253,4 +254,33 @@ func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 		broken = fmt.Errorf("a delete gets %w", err)
 	}
 	xfail.Known(t, "bug 52", broken)
+}
+
+// Every machine is set back and goes on. Then the small one gets its later disk again, whose replica it shelves.
+func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
+	d := withSmallDisk(t, shortLog, 600*recordBytes)
+	d.write(api.WriteRequest_PUT, 0, 400)
+	earlier := d.copyDisks(d.machines)
+	d.write(api.WriteRequest_PUT, 400, 401)
+	later := d.small.image()
+	d.putBack(earlier)
+	d.bootAll(earlier)
+	d.sleep(8 * time.Second)
+	d.small.crash(true)
+	d.small.disk, d.small.replaying = later, true
+	d.small.boot()
+	d.sleep(time.Minute)
+	if !d.small.hasShelved(d.shard) {
+		d.fail("the only copy of a write was not kept")
+	}
+	var broken error
+	if d.small.process.host.Rejoining() > 0 {
+		broken = errors.New("its replica has no room beside the shelved one")
+	}
+	xfail.Known(t, "a stale disk that is over half full", broken)
+
+	d.small.replaying = false
+	if d.enlarge(); d.small.process.host.Rejoining() > 0 || !d.small.hasShelved(d.shard) {
+		d.fail("the larger disk has not been rebuilt, or has lost what was shelved")
+	}
 }

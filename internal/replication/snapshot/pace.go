@@ -25,6 +25,8 @@ type pace struct {
 	to api.ReplicaID
 	// behind stays set until the follower has caught up.
 	behind bool
+	// silent likewise, once a copy has ended for want of answers. Slower writes would not help that.
+	silent bool
 	// leastRate is in bytes a second. The room that the follower makes for writes pays for time at that rate.
 	leastRate float64
 	paidUntil time.Duration
@@ -42,18 +44,27 @@ func (s *Sender) HoldsWrites() bool { return slices.ContainsFunc(s.logs, (*Catch
 // TooSlow reports whether a follower's copy has had to start again, and it has not caught up since.
 func (s *Sender) TooSlow(follower api.ReplicaID) bool {
 	p := s.paceOf(follower)
-	return p != nil && p.behind
+	return p != nil && (p.behind || p.silent)
 }
 
 func (l *CatchUpLog) holdsWrites() bool { return l.pace != nil && !l.fits() }
 
 func (s *Sender) noteTooSlow(log *CatchUpLog, now time.Duration) {
-	p := s.paceOf(log.to)
-	if p == nil {
-		p = &pace{to: log.to}
-		s.paces = append(s.paces, p)
-	}
+	p := s.mustPaceOf(log.to)
 	p.behind, p.leastRate = true, float64(log.end)/max(now-log.beganAt, time.Millisecond).Seconds()/leastShareOneIn
+}
+
+func (s *Sender) noteSilence(follower api.ReplicaID) {
+	if s.leader.Alive(follower) {
+		s.mustPaceOf(follower).silent = true
+	}
+}
+
+func (s *Sender) mustPaceOf(follower api.ReplicaID) *pace {
+	if s.paceOf(follower) == nil {
+		s.paces = append(s.paces, &pace{to: follower})
+	}
+	return s.paceOf(follower)
 }
 
 // beginPace returns nil unless a follower's next copy is to be paced.
@@ -75,8 +86,10 @@ func (l *CatchUpLog) endPace(now time.Duration) {
 // tickPaces forgets the followers that have caught up, once their rest is over.
 func (s *Sender) tickPaces(now time.Duration) {
 	s.paces = slices.DeleteFunc(s.paces, func(p *pace) bool {
-		p.behind = p.behind && (s.logFor(p.to) != nil || !s.leader.CaughtUp(p.to))
-		return !p.behind && now >= p.restUntil
+		if s.logFor(p.to) == nil && s.leader.CaughtUp(p.to) {
+			p.behind, p.silent = false, false
+		}
+		return !p.behind && !p.silent && now >= p.restUntil
 	})
 }
 

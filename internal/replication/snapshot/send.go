@@ -158,6 +158,7 @@ func (s *Sender) followUp(tr *transfer, o *outgoing) {
 func (s *Sender) Tick(now time.Duration) {
 	for _, tr := range slices.Clone(s.transfers) {
 		if now-tr.ackedAt > chunkTimeout {
+			s.noteSilence(tr.to)
 			s.fail(tr)
 		} else if now-tr.sentAt > chunkTimeout/20 {
 			s.repeat(tr)

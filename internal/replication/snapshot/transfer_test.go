@@ -132,3 +132,19 @@ func TestAnswersFromALostCopyDoNotCountForTheNext(t *testing.T) {
 		t.Errorf("%d copies were finished", p.installed)
 	}
 }
+
+// Its node is up, but its link or its disk needs longer for a chunk than the sender waits.
+func TestACopyThatGetsNoAnswersIsReported(t *testing.T) {
+	p := newPair(t, 1)
+	p.begin()
+	for range 2 {
+		p.now += 2 * chunkTimeout
+		p.sender.Tick(p.now)
+	}
+	if p.sender.Sending(follower) || !p.sender.TooSlow(follower) {
+		t.Error("nothing says that the copy has had to start again")
+	}
+	if p.begin(); p.sender.logFor(follower).pace != nil {
+		t.Error("writes would be held up for it")
+	}
+}

@@ -28,6 +28,19 @@ func forkProblems(status *api.StatusReply) []string {
 		"and see \"Two histories\" in the operating guide.", listOf("node", ours), listOf("node", theirs))}
 }
 
+// shelfProblems names the nodes that may never have room beside what they have shelved. A copy that fills a disk is deleted and begun again, so the disk is not full all the time.
+func shelfProblems(status *api.StatusReply) []string {
+	var cramped []string
+	for _, n := range status.Nodes {
+		overHalf := n.Disk.GetFreeBytes() < n.Disk.GetSizeBytes()/2+n.Disk.GetReserveBytes()/2
+		if n.OtherHistories.GetShelved() > 0 && (n.Disk.GetState() != api.Disk_OK || n.Rejoining > 0 && overHalf) {
+			cramped = append(cramped, n.Node.Name)
+		}
+	}
+	return note(nil, "Shelved replicas take room that the others on %s may need to be rebuilt. They may have the last copy of some writes, so nothing deletes them. "+
+		"Enlarge the disk. Or stop the node, save them with `ledgerline extract --shelved`, and start it on an empty directory.", "node", cramped)
+}
+
 // asideNotes tell of what may be the only copy of acknowledged writes. The cluster is healthy without it.
 func asideNotes(status *api.StatusReply) []string {
 	const advice = " Some acknowledged writes may be nowhere else. `ledgerline extract` gets the records out: see \"A store that was set aside\" in the operating guide."

@@ -27,11 +27,11 @@ func (f follower) Read(req *shard.Request) bool {
 // serveRead may read some time after its barrier. What it then finds was committed, and so was current at some instant of the call.
 func (l *leader) serveRead(req *shard.Request) {
 	l.term.Barrier(req, func() {
-		l.term.Share(req, func() { l.readNow(req) })
+		l.term.Share(req, func() { l.answerRead(req) })
 	})
 }
 
-func (l *leader) readNow(req *shard.Request) {
+func (l *leader) answerRead(req *shard.Request) {
 	if req.Answered() {
 		return
 	}

@@ -43,7 +43,10 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
+	open := w.openOf(req.Account)
+	open.Add(1)
 	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
+		open.Add(-1)
 		w.admission.Done()
 		respond(reply)
 	})

@@ -46,6 +46,25 @@ func TestAnOverloadedLaneRefusesOnlyTheAccountsThatLoadIt(t *testing.T) {
 	}
 }
 
+// Those that are refused hold nothing, so by memory alone nobody would stand out.
+func TestALaneThatManyAccountsOverloadServesOneWithFewRequests(t *testing.T) {
+	s := newSite(t)
+	w := s.workers[0]
+	s.Host.cfg.Memory = quota.NewPool(1 << 20)
+	for account := range uint64(40 * fewOpen) {
+		s.Submit(ownShard, &wire.Request{Account: 1 + account%20, Op: lookup.Op}, nil, func(*wire.Reply) {})
+	}
+	for tick := range time.Duration(100) {
+		for range 100 {
+			_, _ = w.admit(lookup), w.admit(write)
+		}
+		w.admission.Tick((tick+1)*shard.TickInterval, time.Second)
+	}
+	if many, few := w.admit(&wire.Request{Account: 1, Op: write.Op}), w.admit(&wire.Request{Account: 99, Op: write.Op}); many == nil || few != nil {
+		t.Errorf("an account with many requests got %v, and one with few %v", many, few)
+	}
+}
+
 func TestAFullLaneRefusesLookups(t *testing.T) {
 	w := newSite(t).workers[0]
 	for range 1 << 17 {

@@ -27,6 +27,8 @@ const (
 	spareDivisor = 64
 	// An account is light if it holds less than the mean, divided by this.
 	lightDivisor = 4
+	// It is modest if it holds no more than the capacity, divided by this.
+	modestDivisor = 16
 )
 
 // Account is who is charged: an API key, a certificate at one address, or the address of a caller that has neither.
@@ -128,6 +130,16 @@ func (p *Pool) Light(a Account) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.held[a]*lightDivisor*len(p.held) < p.used
+}
+
+// Modest reports whether an account holds only a small part of the pool, whatever the others do.
+func (p *Pool) Modest(a Account) bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held[a]*modestDivisor <= p.capacity
 }
 
 // Reservation is a part of what an account holds. It must not be copied once it has grown.

@@ -50,6 +50,9 @@ func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quo
 	if conn.Stranger() && !conn.Admit(account, valid) {
 		return 0, limits.Overloaded("this caller has its share of the node's connections")
 	}
+	if !conn.Stranger() {
+		conn.Carry(account)
+	}
 	return account, nil
 }
 
@@ -79,6 +82,10 @@ func (s *Server) Held() (connections, bytes int) { return s.connections.Admitted
 func (s *Server) sweep(ctx context.Context) {
 	every(ctx, sweepInterval, func() {
 		s.connections.CloseInvalid()
+		if hoarders := s.Memory.Tick(); len(hoarders) > 0 {
+			s.Log.Warn("callers lose their connections, since they keep more than an equal share of the memory for requests while others are refused", "callers", len(hoarders))
+			s.connections.CloseOf(hoarders)
+		}
 		s.throttle.Tick(time.Now())
 	})
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	document "github.com/ledgerline/ledgerline/record"
 )
@@ -168,6 +169,27 @@ func TestFramedMessagesThatNeverEndHoldOnlyAShare(t *testing.T) {
 	if reply := begin().reply(); reply.Error.GetCode() != api.Error_OVERLOADED {
 		t.Errorf("got %v", reply)
 	}
+}
+
+func TestACallerThatHoardsLosesItsConnectionsOnceOthersAreRefused(t *testing.T) {
+	s, _, address := serveClients(t)
+	const size = 2 << 20
+	for i := range share / size {
+		_, err := admitted(t, address).raw.Write(append(binary.BigEndian.AppendUint32(nil, size), make([]byte, 100)...))
+		must(t, err)
+		eventually(t, "the message to be charged", func() bool { return s.Memory.Used() == (i+1)*size })
+	}
+	for key := range uint32(2) {
+		for held := new(s.Memory.For(quota.OfKey(key + 1))); held.Grow(1 << 10); {
+		}
+	}
+	full := s.Memory.Used()
+	eventually(t, "the hoard to be taken back", func() bool {
+		modest := s.Memory.For(quota.OfKey(9))
+		modest.Grow(testMemory / 10)
+		modest.Release()
+		return s.Memory.Used() <= full-share/size*size
+	})
 }
 
 func TestGRPCMessagesThatNeverEndHoldOnlyAShare(t *testing.T) {

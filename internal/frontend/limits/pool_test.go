@@ -30,3 +30,44 @@ func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
 		t.Errorf("all keys together hold %d bytes of %d", pool.Used(), capacity)
 	}
 }
+
+// Each key takes all that it can whenever it can, and gives back only when it is made to.
+func TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds(t *testing.T) {
+	const largestWrite = CallBytes + (Copies+3)*400<<10
+	for keys := range uint32(14) {
+		pool := NewPool(memory.Requests(256 << 20))
+		held := map[quota.Account]*quota.Reservation{}
+		for tick := range 200 {
+			for key := range keys + 1 {
+				a := quota.OfKey(key + 2)
+				if held[a] == nil {
+					held[a] = new(pool.For(a))
+				}
+				for held[a].Grow(CallBytes) {
+				}
+			}
+			write := pool.For(quota.OfKey(1))
+			if !write.Grow(largestWrite) && tick > 40 {
+				t.Fatalf("%d keys leave no room at tick %d", keys+1, tick)
+			}
+			write.Release()
+			for _, a := range pool.Tick() {
+				held[a].Release()
+				delete(held, a)
+			}
+		}
+	}
+}
+
+func TestNobodyHoardsWhileModestCallersAreServed(t *testing.T) {
+	capacity := memory.Requests(256 << 20)
+	pool := NewPool(capacity)
+	first, second := pool.For(quota.OfKey(1)), pool.For(quota.OfKey(2))
+	for range 100 {
+		for first.Grow(CallBytes) || second.Grow(CallBytes) {
+		}
+		if hoarders := pool.Tick(); len(hoarders) > 0 || pool.Used() < capacity*9/10 {
+			t.Fatalf("%v hoard, and %d bytes are used", hoarders, pool.Used())
+		}
+	}
+}

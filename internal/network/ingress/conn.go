@@ -26,6 +26,8 @@ type Conn struct {
 	// known is closed once the connection is no longer a stranger's, and account is set.
 	known   chan struct{}
 	account quota.Account
+	// guests has a bit for each other account that has made calls on it. Accounts share bits.
+	guests atomic.Uint64
 	// resumeAt, unless nil, is when Read may go on.
 	resumeAt atomic.Pointer[time.Time]
 	// read counts what Read has taken from a stranger.
@@ -53,6 +55,17 @@ func (c *Conn) Stranger() bool {
 
 // Account returns the account that the connection was admitted under. It must not be a stranger's.
 func (c *Conn) Account() quota.Account { return c.account }
+
+// Carry notes that an admitted connection has a call of some account.
+func (c *Conn) Carry(account quota.Account) {
+	if account != c.account {
+		c.guests.Or(1 << (account % 64))
+	}
+}
+
+func (c *Conn) mayCarry(account quota.Account) bool {
+	return account == c.account || c.guests.Load()&(1<<(account%64)) != 0
+}
 
 // Admit counts a stranger's connection against an account, for as long as valid holds. It reports false if
 // the account has no room, and the connection stays a stranger's. One that has been admitted stays as it is.

@@ -15,6 +15,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,6 +71,21 @@ func (r *Registry) CloseInvalid() {
 	r.mu.Unlock()
 	for c, valid := range all {
 		if !valid() {
+			_ = c.Close()
+		}
+	}
+}
+
+// CloseOf closes the connections on which some accounts have made calls.
+func (r *Registry) CloseOf(accounts []quota.Account) {
+	if len(accounts) == 0 {
+		return
+	}
+	r.mu.Lock()
+	all := slices.Collect(maps.Keys(r.valid))
+	r.mu.Unlock()
+	for _, c := range all {
+		if slices.ContainsFunc(accounts, c.mayCarry) {
 			_ = c.Close()
 		}
 	}

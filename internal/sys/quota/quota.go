@@ -6,6 +6,7 @@
 // k greedy ones leave 1/(3k+1) free, and most of that is there for the next to come.
 // But those that come in turn and keep what they have leave only 1/4^k. So a pool may have a spare
 // beyond its capacity, for accounts that hold little: each may have a 64th of what is free with that.
+// If even that leaves an account too little, the others are held to an equal share (crowd.go).
 // Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
 package quota
 
@@ -99,6 +100,7 @@ type Pool struct {
 	mu   sync.Mutex
 	used int
 	held map[Account]int // has no zeros
+	crowding
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -108,6 +110,19 @@ func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, held: map[Ac
 func (p *Pool) WithSpare(spare int) *Pool {
 	p.spare = spare
 	return p
+}
+
+// allows reports whether an account may take n more, and notes a refusal.
+func (p *Pool) allows(a Account, n int) bool {
+	held, free := p.held[a], p.capacity-p.used
+	fits := Fits(held, n, free) || p.spares(a, n)
+	if p.level > 0 {
+		fits = held+n <= p.level && (fits || n <= free+p.spare/2)
+	}
+	if !fits && (p.leastRefused == 0 || held+n < p.leastRefused) {
+		p.leastRefused = held + n
+	}
+	return fits
 }
 
 // spares reports whether an account is small enough to take n more from the spare.
@@ -165,7 +180,7 @@ func (r *Reservation) Grow(n int) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fits := !r.released && (Fits(p.held[r.account], n, p.capacity-p.used) || p.spares(r.account, n))
+	fits := !r.released && p.allows(r.account, n)
 	if fits {
 		r.add(n)
 	}

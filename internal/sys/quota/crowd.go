@@ -1,0 +1,80 @@
+package quota
+
+import (
+	"maps"
+	"slices"
+)
+
+// A few accounts that keep what they have leave no room for another's large request, and no rule for taking can mend that.
+// So once an account has been refused less than an equal share, the pool is crowded, and shared by max-min fairness: nobody
+// may grow beyond a level that leaves as much for a newcomer. Whoever stays above that is keeping what others need.
+
+const (
+	// A refusal crowds the pool only if the account wanted no more than the capacity, divided by this. Two busy accounts do not.
+	wantDivisor = 8
+	// The pool is crowded for so many ticks after that.
+	crowdedTicks = 240
+	// An account hoards if it has been above the level for so many, in which others were still refused.
+	hoardTicks = 8
+	// The level rises by this part in a tick, or the first to come back would take it all again.
+	riseDivisor = 16
+)
+
+type crowding struct {
+	// level is 0 unless the pool is crowded.
+	level int
+	// leastRefused is the least that an account was not allowed to hold since the last tick, or 0.
+	leastRefused int
+	// calm counts the ticks since somebody was refused less than an equal share.
+	calm int
+	// above has the accounts that are above the level, and for how many ticks they have been.
+	above map[Account]int
+}
+
+// Tick returns the accounts that hoard, whose owner must take back what they hold.
+// It must be called a few times a second, or never: then the pool is never crowded.
+func (p *Pool) Tick() (hoarders []Account) {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	refused := p.leastRefused
+	if p.leastRefused = 0; refused == 0 && p.level == 0 {
+		return nil
+	}
+	fair := p.fairShare()
+	if p.calm++; refused > 0 && refused <= min(fair, p.capacity/wantDivisor) {
+		p.calm = 0
+	} else if p.level == 0 || p.calm > crowdedTicks {
+		p.crowding = crowding{}
+		return nil
+	}
+	if p.level == 0 {
+		p.level = fair
+	}
+	// It is never so low as to refuse what it was made to allow.
+	p.level = min(fair, max(p.level+p.level/riseDivisor+1, min(refused, p.capacity/wantDivisor)))
+	above := map[Account]int{}
+	for a, held := range p.held {
+		if held > p.level {
+			if above[a] = p.above[a] + 1; above[a] > hoardTicks && p.calm < hoardTicks {
+				hoarders, above[a] = append(hoarders, a), 0
+			}
+		}
+	}
+	p.above = above
+	return hoarders
+}
+
+// fairShare returns the level to which the accounts would have to be held, for as much again to be free.
+func (p *Pool) fairShare() int {
+	left, sharers := p.capacity, len(p.held)+1
+	for _, held := range slices.Sorted(maps.Values(p.held)) {
+		if held*sharers > left {
+			break
+		}
+		left, sharers = left-held, sharers-1
+	}
+	return max(left/sharers, 1)
+}

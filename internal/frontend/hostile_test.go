@@ -74,6 +74,32 @@ func (h *hostOfATable) Missed(api.NodeID)        {}
 func (h *hostOfATable) Detoured(api.NodeID) bool { return false }
 func (*hostOfATable) ClusterTime() time.Time     { return time.Now() }
 
+func TestAScanIsChargedForWhatItHasWhileItWaitsForItsNextShard(t *testing.T) {
+	s, addresses := listenAndServe(t)
+	members := []*api.Member{{Node: 1}}
+	host := &hostOfATable{view: new(topology.View).Apply(&api.Delta{
+		Cluster: 7, Version: 1, Nodes: []*api.Node{{Id: 1, Address: addresses[0]}},
+		Tables: []*api.Table{{Id: 1, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}, {Shard: 3, Start: 1 << 63}}}},
+		Shards: []*api.Shard{{Id: 2, Table: 1, PreferredLeader: 1, Members: members}, {Id: 3, Table: 1, PreferredLeader: 1, Members: members}},
+	})}
+	own := gateway.New(gateway.Config{Node: 1, Host: host, Dialer: &transport.Dialer{}, Memory: s.Memory, Requests: metrics.NewRequests()})
+	defer own.Close()
+	ctx, hangUp := context.WithTimeout(t.Context(), time.Hour)
+	defer hangUp()
+	ctx, err := limits.Begin(ctx, s.Memory, loopback)
+	must(t, err)
+	go func() { _, _ = own.Scan(ctx, &api.ScanRequest{Table: "t"}) }()
+
+	const size = 400_000
+	asked := func() bool { return len(host.abandoned()) == 1 }
+	eventually(t, "the first shard to be asked", asked)
+	host.answerAllWith(&wire.Reply{Result: &wire.Reply_Scan{Scan: &api.ScanReply{Records: [][]byte{make([]byte, size)}, Versions: []api.LSN{1}}}})
+	eventually(t, "the second to be", asked)
+	if s.Memory.Used() < size {
+		t.Errorf("%d bytes are charged", s.Memory.Used())
+	}
+}
+
 func TestHangingUpOnAnHTTPOrUnaryCallAbandonsItAtTheShard(t *testing.T) {
 	t.Run("on the gateway's own node", func(t *testing.T) { hangUpOnCalls(t, 1) })
 	t.Run("on another", func(t *testing.T) { hangUpOnCalls(t, 2) })

@@ -44,7 +44,14 @@ type Gateway struct{ *dispatch.Dispatcher }
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
-	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, Local: node})}
+	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, Local: node, Hold: hold})}
+}
+
+func hold(ctx context.Context, bytes int) error {
+	if !limits.ReservationOf(ctx).Grow(bytes) {
+		return limits.NoMemory()
+	}
+	return nil
 }
 
 // local is the dispatch.Local of this node.

@@ -52,6 +52,8 @@ type Config struct {
 	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
 	// Local, unless nil, is the node that this process runs. The dispatcher is then a gateway, whose calls are on others' accounts.
 	Local Local
+	// Hold, unless nil, charges a call for so many more bytes that it keeps while it waits, or refuses it.
+	Hold func(ctx context.Context, bytes int) error
 }
 
 // Dispatcher is safe for concurrent use.

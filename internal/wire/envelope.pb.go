@@ -152,7 +152,7 @@ type Envelope struct {
 	Leadership *Leadership `protobuf:"bytes,14,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// With a reply: its request was urgent.
 	Urgent bool `protobuf:"varint,41,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// With a large reply to a read: the quota.Account that the receiver charges until it has taken the reply.
+	// With a large reply for a client: the quota.Account that the receiver charges until it has taken the reply.
 	Account *uint64 `protobuf:"varint,42,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// Between the replicas of a shard: the hash of the sender's crash vector.
 	VectorHash uint64 `protobuf:"fixed64,40,opt,name=vector_hash,json=vectorHash,proto3" json:"vector_hash,omitempty"`

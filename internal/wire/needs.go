@@ -27,8 +27,10 @@ func (r *Request) Priority() Priority {
 	return Normal
 }
 
-// ReadsForClient reports whether a request is a step of a lookup or a scan.
-func (r *Request) ReadsForClient() bool { return r.Priority() == Urgent || r.GetScan() != nil }
+// ForClient reports whether a request is a client's, or a step of a lookup.
+func (r *Request) ForClient() bool {
+	return r.Priority() == Urgent || r.GetScan() != nil || r.GetWrite() != nil
+}
 
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.
 // Its caller may then make the ReadIndex round itself, while the request is on its way.

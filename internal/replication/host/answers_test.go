@@ -61,6 +61,18 @@ func TestLargeAnswersDoNotFillALink(t *testing.T) {
 	}
 }
 
+func TestAForwardedWriteWhoseAnswerHasNoRoomIsInDoubt(t *testing.T) {
+	s, queued := crowded(t)
+	*queued, s.sent = fullLinkBytes+1, nil
+	s.workers[0].serve = func(_ api.ShardID, req *shard.Request) {
+		req.Reply(&wire.Reply{Result: &wire.Reply_Write{Write: &api.WriteReply{Record: make([]byte, recordBytes)}}})
+	}
+	s.hears(2, &wire.Envelope{Call: 9, Body: &wire.Envelope_Request{Request: write}})
+	if s.turns(); len(s.sent) != 1 || s.sent[0].GetReply().Error.GetCode() != api.Error_OUTCOME_UNKNOWN {
+		t.Errorf("%d envelopes were sent, and no refusal that leaves the write in doubt", len(s.sent))
+	}
+}
+
 func TestAnswersThatWaitForTheirLaneAreCharged(t *testing.T) {
 	s, _ := crowded(t)
 	outcomes := map[api.Error_Code]int{}

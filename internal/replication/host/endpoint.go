@@ -219,7 +219,7 @@ func (p *endpoint) queued(node api.NodeID) int {
 	return p.host.cfg.Queued(node)
 }
 
-// meter counts the answer to a read if it is large, and has its receiver charge it. One page may
+// meter counts the answer for a client if it is large, and has its receiver charge it. One page may
 // answer thousands of queries at once, without waiting for the link. So on a full link it gives way to a refusal.
 func (p *endpoint) meter(to api.NodeID, answer *wire.Envelope, account uint64) {
 	switch size := answer.SizeVT(); {
@@ -241,7 +241,7 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		answer := &wire.Envelope{ToShard: e.FromShard, FromShard: e.ToShard, Call: e.Call, Body: &wire.Envelope_Reply{Reply: reply}}
 		answer.Urgent = req.Priority() == wire.Urgent
 		answer.Leadership = req.Leadership // A refusal may rest on an outdated state too.
-		if req.ReadsForClient() {
+		if req.ForClient() {
 			p.meter(from, answer, req.Account)
 		}
 		p.Send(from, answer)

@@ -138,7 +138,7 @@ func (h *Host) distribute(from api.NodeID, envelopes []*wire.Envelope) {
 	}
 }
 
-// chargeAnswers charges the large answers to reads among a lane's urgent envelopes, or its others, until it takes them.
+// chargeAnswers charges the large answers for clients among a lane's urgent envelopes, or its others, until it takes them.
 // A lane that is held up may be owed thousands, so one whose account has no room gives way to a refusal.
 func (p *endpoint) chargeAnswers(envelopes []*wire.Envelope, urgent bool) (held []*quota.Reservation) {
 	for _, e := range envelopes {
@@ -156,7 +156,11 @@ func (p *endpoint) chargeAnswers(envelopes []*wire.Envelope, urgent bool) (held 
 
 // noRoomFor returns what takes the place of an answer.
 func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
-	return &wire.Envelope_Reply{Reply: &wire.Reply{Error: shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))}}
+	refusal := shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))
+	if answer.GetReply().GetWrite() != nil {
+		refusal = refusal.InDoubt()
+	}
+	return &wire.Envelope_Reply{Reply: &wire.Reply{Error: refusal}}
 }
 
 // answerRounds returns the envelopes that are left, with the answers among them if they are for this node.

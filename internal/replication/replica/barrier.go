@@ -50,7 +50,7 @@ func (t *term) Barrier(req *shard.Request, done func()) {
 		return
 	}
 	t.afterRound(done)
-	if waiting := t.rounds.waiting; req.ReadsForClient() || req.GetWrite() != nil {
+	if waiting := t.rounds.waiting; req.ForClient() {
 		waiting[len(waiting)-1].req = req
 	}
 }

@@ -290,9 +290,9 @@ func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
 func (e env) Share(req *shard.Request, work func()) {
-	share, job := &e.r.set.Lane.Writes, sched.Job{Account: req.Account, Request: req}
-	if req.GetWrite() == nil {
-		share, job.Link = &e.r.set.Lane.Reads, uint32(req.From.Node)
+	share, job := &e.r.set.Lane.Reads, sched.Job{Account: req.Account, Link: uint32(req.From.Node), Request: req}
+	if req.GetWrite() != nil {
+		share = &e.r.set.Lane.Writes
 	}
 	job.Run = func() {
 		if e.current() {

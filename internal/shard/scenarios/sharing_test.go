@@ -31,6 +31,17 @@ func TestTheWorkForEveryKindOfRequestWaitsForItsTurn(t *testing.T) {
 	}
 }
 
+func TestALaterStepOfARequestWaitsForAnotherTurn(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(uniqueHints("email"))
+	s.write("ann", try(putOf("ann", `"email":"a"`), false)).succeeds()
+	s.Run(time.Second)
+	emails.shard().Busy = 2 * tick
+	emails.lookUp("a").waits(tick).shows("ann")
+	s.home("ann").Busy = 2 * tick
+	s.write("ann", try(putOf("ann", `"email":"a"`), true)).waits(3 * tick).succeeds()
+}
+
 // Otherwise they would take the places and the time of the cluster's own calls.
 func TestAPagesChecksAreMadeForItsAccount(t *testing.T) {
 	s := begin(t)

@@ -232,8 +232,13 @@ func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, do
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "%s", reply.Error.Message))
 		case reply.Error != nil:
 			req.Fail(reply.Error)
-		case !req.Answered():
-			done(reply.GetRead())
+		case req.Reserve(s.env.Rand(), reply.SizeVT()):
+			// To look into a record of many fields takes far longer than to fetch it.
+			s.env.Share(req, func() {
+				if !req.Answered() {
+					done(reply.GetRead())
+				}
+			})
 		}
 	})
 }

@@ -20,6 +20,7 @@ type Index struct {
 	def *api.IndexDefinition
 	// names lists the path of every field that an entry has, once. The rest refer to it by position.
 	names   []string
+	heads   heads // of the names
 	nested  bool  // some path has a dot
 	indexed []int // the partition fields, then the sort fields
 	where   []whereTerm
@@ -60,6 +61,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	for _, name := range def.Include {
 		x.position(name)
 	}
+	x.heads = headsOf(x.names)
 	x.nested = slices.ContainsFunc(x.names, isNested)
 	return x
 }
@@ -78,7 +80,14 @@ func (x *Index) position(name string) int {
 func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err error) {
 	defer contain.Panic(contain.As(&err))
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
+	whole, large := doc, len(doc) > MaxCarriedBytes
+	if large && x.nested {
+		doc = project(doc, x.names) // Each path would otherwise be sought in all of it.
+	}
 	for name, v := range doc.All() {
+		if large && !x.heads[string(name)] {
+			continue
+		}
 		for i := range x.names {
 			if x.names[i] == string(name) {
 				values[i] = v
@@ -108,7 +117,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 		values = nil
 	}
 	size := keySize
-	carries := x.Carries(doc)
+	carries := x.Carries(whole)
 	if carries {
 		size += len(doc)
 	}
@@ -142,14 +151,7 @@ func (x *Index) Carries(doc record.Doc) bool {
 }
 
 // Uses reports whether an entry that does not carry its record can depend on a top-level field.
-func (x *Index) Uses(field []byte) bool {
-	for _, path := range x.names {
-		if n := len(field); len(path) >= n && path[:n] == string(field) && (len(path) == n || path[n] == '.') {
-			return true
-		}
-	}
-	return false
-}
+func (x *Index) Uses(field []byte) bool { return x.heads[string(field)] }
 
 // Digest hashes what an entry shows of its record. One that carries the record shows its version too.
 func (x *Index) Digest(fields []byte, version api.LSN) uint64 {

@@ -63,9 +63,33 @@ func follow(paths []string, name []byte) (ends bool, inner []string) {
 	return ends, inner
 }
 
+// heads are the names of the fields at which some paths end, or which they enter.
+// A record may have tens of thousands of others, which must not each be compared with each path.
+type heads map[string]bool
+
+func headsOf(paths []string) heads {
+	h := heads{}
+	for _, path := range paths {
+		h[path] = true
+		for end := range len(path) {
+			if path[end] == '.' {
+				h[path[:end]] = true
+			}
+		}
+	}
+	return h
+}
+
 // project returns a copy of the values at some paths, nested as the document has them.
 func project(doc record.Doc, paths []string) (part record.Doc) {
+	var wanted heads
+	if len(doc) > MaxCarriedBytes {
+		wanted = headsOf(paths)
+	}
 	for name, v := range doc.All() {
+		if wanted != nil && !wanted[string(name)] {
+			continue
+		}
 		switch ends, inner := follow(paths, name); {
 		case ends, inner != nil && v.Kind() == record.KindList:
 			part = part.With(string(name), v)

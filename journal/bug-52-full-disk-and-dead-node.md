@@ -8,7 +8,7 @@
 those entries do not change, each after a round of its own (`replica/standstill.go`, `base/standstill.go`). A login needs only such a read. It logs and acknowledges nothing, so no write is at risk.
 It refuses a record whose change is still hidden, and everything if those entries change the table, the group or a verdict, or if an era, a restart or a reconciliation is due.
 
-**The tests.** `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged`, `TestADeposedLeaderAtAStandstillAnswersNothing`, two planted bugs, and `model/standstill.pml`.
+**The tests.** `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged`, `TestADeposedLeaderAtAStandstillAnswersNothing`, `TestWhatALeaderAtAStandstillReads`, two planted bugs, and `model/standstill.pml`.
 On real processes under eight writers, 191 of 200 gets and logins were answered after the kill, all rightly. The other nine were `unavailable` until the disk had room.
 
 **The cost.** None outside a standstill. Nothing new is stored or sent.

@@ -6,7 +6,8 @@ And one bad block cost a lone node the whole shard: the files were kept, but not
 
 **Cause.** "No replica is damaged any more" was taken for "the others had everything". A salvage drops a space whole, since no replica can run on part of a state.
 
-**Fix.** A damaged replica that becomes whole or is removed after any give-up, is shelved, or goes on by the operator's word, first has the files renamed to `data.damaged-N`, which nothing deletes. Each salvage has its own directory.
+**Fix.** A damaged replica that becomes whole after any give-up, leaves its shard, is shelved, or goes on by the operator's word, first has the files renamed to `data.damaged-N`, which nothing deletes. Each salvage has its own directory.
+A replica that leaves its shard in the middle of a rebuild is shelved with the state that it had given up, which was deleted too (`TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState`).
 `extract` inspects its copy first, and for a space that the salvage has left out it reads all keys around the damage (`pebblekv/remains.go`).
 
 **Tests.** `TestDamagedFilesOutlastAGiveUp`, `TestNoSalvageDeletesWhatAnEarlierOneHasSetAside`, `TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt`.

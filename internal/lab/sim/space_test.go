@@ -284,3 +284,30 @@ func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
 		d.fail("the larger disk has not been rebuilt, or has lost what was shelved")
 	}
 }
+
+// The replica had begun to be rebuilt, so all that it had is in the state that it has given up. The other two are old copies.
+func TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState(t *testing.T) {
+	w, load := worldWithTables(t, 1, 3)
+	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
+	backups := w.copyDisks(w.machines[:2])
+	load.startClients()
+	w.sleep(2 * time.Second)
+	load.stopped = true
+	w.await("the clients to finish", func() bool { return load.running == 0 })
+	for _, m := range w.machines[:2] {
+		m.process.freeze(time.Minute)
+	}
+	intact.process.do(func() { intact.process.host.Rebuild(id, "a test") })
+	w.sleep(time.Second)
+	intact.crash(true)
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(3 * time.Second)
+	w.giveUpMachine(intact)
+	w.sleep(15 * time.Second)
+	intact.replaying = true
+	intact.boot()
+	if w.sleep(15 * time.Second); !intact.hasShelved(id) {
+		w.fail("%s has deleted writes that no other replica had", intact)
+	}
+}

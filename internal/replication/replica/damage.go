@@ -83,15 +83,10 @@ func (r *replica) markDamaged(end *wire.LogEnd) {
 
 // markWhole notes that every loss is made good. The caller stores the meta.
 func (r *replica) markWhole() {
-	r.keepRemainsIfGivenUp()
-	r.meta.Damaged, r.meta.FormerEnd = false, nil
-}
-
-// keepRemainsIfGivenUp is called when a replica stops counting as damaged. After a give-up that does not show that the others had all that it lost.
-func (r *replica) keepRemainsIfGivenUp() {
 	if r.meta.Damaged && r.rejoin != nil && r.rejoin.CountGivenUp() > 0 {
-		r.set.KeepDamagedFiles()
+		r.set.KeepDamagedFiles() // After a give-up the others may have lacked some of what it lost.
 	}
+	r.meta.Damaged, r.meta.FormerEnd = false, nil
 }
 
 func endsBefore(a, b *wire.LogEnd) bool {

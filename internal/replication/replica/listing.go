@@ -54,8 +54,12 @@ func lists(g *wire.Group, id api.ReplicaID) bool {
 }
 
 // partWith deletes a replica, unless it has records and was given up. The rest may have been a minority, or old copies, and so lack some writes.
+// One that has lost or given up its state has lost its group too, and so cannot tell why it goes. Whatever is left of that state is kept.
 func (s *Set) partWith(r *replica) {
-	if r.meta.Kind == api.Shard_BASE && r.rejoin.Phase() == rejoin.GivenUp && !r.blank() {
+	if r.meta.Damaged {
+		s.KeepDamagedFiles()
+	}
+	if r.meta.Kind == api.Shard_BASE && (r.rejoin.Phase() == rejoin.GivenUp && !r.blank() || r.meta.FormerSpace != 0) {
 		s.shelve(r)
 	} else {
 		s.remove(r)

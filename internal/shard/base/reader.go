@@ -24,11 +24,17 @@ func (f follower) Read(req *shard.Request) bool {
 	return req.GetFetch() != nil && f.fetchForToken(req, req.GetFetch())
 }
 
+// serveRead may read some time after its barrier. What it then finds was committed, and so was current at some instant of the call.
 func (l *leader) serveRead(req *shard.Request) {
-	l.term.Barrier(req, func() { l.answerRead(req) })
+	l.term.Barrier(req, func() {
+		l.term.Share(req, func() { l.answerRead(req) })
+	})
 }
 
 func (l *leader) answerRead(req *shard.Request) {
+	if req.Answered() {
+		return
+	}
 	if l.table.Dropping {
 		req.Fail(l.dropped())
 		return

@@ -17,6 +17,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -118,6 +119,15 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	}
 }
 
+// Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
+func (s *Server) Tick() {
+	for _, queue := range s.large {
+		queue.waiting = slices.DeleteFunc(queue.waiting, func(l largeScan) bool { return l.req.Answered() })
+	}
+	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
+	s.dropEndedScans()
+}
+
 // refuse answers a query to a shard that does not serve. If a wait here runs out the query is unavailable, since the index may be ready.
 func (s *Server) refuse(req *shard.Request, q *api.QueryRequest, err *api.Error) {
 	switch catalog := s.env.View(); {
@@ -215,7 +225,7 @@ func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
 
 // readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.
 func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, done func(*wire.ReadReply)) {
-	call := &wire.Request{Op: &wire.Request_Read{Read: read}}
+	call := &wire.Request{Account: req.Account, Op: &wire.Request_Read{Read: read}}
 	s.env.CallFor(req, s.state.Table.Ranges[source].Shard, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
 		switch {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE: // The caller would take that to be said of this shard.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
@@ -85,5 +86,34 @@ func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 		if m.process == copied && m.twin.process == original {
 			w.fail("neither twin of %s has been superseded", m)
 		}
+	}
+}
+
+// A new replica promises its leader before its log is synced. If its process is killed then, the next one makes it anew, and must keep that promise.
+func TestAReplicaThatIsMadeAgainVotesOnlyOnceItsPromiseIsOver(t *testing.T) {
+	for seed := range uint64(6) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		w.rest()
+		first := w.truths[api.CatalogShard].leader().machine
+		m := w.othersThan(first)[0]
+		m.process.syncDue = true // Its disk stalls.
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 24}}}, nil)
+		w.sleep(2 * time.Second)
+		unsynced := m.image()
+		first.crash(false)
+		w.sleep(time.Second / 4)
+		terms := map[api.ShardID]api.Term{}
+		for _, r := range w.view.TableNamed(orders).Ranges {
+			terms[r.Shard] = w.truths[r.Shard].term
+		}
+		m.process, m.disk = nil, unsynced
+		m.boot()
+		w.sleep(lease.PromiseTime)
+		for _, r := range w.view.TableNamed(orders).Ranges {
+			if w.truths[r.Shard].term != terms[r.Shard] {
+				w.fail("shard %d has a new leader before %s can have kept its promise", r.Shard, m)
+			}
+		}
+		w.serves("after the restart")
 	}
 }

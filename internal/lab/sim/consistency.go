@@ -50,10 +50,11 @@ func (w *world) settleDisputes(reports []*wire.Report) {
 }
 
 // mustDecide reports whether the last verdict had every checksum of an odd number of members, none of which is a recent copy of another.
-// With or without the stray key, most of those agree, so the shard gets no help.
+// With or without the stray key, most of those agree, so the shard gets no help. The verdict's word is not enough to make one a copy.
 func (w *world) mustDecide(s *api.Shard) bool {
 	v := w.truths[s.Id].verdict
-	return len(v.GetAbsent())+len(v.GetCopies()) == 0 && len(v.GetCompared()) == len(s.Members) && len(s.Members)%2 == 1 && len(s.Joining) == 0
+	copied := slices.ContainsFunc(v.GetCopies(), func(node api.NodeID) bool { return w.truths[s.Id].replaced[node] })
+	return len(v.GetAbsent()) == 0 && !copied && len(v.GetCompared()) == len(s.Members) && len(s.Members)%2 == 1 && len(s.Joining) == 0
 }
 
 func trustRequest(shard api.ShardID, node api.NodeID) *wire.Request {

@@ -307,7 +307,7 @@ func (w *world) forgetTruths(lost func(*api.Shard) bool) {
 		old := *t
 		*t = *newTruth()
 		t.partial, t.lastLoss = true, w.losses
-		t.altered = old.altered // The verdict on that is applied again.
+		t.altered, t.replaced = old.altered, old.replaced // The verdict on that is applied again.
 		t.leaders = old.leaders
 		maps.DeleteFunc(t.leaders, func(term api.Term, p *process) bool { return term != old.term || !p.alive() })
 		if len(t.leaders) > 0 {

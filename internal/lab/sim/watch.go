@@ -34,6 +34,8 @@ type truth struct {
 	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
 	// altered says that a fault has made a replica differ.
 	altered bool
+	// replaced holds the nodes on which a running replica has ever taken another state.
+	replaced map[api.NodeID]bool
 	// verdict is the latest that found a difference, and verdictAt its index.
 	verdict   *api.CheckReplicasReply
 	verdictAt uint64
@@ -50,7 +52,7 @@ type truth struct {
 }
 
 func newTruth() *truth {
-	return &truth{entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -78,6 +80,9 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 		p.truths[id] = newTruth()
 	}
 	w := &watched{process: p, id: id, kind: kind, truth: p.truths[id], space: space}
+	if p.replicas[id] != nil {
+		w.truth.replaced[p.node] = true
+	}
 	p.replicas[id] = w
 	if state != nil {
 		w.commands, w.digest = binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])

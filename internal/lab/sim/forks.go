@@ -220,7 +220,8 @@ func (w *world) putBack(backups map[*machine]*disk) {
 	}
 	before := w.view
 	w.forgetTruths(func(s *api.Shard) bool {
-		return s.GetId() != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(newest.Shard(s.GetId()), machines) || s.Version > oldest(backups))
+		// One that has been dropped since the backups comes back with them.
+		return s == nil || s.Id != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(newest.Shard(s.Id), machines) || s.Version > oldest(backups))
 	})
 	for _, id := range slices.Sorted(maps.Keys(witnessed)) {
 		w.truths[id].witnessed = witnessed[id]

@@ -48,3 +48,16 @@ All 136 were hunted again on `499483a`, after a day of changes, by someone who h
 | `unconfirmed-page`, not caught in 1,800 seeds | The overlapping barrier is now only for indexes with `check_on_read`, where leaving it out shows only if a later leader has just spread the value. | Each such page with a token is held to a barrier that passed after it arrived. |
 | `first-run-trusts-itself`, caught by seed 13,544 | It needs a newcomer that is copied before it has any replica, and the copy was made at any time in its first quarter of a second. | Most are now copied as they start. |
 | `follower-denies-owner`, new | The bugs of followers had all been deleted with pages on followers, but a follower still answers a lookup that finds its record. | The bug and a scenario are back. |
+
+## A third hunt
+
+All 153 were hunted on `a8517e6`, by someone who had made none of them. The first third had 500 seeds each and the rest 150, since the machine was busy. 130 were caught. For the others:
+
+| What had happened | Bugs | What was done |
+|---|---|---|
+| No schedule could catch it. The simulation demands only what replicas that are still listed have applied, and this one is not. | `dropped-replica-deleted-at-once` | `TestADroppedReplicaKeepsWhatTheMembersForget` |
+| The check had gone blunt. It looked only at a start, and a replica now waits a round trip before it goes, by when the view is mostly saved. | `removed-replica-returns` | It looks at every save of a view, and catches it in four seeds of six. |
+| It was caught, but an invariant or a reworded check now speaks first. | `stale-cached-*`, `restored-index-forgets-spread` | The expected messages were added. |
+| It needs a coincidence. | The rest | A bug's file may now name a test that is aimed at it (`by:`), which no shift of the seeds can spoil. Ten got new tests, and for the rest one existed. |
+
+[The runs](checks.md) have the hunt that followed.

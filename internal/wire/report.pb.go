@@ -58,8 +58,10 @@ type Report struct {
 	Load *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
 	// The nodes whose replicas have been copied more slowly than the shard is written, and have not caught up since.
 	CopiedTooSlowly []api.NodeID `protobuf:"varint,53,rep,packed,name=copied_too_slowly,json=copiedTooSlowly,proto3" json:"copied_too_slowly,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The replica holds nothing, and knows of no leader that could fill it.
+	Empty         bool `protobuf:"varint,25,opt,name=empty,proto3" json:"empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -209,6 +211,13 @@ func (x *Report) GetCopiedTooSlowly() []api.NodeID {
 		return x.CopiedTooSlowly
 	}
 	return nil
+}
+
+func (x *Report) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
 }
 
 type BaseReport struct {
@@ -478,7 +487,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xeb\x05\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x81\x06\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -501,7 +510,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\ademoted\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +
 	"\x11copied_too_slowly\x185 \x03(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowlyB\a\n" +
+	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowly\x12\x14\n" +
+	"\x05empty\x18\x19 \x01(\bR\x05emptyB\a\n" +
 	"\x05_load\"\xfc\x01\n" +
 	"\n" +
 	"BaseReport\x12#\n" +

@@ -34,6 +34,7 @@ func (m *Report) CloneVT() *Report {
 	r.WaitingDamaged = m.WaitingDamaged
 	r.InDoubt = m.InDoubt
 	r.Demoted = m.Demoted
+	r.Empty = m.Empty
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -275,6 +276,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Demoted != that.Demoted {
+		return false
+	}
+	if this.Empty != that.Empty {
 		return false
 	}
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -576,6 +580,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Empty {
+		i--
+		if m.Empty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Demoted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Demoted))
@@ -1116,6 +1132,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Demoted != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Demoted))
+	}
+	if m.Empty {
+		n += 3
 	}
 	if m.Load != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Load))
@@ -1844,6 +1863,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Empty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Empty = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)

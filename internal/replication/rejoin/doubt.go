@@ -79,27 +79,34 @@ func (s *State) maybeAhead(f Facts) []*api.Member {
 	})
 }
 
-// droppedVoters returns the other voters that the catalog has dropped, although no log that has been heard of removes them.
-func (s *State) droppedVoters(f Facts) []*api.Member {
+// unlistedVoters returns the other voters that the catalog has dropped.
+func (s *State) unlistedVoters(f Facts) []*api.Member {
 	group := s.NewestGroup(f)
 	return slices.DeleteFunc(slices.Clone(group.Voting()), func(v *api.Member) bool {
+		return v.Replica == s.self || !dropped(f.Plan, v, group.PlacementVersion)
+	})
+}
+
+// droppedVoters returns those of them that no log which has been heard of removes.
+func (s *State) droppedVoters(f Facts) []*api.Member {
+	return slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
 		for _, c := range s.recovery.changes {
 			if slices.Contains(c.Removed, v.Replica) {
 				return true
 			}
 		}
-		return v.Replica == s.self || !dropped(f.Plan, v, group.PlacementVersion)
+		return false
 	})
 }
 
-// Deleted returns the voters that the caller must give up. Every copy of their removal has been set back, their nodes
+// Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, their nodes
 // have deleted them, and the rest are no majority. That takes no operator, since nothing is left to wait for.
 func (s *State) Deleted(f Facts) []*api.Member {
 	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
 		return nil
 	}
 	voters := s.NewestGroup(f).Voting()
-	deleted := slices.DeleteFunc(s.droppedVoters(f), func(v *api.Member) bool {
+	deleted := slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
 		a := s.recovery.answers[v.Replica]
 		return s.IsGivenUp(v.Replica) || a != nil && !a.Absent
 	})

@@ -24,6 +24,7 @@ import (
 //	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
 //	tell P Q                    Q merges P's vector
 //	give-up P q version=        P hears that an operator has given q up
+//	deleted P                   whom P gives up by itself
 //	vote P last=                whether P may vote for such a log
 //	heeds P Q                   whether P takes Q's messages
 //	show P...                   how they stand now, and whom they ask
@@ -118,9 +119,11 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		return other.advance()
 	case "give-up":
 		p.GiveUp(replica(words[1]), number(values["version"]))
-		if p.InRaft() && p.MustRecover(p.Group, p.start.Changes) {
+		if p.InRaft() && p.MustRecover(p.Facts, p.start.Changes) {
 			p.Recover(p.start)
 		}
+	case "deleted":
+		return list("", p.Deleted(p.Facts))
 	case "vote":
 		return fmt.Sprint(p.MayVoteFor(position(values["last"])))
 	case "heeds":

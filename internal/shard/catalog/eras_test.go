@@ -173,3 +173,14 @@ func TestAGiveUpThatOnlyItsShardRemembersIsFinished(t *testing.T) {
 		return !slices.ContainsFunc(w.view().Shard(s.Id).Members, func(m *api.Member) bool { return m.Replica == lost })
 	})
 }
+
+func TestStatusSaysThatEveryReplicaOfAShardIsEmpty(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	empty := Heard{Reports: []*wire.Report{{Shard: w.orders().Ranges[0].Shard, Empty: true}}}
+	says := func(third Heard) bool {
+		return strings.Contains(strings.Join(Status(w.view(), true, map[api.NodeID]Heard{1: empty, 2: empty, 3: third}).Problems, "\n"), "Every replica of shard")
+	}
+	if !says(empty) || says(Heard{}) {
+		t.Error("it is said of the wrong shards")
+	}
+}

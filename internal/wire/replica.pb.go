@@ -585,6 +585,7 @@ type Restart struct {
 	Id            uint64         `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Index         uint64         `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Vector        []*Incarnation `protobuf:"bytes,3,rep,name=vector,proto3" json:"vector,omitempty"`
+	Term          api.Term       `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +639,13 @@ func (x *Restart) GetVector() []*Incarnation {
 		return x.Vector
 	}
 	return nil
+}
+
+func (x *Restart) GetTerm() api.Term {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Lineage says which history of its shard a replica's disk belongs to.
@@ -2321,11 +2329,12 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\brestarts\x18\t \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12)\n" +
 	"\boutgoing\x18\n" +
 	" \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\boutgoing\x12)\n" +
-	"\bincoming\x18\v \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\bincoming\"e\n" +
+	"\bincoming\x18\v \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\bincoming\"\x83\x01\n" +
 	"\aRestart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\"s\n" +
+	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"s\n" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +

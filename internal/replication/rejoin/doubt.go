@@ -79,6 +79,26 @@ func (s *State) maybeAhead(f Facts) []*api.Member {
 	})
 }
 
+// AnyOn stands for whatever replica of the shard a node has. No replica has such an id.
+func AnyOn(node api.NodeID) api.ReplicaID { return 1<<61 | api.ReplicaID(node) }
+
+// maybeHandedTo returns the nodes that a group in doubt asks for whatever they have, if the catalog shows it to be out of date. The shard may have
+// been through several groups since. One of those may be all that is left of its later writes, and neither this group nor the plan names it.
+// A node that is drained is asked, but not awaited.
+func (s *State) maybeHandedTo(f Facts, awaited bool) (asked []*api.Member) {
+	group := s.NewestGroup(f)
+	outdated := slices.ContainsFunc(group.Voting(), func(v *api.Member) bool { return dropped(f.Plan, v, group.PlacementVersion) })
+	if s.phase != Recovering || !outdated || !s.inDoubt(f) {
+		return nil
+	}
+	for _, n := range f.Nodes {
+		if n.Id != f.Node && !f.Lost(n.Id) && (!awaited || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY) {
+			asked = append(asked, &api.Member{Replica: AnyOn(n.Id), Node: n.Id})
+		}
+	}
+	return asked
+}
+
 // unlistedVoters returns the other voters that the catalog has dropped.
 func (s *State) unlistedVoters(f Facts) []*api.Member {
 	group := s.NewestGroup(f)

@@ -18,19 +18,19 @@ import (
 const maxNonces, maxRestarts = 512, 256
 
 // RestartDue returns the restart that a leader has to log, or nil.
-func (s *State) RestartDue(group *wire.Group) *wire.Restart {
+func (s *State) RestartDue(group *wire.Group, term api.Term) *wire.Restart {
 	if !s.MayHaveForgotten(lastOf(group.GetRestarts()).GetVector(), group) {
 		return nil
 	}
-	return &wire.Restart{Id: s.hash, Vector: s.vector}
+	return &wire.Restart{Id: s.hash, Term: term, Vector: s.vector}
 }
 
 // WithRestart returns a group's restarts once another has been applied at an index.
 func WithRestart(restarts []*wire.Restart, next *wire.Restart, index uint64) (all []*wire.Restart) {
 	for _, r := range restarts[max(len(restarts)+1-maxRestarts, 0):] {
-		all = append(all, &wire.Restart{Id: r.Id, Index: r.Index})
+		all = append(all, &wire.Restart{Id: r.Id, Term: r.Term, Index: r.Index})
 	}
-	return append(all, &wire.Restart{Id: next.Id, Index: index, Vector: next.Vector})
+	return append(all, &wire.Restart{Id: next.Id, Term: next.Term, Index: index, Vector: next.Vector})
 }
 
 // WithNonce returns the nonces of a replica's incarnations once it has begun another.
@@ -53,6 +53,17 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	}
 	// One that was given up is told so.
 	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
+}
+
+// Passed reports whether a log has gone past one of another's restarts without it, as no log of that history can have: it has committed
+// something else there, or is as up to date. That shows a stale disk which no restart names, as that of a replica which was made again later.
+func Passed(logged []*wire.Restart, commit, last Position, other *wire.Lineage) bool {
+	return slices.ContainsFunc(other.GetRestarts(), func(r *wire.Restart) bool {
+		forgotten := len(logged) == maxRestarts && r.Index < logged[0].Index
+		// A restart follows an entry of its own term.
+		parted := commit.Index >= r.Index || commit.Index == r.Index-1 && commit.Term != r.Term
+		return !forgotten && !includes(logged, r) && (parted || !last.Before(Position{r.Term, r.Index}))
+	})
 }
 
 func includes(restarts []*wire.Restart, restart *wire.Restart) bool {

@@ -52,3 +52,25 @@ func TestWhichDisksAreStale(t *testing.T) {
 		t.Error("a copy of a disk that had never rebooted is stale")
 	}
 }
+
+func TestWhichLogsHavePassedARestart(t *testing.T) {
+	restart := &wire.Restart{Id: 7, Term: 5, Index: 100}
+	for name, c := range map[string]struct {
+		logged       []*wire.Restart
+		commit, last Position
+		passed       bool
+	}{
+		"one that is behind":                    {nil, Position{4, 90}, Position{4, 98}, false},
+		"a deposed leader's, with a tail":       {nil, Position{4, 98}, Position{4, 120}, false},
+		"one that has the term's first entry":   {nil, Position{5, 99}, Position{5, 99}, false},
+		"one that has the restart":              {[]*wire.Restart{restart}, Position{6, 120}, Position{6, 120}, false},
+		"one that has committed more":           {nil, Position{4, 100}, Position{4, 100}, true},
+		"one that has committed one entry more": {nil, Position{4, 99}, Position{4, 99}, true},
+		"one of a later term":                   {nil, Position{4, 98}, Position{6, 99}, true},
+		"one that has used the term":            {nil, Position{4, 98}, Position{5, 100}, true},
+	} {
+		if Passed(c.logged, c.commit, c.last, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != c.passed {
+			t.Errorf("%s: passed is not %v", name, c.passed)
+		}
+	}
+}

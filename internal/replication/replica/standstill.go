@@ -66,7 +66,7 @@ func (r *replica) undecided() (commands [][]byte, ok bool) {
 
 // readsAtStandstill reports whether a request is for the standstill's reader. Disks that may be old must first be named in the log (rejoin/lineage.go).
 func (t *term) readsAtStandstill(req *shard.Request) bool {
-	return t.standstill != nil && t.standstill.Takes(req) && !t.r.disputed() && t.r.rejoin.RestartDue(t.r.applied.Group) == nil
+	return t.standstill != nil && t.standstill.Takes(req) && !t.r.disputed() && t.r.rejoin.RestartDue(t.r.applied.Group, t.number) == nil
 }
 
 // serveAtStandstill always makes a round of its own: it is rare, and needs no shortcut.

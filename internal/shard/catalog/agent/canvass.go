@@ -192,12 +192,15 @@ func (a *agent) bind(nodes []api.NodeID) {
 // hearNews takes another node's copy. One that is bound takes only the era that it is bound for. That goes on from this very
 // version, unless the log had changes that no view had. The catalog's members are believed in that, since they are bound too.
 func (a *agent) hearNews(from api.NodeID, whole *api.Delta) {
-	view := a.env.View()
-	member := slices.ContainsFunc(view.Shard(api.CatalogShard).GetMembers(), func(m *api.Member) bool { return m.Node == from })
+	view, member := a.env.View(), a.isMember(from)
 	awaited := func(e *api.Era) bool { return e.Parent == view.History().Era() && (e.After == view.Version || member) }
 	if a.heeded == nil || slices.ContainsFunc(new(topology.View).Apply(whole).History().Eras, awaited) {
 		a.learn(whole)
 	}
+}
+
+func (a *agent) isMember(node api.NodeID) bool {
+	return slices.ContainsFunc(a.env.View().Shard(api.CatalogShard).GetMembers(), func(m *api.Member) bool { return m.Node == node })
 }
 
 // unbind follows a new view, which the catalog has gone on to.

@@ -47,3 +47,18 @@ func TestOnlyNodesThatHoldReplicasOutnumberASide(t *testing.T) {
 		}
 	}
 }
+
+// The others had taken a change that only the log had, and lost power before their era began.
+func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
+	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}}}
+	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}
+	a := New(node, Config{Node: &api.Node{Id: 1}}).(*agent)
+	a.bind([]api.NodeID{1, 2, 3})
+	a.wentOn = true
+	if a.compare(3, &wire.History{Version: 44, Asks: 7}); !a.wentOn {
+		t.Error("a node that is no member ends the binding")
+	}
+	if a.compare(2, &wire.History{Version: 44, Asks: 7}); a.wentOn {
+		t.Error("the binding never ends")
+	}
+}

@@ -81,6 +81,10 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 	case topology.Ahead:
 		a.tell(from, &wire.CatalogRequest{Op: &wire.CatalogRequest_News{News: view.Whole()}})
 	case topology.Behind:
+		// A member that canvasses again, by a later copy, has begun no era. This node's binding may then run out, or it would never answer.
+		if told.Asks != 0 && a.isMember(from) {
+			a.wentOn = false
+		}
 		a.tellHistory(from, &wire.History{})
 	case topology.Forked:
 		a.meetRival(from, theirs, told.Led, told.Idle)

@@ -1,0 +1,11 @@
+# After backups of uneven age an old group went on beside a later one
+
+**How it showed.** Every replica had moved twice. One node was set back to the first group, and another to the second. In 7 simulated runs of 12 each led alone, and writes were lost that a running node had.
+
+**The cause.** A replica in doubt asked its own voters and the catalog's members. The group in between was neither, and the members were empty.
+
+**The fix.** If the catalog has dropped one of its voters, a replica in doubt asks every listed node for whatever it has of the shard.
+
+**The test.** `TestAnOldGroupDoesNotGoOnBesideALaterOne`.
+
+**The cost.** Such a shard waits for every listed node that is not drained, as the catalog does.

@@ -71,7 +71,7 @@ func (t *term) readsAtStandstill(req *shard.Request) bool {
 
 // serveAtStandstill always makes a round of its own: it is rare, and needs no shortcut.
 func (t *term) serveAtStandstill(req *shard.Request) {
-	t.afterRound(func() {
+	answer := func() {
 		switch {
 		case req.Answered():
 		case t.leader == nil && t.readsAtStandstill(req):
@@ -79,5 +79,6 @@ func (t *term) serveAtStandstill(req *shard.Request) {
 		default:
 			t.r.serve(req)
 		}
-	})
+	}
+	t.afterRound(func() { t.Share(req, answer) })
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"time"
+	"weak"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -29,7 +31,8 @@ type Shard struct {
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration
-	// Memory, if set, is what its requests may hold.
+	// Busy is how long a request's work waits for its turn on the lane.
+	Busy time.Duration
 	// Memory, if set, bounds what its requests may reserve.
 	Memory *quota.Pool
 	// InBackground is for how long its finished jobs would have kept a lane's others waiting.
@@ -44,6 +47,7 @@ type Shard struct {
 	follower *replica
 	reader   shard.Reader // the follower's
 	parked   []func()     // calls that wait for an election
+	requests []weak.Pointer[shard.Request]
 }
 
 type replica struct {
@@ -178,6 +182,18 @@ func dump(space kv.Space, prefix []byte) (pairs []string) {
 // Stored returns how many of the leader's keys begin with a byte.
 func (sh *Shard) Stored(prefix byte) int { return len(dump(sh.leader.space, []byte{prefix})) }
 
+// Kept counts the requests that have been answered and are past their deadlines, but are still in memory.
+func (sh *Shard) Kept() (n int) {
+	sh.leader.served = slices.DeleteFunc(sh.leader.served, (*shard.Request).Answered)
+	runtime.GC()
+	for _, p := range sh.requests {
+		if req := p.Value(); req != nil && req.Answered() && req.Deadline < sh.stage.now {
+			n++
+		}
+	}
+	return n
+}
+
 // Report returns what the leader would tell the catalog.
 func (sh *Shard) Report() *wire.Report {
 	report := &wire.Report{}
@@ -211,7 +227,7 @@ func (sh *Shard) SubmitToFollower(req *wire.Request, timeout time.Duration, resp
 // newRequest makes a request that ends at its deadline, as the host's do.
 func (sh *Shard) newRequest(body *wire.Request, from shard.Address, timeout time.Duration, respond func(*wire.Reply)) *shard.Request {
 	req := shard.NewRequest(body.CloneVT(), from, sh.stage.now+timeout, func(reply *wire.Reply) { respond(reply.CloneVT()) })
-	req.Memory = sh.Memory
+	req.Memory, sh.requests = sh.Memory, append(sh.requests, weak.Make(req))
 	sh.stage.after(timeout, func() {
 		switch {
 		case req.Answered():
@@ -252,6 +268,14 @@ func (e *env) Log() *slog.Logger         { return slog.New(slog.DiscardHandler) 
 
 // Adopt does nothing at a follower, which never crashes.
 func (e *env) Adopt(*shard.Request) {}
+
+func (e *env) Share(_ *shard.Request, work func()) {
+	if e.Busy > 0 {
+		e.After(e.Busy, work)
+	} else {
+		work()
+	}
+}
 
 func (e *env) RestAfter(uint64, time.Duration) time.Duration { return e.Rest }
 

@@ -239,7 +239,12 @@ func (n fakeNode) Catalog(ctx context.Context, req *api.CatalogRequest) (delta *
 	return delta, err
 }
 
-func (n fakeNode) Alter(_ context.Context, req *api.AlterRequest) (reply *api.AlterReply, err error) {
+func (n fakeNode) Alter(ctx context.Context, req *api.AlterRequest) (reply *api.AlterReply, err error) {
+	if req.GetRevokeApiKey() != "" {
+		if _, err := n.Status(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
 	n.with(func() {
 		if n.catalogDown {
 			err = grpcutil.ToStatus(api.AlterUnknown(&api.Error{}))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -27,6 +28,14 @@ func (n fakeNode) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 
 func TestANodeThatHangsOnceItIsAskedIsPassedOver(t *testing.T) {
 	if _, err := newFake(t).dial(patient).Status(t.Context(), &api.StatusRequest{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The fake's revocations hang as its Status does. The key would work on every other node meanwhile.
+func TestARevocationDoesNotWaitForTheNodeThatWasAsked(t *testing.T) {
+	revoke := &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "shop"}}
+	if _, err := newFake(t).dial(patient).Alter(within(t, 20*time.Second), revoke); err != nil {
 		t.Fatal(err)
 	}
 }

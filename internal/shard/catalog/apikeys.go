@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // maxAPIKeys is a bound because every node keeps them all.
@@ -31,12 +32,13 @@ func (l *leader) createAPIKey(e *edit, key *api.APIKey) *api.Error {
 	return nil
 }
 
-func (l *leader) revokeAPIKey(e *edit, name string) *api.Error {
+func (l *leader) revokeAPIKey(e *edit, name string, outcome *wire.AlterOutcome) *api.Error {
 	key := apiKeyNamed(l.ahead, name)
 	if key == nil {
+		outcome.Version = l.ahead.Version
 		return api.Errorf(api.Error_NOT_FOUND, "there is no API key named %q", name)
 	}
-	e.apiKeys[key.Id] = nil
+	e.apiKeys[key.Id], outcome.Version = nil, e.version
 	l.term.Log().Info("API key revoked", "name", name)
 	return nil
 }

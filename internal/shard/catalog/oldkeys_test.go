@@ -77,6 +77,22 @@ func TestANodeThatWasDrainedWhileItWasOffVouchesForNoRevokedKey(t *testing.T) {
 	w.until("both to refuse the key", func() bool { return len(restored.view.APIKeys())+len(drained.view.APIKeys()) == 0 })
 }
 
+func TestOthersChangesDoNotHoldUpARevocationThatEveryNodeHasSaved(t *testing.T) {
+	w := newWorld(t, 5)
+	create := func(name string) *wire.CatalogRequest {
+		key := &api.APIKey{Name: name, Hash: auth.Hash(name), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
+		return w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}})
+	}
+	w.do(create("shop"))
+	revoke := w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "shop"}})
+	w.nodes[3].stop()
+	w.pending(revoke, "node n4 may accept")
+	w.nodes[4].stop()
+	w.nodes[3].restart()
+	w.do(create("other"))
+	w.do(revoke)
+}
+
 func TestTheCatalogMakesNoChangeForRevokedCredentials(t *testing.T) {
 	w := newWorld(t, 3)
 	w.machine.options.Revoked = func(a quota.Account) bool { return a.Certificate() == quota.OfCertificate("bad") }

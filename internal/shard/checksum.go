@@ -7,7 +7,7 @@ import (
 
 // Hasher adds a machine's keys to a checksum. It is given them in order, off the lane, and
 // returns how many bytes each counts for. That decides where a span ends, so it must be
-// 0 for a key that another replica need not have.
+// 0 for a key that another replica need not have, whatever its value. Such keys have a first byte of their own.
 type Hasher func(key, value []byte) (size int)
 
 // HashAsStored is Machine.Checksum for a machine whose replicas hold the very same bytes.

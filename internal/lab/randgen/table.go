@@ -73,6 +73,9 @@ func (t *Table) History() history.Table {
 }
 
 func (t *Table) value(rng *rand.Rand, path string) any {
+	if t.pools[path] == nil { // An index may name any field.
+		path = paths[0]
+	}
 	return oneOf(rng, oneOf(rng, t.pools[path]...)...)
 }
 

@@ -3,6 +3,7 @@ package consistency
 import (
 	"bytes"
 	"hash"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -47,14 +48,23 @@ func NewHasher(site *Site) *Hasher { return &Hasher{site: site} }
 // Begin hashes a span of a machine's state as of an entry, in place of any other. It will close the state.
 func (h *Hasher) Begin(span *wire.CheckSpan, index uint64, state kv.Snapshot, machine shard.Machine, done func(*wire.Checksum)) {
 	h.End()
-	job := &hashing{index: index, beganAt: h.site.Lane.Now(), state: state, digest: xxhash.New(), next: span.From, limit: span.Bytes}
-	if len(job.next) == 0 {
-		job.next = firstMachineKey
-	}
+	job := &hashing{index: index, beganAt: h.site.Lane.Now(), state: state, digest: xxhash.New(), next: startOf(span, machine), limit: span.Bytes}
 	job.holders.Store(1)
 	job.add = machine.Checksum(job.digest)
 	h.current = job
 	h.goOn(job, done)
+}
+
+// startOf mends a cursor that no reply gave, since a caller may send any. Among the keys that
+// replicas need not share, it would have sound ones condemned, or their shard stopped in a dispute.
+func startOf(span *wire.CheckSpan, machine shard.Machine) []byte {
+	switch {
+	case bytes.Compare(span.From, firstMachineKey) < 0:
+		return firstMachineKey
+	case machine.Checksum(io.Discard)(span.From, nil) == 0:
+		return span.From[:1]
+	}
+	return span.From
 }
 
 func (h *Hasher) goOn(job *hashing, done func(*wire.Checksum)) {

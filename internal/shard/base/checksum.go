@@ -18,8 +18,12 @@ func (m *machine) Checksum(sum io.Writer) shard.Hasher {
 	asStored := shard.HashAsStored(sum, wire.Encode(state))
 	trimmed := state.Trimmed
 	return func(key, value []byte) int {
-		if key[0] != changePrefix || len(value) < batchHeaderBytes {
+		if key[0] != changePrefix {
 			return asStored(key, value)
+		}
+		if len(value) < batchHeaderBytes {
+			asStored(key, value)
+			return 0
 		}
 		mutations := mutationsAfter(value[batchHeaderBytes:], trimmed)
 		if len(mutations) > 0 {

@@ -49,6 +49,8 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				return err
 			}
 			cfg.Log = newLogger(logLevel, logJSON)
+			// The operator has accepted the loss that was known, and not whatever was found since.
+			cfg.AcceptLoss = cfg.AcceptLoss && !restartedItself()
 			began := time.Now()
 			cfg.Fatal = func(err error) {
 				restartToRepair(cfg.Log, err, began)

@@ -17,7 +17,12 @@ const (
 	// A disk that needs so many repairs, each within repairWindow of the last, is beyond them.
 	maxRepairs   = 5
 	repairWindow = 10 * time.Minute
+	// beyondRepair is the exit status after which deploy/ledgerline.service starts no new process.
+	beyondRepair = 3
 )
+
+// restartedItself reports whether this process is one that restartToRepair has made.
+func restartedItself() bool { return os.Getenv(repairsVariable) != "" }
 
 // restartToRepair replaces the process with a new one if a start would repair what err reports, and otherwise returns.
 // A failed read may be anywhere in a replica's work, so nothing short of a new process is known to be in order.
@@ -31,8 +36,8 @@ func restartToRepair(log *slog.Logger, err error, began time.Time) {
 		return
 	}
 	if repairs >= maxRepairs {
-		log.Error("the disk is damaged again and again; replace it, and keep it until `ledgerline status --check` passes")
-		return
+		log.Error("the disk is damaged again and again; replace it, and keep it until `ledgerline status --check` passes", "error", err)
+		os.Exit(beyondRepair)
 	}
 	log.Error("the disk is damaged; the node restarts to repair it", "found", err)
 	log.Error("the node cannot restart itself, and will repair the damage at its next start", "error", execSelf(repairs+1))

@@ -1,10 +1,15 @@
 package durability
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +92,52 @@ func TestALoneNodeGoesOnByTheOperatorsWord(t *testing.T) {
 			l.restart(a)
 			l.verify()
 		})
+	}
+}
+
+// startOnRottenTables starts a lone node whose damage only a read will find, and reads until the node has stopped.
+func startOnRottenTables(t *testing.T, flags, env []string) (l *lab, death func() error) {
+	t.Parallel()
+	var rotten bool
+	once := func(then []string) []string { return map[bool][]string{true: then}[rotten] }
+	deaths := make(chan error, 1)
+	cluster := localtest.Start(t, local.Config{
+		Nodes: 1, Died: func(err error) { deaths <- err },
+		Args: func(int) []string { return slices.Concat(smallLog, once(flags)) }, Env: func(int) []string { return once(env) },
+	})
+	l = &lab{ledger: newLedger(t, cluster.Addresses(), largeNote), Cluster: cluster}
+	l.write(300)
+	l.Terminate(a)
+	l.damage(a, "data/*.sst", rot)
+	rotten = true
+	_ = l.Restart(a) // It may have stopped by then.
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		ids := l.acknowledged()
+		for _, i := range rand.Perm(len(ids)) {
+			_ = l.find(ctx, ids[i])
+		}
+		if l.Running(a) {
+			return errors.New("the node goes on")
+		}
+		return nil
+	})
+	return l, func() error { return <-deaths }
+}
+
+func TestTheOperatorsWordDoesNotOutlastARestartForDamage(t *testing.T) {
+	l, _ := startOnRottenTables(t, []string{"--accept-data-loss"}, nil)
+	l.awaitExit(a, "start the node once with --accept-data-loss")
+}
+
+func TestTheUnitLetsANodeStopWhoseDiskIsBeyondRepair(t *testing.T) {
+	_, death := startOnRottenTables(t, nil, []string{"LEDGERLINE_REPAIRS=5"})
+	unit, err := os.ReadFile("../../deploy/ledgerline.service")
+	must(t, err)
+	status := regexp.MustCompile(`\(exit status (\d+)\)`).FindStringSubmatch(death().Error())
+	if status == nil || status[1] == "1" || !strings.Contains(string(unit), "\nRestartPreventExitStatus="+status[1]+"\n") {
+		t.Errorf("systemd starts it again after %v", status)
 	}
 }
 

@@ -20,4 +20,4 @@ A stolen certificate of a node can pose as a peer to it, for the same reason.
 `TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the remainder as an expected failure.
 
 **Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.
-A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down.
+A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down, or is reached only by a detour.

@@ -49,6 +49,9 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				return err
 			}
 			cfg.Log = newLogger(logLevel, logJSON)
+			if !thisRestart().wait(cmd.Context()) {
+				return nil
+			}
 			// The operator has accepted the loss that was known, and not whatever was found since.
 			cfg.AcceptLoss = cfg.AcceptLoss && !restartedItself()
 			began := time.Now()

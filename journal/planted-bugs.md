@@ -58,6 +58,6 @@ All 153 were hunted on `a8517e6`, by someone who had made none of them. The firs
 | No schedule could catch it. The simulation demands only what replicas that are still listed have applied, and this one is not. | `dropped-replica-deleted-at-once` | `TestADroppedReplicaKeepsWhatTheMembersForget` |
 | The check had gone blunt. It looked only at a start, and a replica now waits a round trip before it goes, by when the view is mostly saved. | `removed-replica-returns` | It looks at every save of a view, and catches it in four seeds of six. |
 | It was caught, but an invariant or a reworded check now speaks first. | `stale-cached-*`, `restored-index-forgets-spread` | The expected messages were added. |
-| It needs a coincidence. | The rest | A bug's file may now name a test that is aimed at it (`by:`), which no shift of the seeds can spoil. Ten got new tests, and for the rest one existed. |
+| It needs a coincidence. | The rest | A bug's file may now name a test that is aimed at it (`by:`), which no shift of the seeds can spoil. Nine got new tests, and for the rest one existed. |
 
 [The runs](checks.md) have the hunt that followed.

@@ -45,6 +45,9 @@ func (r restart) next(err error, ranFor time.Duration) (restart, bool) {
 	return restart{r.repairs + 1, min(minPause<<min(r.repairs-quickRepairs, 16), maxPause)}, true
 }
 
+// restartedItself reports whether this process is one that restartToRepair has made.
+func restartedItself() bool { return os.Getenv(repairsVariable) != "" }
+
 func thisRestart() (r restart) {
 	r.repairs, _ = strconv.Atoi(os.Getenv(repairsVariable))
 	r.pause, _ = time.ParseDuration(os.Getenv(pauseVariable))

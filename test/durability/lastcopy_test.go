@@ -1,8 +1,10 @@
 package durability
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -88,6 +90,32 @@ func TestALoneNodeGoesOnByTheOperatorsWord(t *testing.T) {
 			l.verify()
 		})
 	}
+}
+
+// Only a read finds the damage, so it is news to the operator, and the node restarts itself for it.
+func TestTheOperatorsWordDoesNotOutlastARestartForDamage(t *testing.T) {
+	t.Parallel()
+	flags := smallLog
+	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return flags }})
+	l := &lab{ledger: newLedger(t, cluster.Addresses(), largeNote), Cluster: cluster}
+	l.write(300)
+	l.Terminate(a)
+	l.damage(a, "data/*.sst", rot)
+	flags = append([]string{"--accept-data-loss"}, smallLog...)
+	_ = l.Restart(a) // It may have stopped by then.
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		ids := l.acknowledged()
+		for _, i := range rand.Perm(len(ids)) {
+			_ = l.find(ctx, ids[i])
+		}
+		if l.Running(a) {
+			return errors.New("the node goes on")
+		}
+		return nil
+	})
+	l.awaitExit(a, "--accept-data-loss")
 }
 
 // Some shards are left with only a replica that had fallen behind, while others of the table and its index lose nothing.

@@ -9,4 +9,27 @@ A shard's places need none, since every request there has a deadline.
 
 **Tests.** `TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother`, `TestAccountsThatTakeAllTheyCanInTurnLeaveAConnectionForAnother`.
 
-**Cost.** Under such an attack, requests may hold half as much memory again. Only small calls are spared: a write of 400 KB is still `overloaded` until some of those keys are revoked.
+**Cost.** Under such an attack, requests may hold half as much memory again.
+
+## Large calls
+
+**How it showed.** The spare is for small calls only. Beside eight keys that read no replies, 18 of another key's 114 puts of 390 KB failed, and keys that never give back could keep it out for good.
+
+**Fix.** No rule for taking helps against those who keep what they have. So once an account is refused less than an equal share, the pool is shared by max-min fairness for a minute (`quota/crowd.go`).
+An account that keeps twice its share for 2 s meanwhile loses its connections, also those that it borrows from another key. Then none of 115 such puts failed, nor any of 98 beside 100 keys.
+
+**Tests.** `TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds`, `TestACallerThatHoardsLosesItsConnectionsOnceOthersAreRefused`, and two that nobody else is taken for a hoarder.
+
+**Cost.** An honest caller whose requests pile up, say for a dead shard, can lose its connections when the node has no room for others. Its writes that were open are then in doubt.
+An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed.
+
+## A lane's quota
+
+**How it showed.** While 48 keys wrote large entries, 121 of another key's 265 small puts were `overloaded`.
+
+**Cause.** An overloaded lane spared an account only if it held far less memory than the others. But those who are being refused hold none.
+
+**Fix.** It also spares any account with fewer than 16 requests open there, and no large ones (`light` in `host/worker.go`). Then 2 of 85 were refused for that reason, in one run on a starved machine.
+A node whose engine has stalled, or whose log is 64 MB behind, still refuses everybody's writes.
+
+**Test.** `TestALaneThatManyAccountsOverloadServesOneWithFewRequests`.

@@ -139,8 +139,8 @@ A calm p99 of 3 ms is other work on the machine, and flatters the ratio. So thes
 ## What is left
 
 - A new session is read at full speed until its first refusals come back, so a flood seems to begin with about a thousand forged tokens at once. We suspect that, and the batches of 32, for what remains.
-- Forged tokens by HTTP or plain gRPC still wait one by one, and were not measured.
-- A flood of valid, ordinary lookups is only shed. The bystander is not refused, but waits in the same lane.
-- Many keys, or many addresses, together leave little: room for [small calls only](bug-a-few-keys-take-everything.md). A flood from the caller's own address can evict it in mid-handshake.
-- Gets and scans of large records, and pages that are large by their included fields, have no rests.
-- A cancel between nodes is sent once. If it is lost, that shard's work runs to its deadline.
+- Forged tokens by HTTP or plain gRPC wait one by one. With 1,500 and 2,700 open at once no call of a bystander failed, its p99 stayed under 21 ms, and no node of 256 MiB took over 163.
+- Valid lookups, gets and scans [share a lane's time by account](bug-costly-reads-keep-the-lane.md), so a bystander waits a few milliseconds at each hop. A flood that is refused still takes the node's loop:
+  under 100 keys with 300 gets open each, the flooded shard's leader moved, and 4 of a bystander's 4,067 calls failed.
+- Many keys, or many addresses, leave each [an equal share](bug-a-few-keys-take-everything.md), which may be too little for a large call. A flood from the caller's own address can evict it in mid-handshake.
+- A cancel between nodes is sent once. If it is lost, that shard's work runs to its deadline, a minute at most. It stays charged to its account, in places, memory and time, so the caller gains nothing over not cancelling.

@@ -59,6 +59,23 @@ func TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds(t *testing.T) {
 	}
 }
 
+// So it is when many application servers wait for one shard.
+func TestEqualAccountsThatFillThePoolDoNotHoard(t *testing.T) {
+	pool := NewPool(memory.Requests(256 << 20))
+	var all []*quota.Reservation
+	for key := range uint32(30) {
+		all = append(all, new(pool.For(quota.OfKey(key+1))))
+	}
+	for range 100 {
+		for _, held := range all {
+			held.Grow(CallBytes)
+		}
+		if hoarders := pool.Tick(); len(hoarders) > 0 {
+			t.Fatalf("%v hoard", hoarders)
+		}
+	}
+}
+
 func TestNobodyHoardsWhileModestCallersAreServed(t *testing.T) {
 	capacity := memory.Requests(256 << 20)
 	pool := NewPool(capacity)

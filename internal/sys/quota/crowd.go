@@ -7,14 +7,14 @@ import (
 
 // A few accounts that keep what they have leave no room for another's large request, and no rule for taking can mend that.
 // So once an account has been refused less than an equal share, the pool is crowded, and shared by max-min fairness: nobody
-// may grow beyond a level that leaves as much for a newcomer. Whoever stays above that is keeping what others need.
+// may grow beyond a level that leaves as much for a newcomer. Whoever stays far above that is keeping what others need.
 
 const (
 	// A refusal crowds the pool only if the account wanted no more than the capacity, divided by this. Two busy accounts do not.
 	wantDivisor = 8
 	// The pool is crowded for so many ticks after that.
 	crowdedTicks = 240
-	// An account hoards if it has been above the level for so many, in which others were still refused.
+	// An account hoards if it has held twice the level for so many, in which others were still refused. Equal accounts never do.
 	hoardTicks = 8
 	// The level rises by this part in a tick, or the first to come back would take it all again.
 	riseDivisor = 16
@@ -27,7 +27,7 @@ type crowding struct {
 	leastRefused int
 	// calm counts the ticks since somebody was refused less than an equal share.
 	calm int
-	// above has the accounts that are above the level, and for how many ticks they have been.
+	// above has the accounts that hold so much, and for how many ticks they have.
 	above map[Account]int
 }
 
@@ -57,7 +57,7 @@ func (p *Pool) Tick() (hoarders []Account) {
 	p.level = min(fair, max(p.level+p.level/riseDivisor+1, min(refused, p.capacity/wantDivisor)))
 	above := map[Account]int{}
 	for a, held := range p.held {
-		if held > p.level {
+		if held > 2*p.level {
 			if above[a] = p.above[a] + 1; above[a] > hoardTicks && p.calm < hoardTicks {
 				hoarders, above[a] = append(hoarders, a), 0
 			}

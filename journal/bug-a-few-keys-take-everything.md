@@ -27,9 +27,9 @@ An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB
 
 **How it showed.** While 48 keys wrote large entries, 121 of another key's 265 small puts were `overloaded`.
 
-**Cause.** An overloaded lane spared an account only if it held far less memory than the others. But those who are being refused hold none.
+**Cause.** An overloaded lane spared an account only if it held far less memory than the others. But those who are being refused hold none. And beyond a backlog that one account could make, it spared nobody.
 
-**Fix.** It also spares any account with fewer than 16 requests open there, and no large ones (`light` in `host/worker.go`). Then 2 of 85 were refused for that reason, in one run on a starved machine.
+**Fix.** It also spares an account that sends far less than the others, or has fewer than 16 requests open there and no large ones (`admission/accounts.go`). Then 2 of 85 were refused for that reason, in one run on a starved machine.
 A node whose engine has stalled, or whose log is 64 MB behind, still refuses everybody's writes.
 
-**Test.** `TestALaneThatManyAccountsOverloadServesOneWithFewRequests`.
+**Tests.** `TestALaneThatManyAccountsOverloadServesOneWithFewRequests`, `TestAFloodThatFillsALaneLeavesRoomForAQuietAccount`.

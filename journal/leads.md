@@ -57,7 +57,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | Two idle damaged logs wait for an operator. | [Fixed](bug-log-rots-unseen.md). |
 | Deletes do not reach a full follower. | [Fixed](bug-50-full-node-never-recovers.md). |
 | A node stops if its ballast is taken, or after five restarts for damage. | [Fixed](bug-node-stops-for-good.md). |
-| `--memory` is a goal and not a wall. | **Open.** Bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md) are fixed. |
+| `--memory` is a goal and not a wall. | The collector's limit is soft, so what a node holds must be bounded. Wherever that was found not to be so it is fixed: bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md), [answers between nodes](bug-costly-reads-keep-the-lane.md), [spread pages](bug-spread-pages-are-not-charged.md), [ended requests](bug-ended-requests-are-kept.md), [scans](bug-scans-hold-rows-uncharged.md) and [malloc](bug-malloc-keeps-large-blocks.md). |
 
 ## Security
 
@@ -69,7 +69,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | A table's admin can push others' entries out of the audit log. | [Fixed](bug-audit-entries-pushed-out.md). |
 | Audit entries are lost with their disk. | No bug: they are logs, and the guide says to ship them. |
 | Many keys together take a node. | [Fixed](bug-a-few-keys-take-everything.md). |
-| Forged tokens, floods of lookups, and large gets and scans slow a bystander. A lost cancel runs to its deadline. | **Open.** |
+| Forged tokens, floods of lookups, and large gets and scans slow a bystander. A lost cancel runs to its deadline. | Gets, scans and floods starved it, which is [fixed](bug-costly-reads-keep-the-lane.md). Forged tokens and lost cancels [do not](hostile-clients.md#what-is-left). |
 
 ## Tests
 

@@ -36,8 +36,10 @@ const (
 	// cause, and turning them away would not help. For lookups it is lookupsQueued times as many.
 	fewOpen = 64
 
+	// Beyond this all but light accounts are refused. One account can reach it by itself.
+	maxBacklog = 1 << 15
 	// Beyond these everything is refused, and all writes.
-	maxBacklog    = 1 << 15
+	fullBacklog   = maxBacklog * 3 / 2
 	maxLogBacklog = 64 << 20
 
 	// Shares are in thousandths.
@@ -166,7 +168,7 @@ func (c *Controller) refusedShare(a Arrival) int {
 	kind.arrived.Add(1)
 	share, queued := max(int(kind.refused.Load()), int(a.EngineBehind*whole)), a.Backlog > int(kind.backlog.Load())
 	switch {
-	case a.Backlog > maxBacklog, a.Write && a.LogBacklog > maxLogBacklog, a.EngineBehind >= 1:
+	case a.Backlog > fullBacklog, a.Backlog > maxBacklog && !a.Light(), a.Write && a.LogBacklog > maxLogBacklog, a.EngineBehind >= 1:
 		return whole
 	case c.Open() <= few, share == 0 && !queued, a.Light():
 		return 0

@@ -43,10 +43,9 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	open := w.openOf(req.Account)
-	open.Add(1)
+	w.accounts.AddOpen(req.Account, 1)
 	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
-		open.Add(-1)
+		w.accounts.AddOpen(req.Account, -1)
 		w.admission.Done()
 		respond(reply)
 	})
@@ -74,6 +73,7 @@ func (w *worker) hangs() bool {
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
+	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool { return w.light(req.Account) }}
 	if arrival.Write {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()

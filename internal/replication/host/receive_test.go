@@ -51,7 +51,7 @@ func TestALaneThatManyAccountsOverloadServesOneWithFewRequests(t *testing.T) {
 	s := newSite(t)
 	w := s.workers[0]
 	s.Host.cfg.Memory = quota.NewPool(1 << 20)
-	for account := range uint64(40 * fewOpen) {
+	for account := range uint64(640) {
 		s.Submit(ownShard, &wire.Request{Account: 1 + account%20, Op: lookup.Op}, nil, func(*wire.Reply) {})
 	}
 	for tick := range time.Duration(100) {
@@ -62,6 +62,21 @@ func TestALaneThatManyAccountsOverloadServesOneWithFewRequests(t *testing.T) {
 	}
 	if many, few := w.admit(&wire.Request{Account: 1, Op: write.Op}), w.admit(&wire.Request{Account: 99, Op: write.Op}); many == nil || few != nil {
 		t.Errorf("an account with many requests got %v, and one with few %v", many, few)
+	}
+}
+
+func TestAFloodThatFillsALaneLeavesRoomForAQuietAccount(t *testing.T) {
+	s := newSite(t)
+	w := s.workers[0]
+	flood, quiet := &wire.Request{Account: 1, Op: lookup.Op}, &wire.Request{Account: 2, Op: lookup.Op}
+	for i := range 40_000 {
+		if s.Submit(ownShard, flood, nil, func(*wire.Reply) {}); i%100 == 0 {
+			s.Submit(ownShard, quiet, nil, func(*wire.Reply) {})
+		}
+	}
+	w.accounts.Tick()
+	if first, second := w.admit(flood), w.admit(quiet); first == nil || second != nil {
+		t.Errorf("the flood got %v, and the quiet account %v", first, second)
 	}
 }
 

@@ -454,6 +454,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Build = m.Build
 	r.PreferredLeader = m.PreferredLeader
 	r.AbsentFounder = m.AbsentFounder
+	r.LastRemoved = m.LastRemoved
 	r.Version = m.Version
 	r.Replicas = m.Replicas
 	r.Load = m.Load
@@ -1295,6 +1296,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 				return false
 			}
 		}
+	}
+	if this.LastRemoved != that.LastRemoved {
+		return false
 	}
 	if this.Load != that.Load {
 		return false
@@ -2505,6 +2509,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.LastRemoved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemoved))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Eras) > 0 {
 		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Eras[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3244,6 +3255,9 @@ func (m *Shard) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastRemoved != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemoved))
 	}
 	if m.Load != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
@@ -6533,6 +6547,25 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRemoved", wireType)
+			}
+			m.LastRemoved = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRemoved |= ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)

@@ -6,6 +6,9 @@
 
 **The fix.** If the catalog has dropped one of its voters, a replica in doubt asks every listed node for whatever it has of the shard.
 
-**The test.** `TestAnOldGroupDoesNotGoOnBesideALaterOne`.
+An attack on that found two more ways to the same loss. The latest backup was a learner's, which answered and was not fetched from. Or the shard was back on its first members, so that nothing showed the group to be out of date.
+A learner that answers now counts, and the plan names the last replica that was removed.
 
-**The cost.** Such a shard waits for every listed node that is not drained, as the catalog does.
+**The test.** `TestAnOldGroupDoesNotGoOnBesideALaterOne`, `TestADroppedLearnersBackupIsFetchedFrom`, `TestThePlanNamesTheLastReplicaThatWasRemoved`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
+
+**The cost.** Such a shard waits for every listed node that is not drained, as the catalog does. A field in a shard's plan, in format 3.

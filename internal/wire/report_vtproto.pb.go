@@ -35,6 +35,7 @@ func (m *Report) CloneVT() *Report {
 	r.InDoubt = m.InDoubt
 	r.Demoted = m.Demoted
 	r.Empty = m.Empty
+	r.LastRemoved = m.LastRemoved
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -279,6 +280,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		return false
 	}
 	if this.Empty != that.Empty {
+		return false
+	}
+	if this.LastRemoved != that.LastRemoved {
 		return false
 	}
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
@@ -580,6 +584,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LastRemoved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemoved))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Empty {
 		i--
@@ -1135,6 +1146,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Empty {
 		n += 3
+	}
+	if m.LastRemoved != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemoved))
 	}
 	if m.Load != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Load))
@@ -1883,6 +1897,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Empty = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRemoved", wireType)
+			}
+			m.LastRemoved = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRemoved |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)

@@ -3,6 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A replica that was made after the backups cannot be made again until its forerunner has gone, so no restart names it.
@@ -66,5 +70,101 @@ func TestAnOldGroupDoesNotGoOnBesideALaterOne(t *testing.T) {
 		w.putBack(back)
 		w.bootAll(back)
 		w.sleep(10 * time.Second)
+		load.stopped = true
+		w.settle("after the restore")
+	}
+}
+
+// The latest backup was made while its replica was a learner, and the catalog has dropped that replica since.
+func TestADroppedLearnersBackupIsFetchedFrom(t *testing.T) {
+	for seed := range uint64(8) {
+		w, load := worldWithTables(t, seed, 3)
+		id, _, followers := w.baseShardWith()
+		backups := w.copyDisks(w.machines)
+		load.startClients()
+		w.sleep(2 * time.Second)
+		learner := w.newMachine()
+		w.onChange = func(shard api.ShardID, _ *machine, change *wire.GroupChange) {
+			if shard == id && kindOf(change) == membership.Promote && backups[learner] == nil {
+				backups[learner] = learner.copyDisk()
+			}
+		}
+		learner.boot()
+		w.await("the newcomer to join", func() bool { return learner.process != nil })
+		w.drain(followers[0], 5*time.Second)
+		w.sleep(6 * time.Second)
+		witness := w.newMachine()
+		witness.boot()
+		w.drain(learner, 6*time.Second)
+		w.sleep(7 * time.Second)
+		load.stopped = true
+		if backups[learner] == nil {
+			continue // Placement moved other shards.
+		}
+		w.putBack(backups)
+		w.bootAll(backups)
+		w.sleep(10 * time.Second)
+		w.settle("at last")
+	}
+}
+
+// A machine takes replicas after the backups, and is drained while its process is down. So nobody waits for it after the restore.
+// Its disk is current, and its view is of the restored history, which another machine has kept.
+func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
+	for seed := range uint64(8) {
+		w, load := worldWithTables(t, seed, 3)
+		id, _, _ := w.baseShardWith()
+		moved := w.machines[2]
+		monday := w.copyDisks(w.machines)
+		join := func() *machine {
+			m := w.newMachine()
+			m.boot()
+			w.await("the newcomer to join", func() bool { return m.process != nil })
+			return m
+		}
+		late := join()
+		w.drain(moved, time.Hour)
+		w.await("the move", func() bool { return !w.view.Holders()[moved.disk.node] })
+		if seed%2 == 1 {
+			w.machines[0].reboot()
+			w.machines[1].reboot()
+			w.awaitRejoined()
+		}
+		for range 6 {
+			w.restartLeader(id)
+			w.sleep(2 * time.Second)
+		}
+		late.crash(false)
+		join()
+		w.drain(late, time.Hour)
+		w.await("the drain", func() bool { return !w.view.Holders()[late.disk.node] })
+		w.sleep(time.Second)
+		// The newcomer is set back to before it had replicas, and keeps its view.
+		keeper := w.machines[4]
+		keeper.crash(true)
+		empty := keeper.newDisk()
+		empty.store, empty.node, empty.view = keeper.disk.store, keeper.disk.node, keeper.disk.view
+		monday[keeper] = empty
+		w.putBack(monday)
+		for _, truth := range w.truths {
+			truth.witnessed = 0
+		}
+		w.bootAll(monday)
+		w.sleep(10 * time.Second)
+		load.startClients()
+		w.sleep(3 * time.Second)
+		late.replaying = true
+		late.boot()
+		w.sleep(w.upTo(time.Second))
+		if w.restartLeader(id); seed%4 == 3 { // It is then the only one whose disk is known to be current.
+			w.machines[0].reboot()
+			w.machines[1].reboot()
+		}
+		w.sleep(4 * time.Second)
+		load.stopped = true
+		w.settle("beside the intact machine")
+		if w.err == nil && (w.machines[0].hasShelved(id) || w.machines[1].hasShelved(id)) {
+			w.fail("a live replica has given way to an abandoned one")
+		}
 	}
 }

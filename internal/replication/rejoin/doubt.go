@@ -73,10 +73,11 @@ func (s *State) maybeAhead(f Facts) []*api.Member {
 	if !s.inDoubt(f) {
 		return nil
 	}
-	group := s.NewestGroup(f)
-	return slices.DeleteFunc(append(slices.Clone(group.Voting()), group.Removed), func(v *api.Member) bool {
-		return v == nil || !dropped(f.Plan, v, group.PlacementVersion) || f.Lost(v.Node)
-	})
+	ahead, group := s.union(s.unlistedVoters(f), s.unlistedPromotees(f)...), s.NewestGroup(f)
+	if m := group.GetRemoved(); m != nil && dropped(f.Plan, m, group.PlacementVersion) {
+		ahead = s.union(ahead, m)
+	}
+	return slices.DeleteFunc(ahead, func(m *api.Member) bool { return f.Lost(m.Node) })
 }
 
 // AnyOn stands for whatever replica of the shard a node has. No replica has such an id.
@@ -87,7 +88,8 @@ func AnyOn(node api.NodeID) api.ReplicaID { return 1<<61 | api.ReplicaID(node) }
 // A node that is drained is asked, but not awaited.
 func (s *State) maybeHandedTo(f Facts, awaited bool) (asked []*api.Member) {
 	group := s.NewestGroup(f)
-	outdated := slices.ContainsFunc(group.Voting(), func(v *api.Member) bool { return dropped(f.Plan, v, group.PlacementVersion) })
+	outdated := slices.ContainsFunc(slices.Concat(group.GetVoters(), group.GetLearners()), func(v *api.Member) bool { return dropped(f.Plan, v, group.PlacementVersion) })
+	outdated = outdated || f.Plan.GetLastRemoved() != 0 && group.GetIndex() > 0 && !slices.Contains(group.Former, f.Plan.LastRemoved)
 	if s.phase != Recovering || !outdated || !s.inDoubt(f) {
 		return nil
 	}
@@ -99,6 +101,14 @@ func (s *State) maybeHandedTo(f Facts, awaited bool) (asked []*api.Member) {
 	return asked
 }
 
+// heardLearners returns the learners that have answered a replica in doubt. One that the plan has dropped may be the latest copy all the same.
+func (s *State) heardLearners(f Facts) []*api.Member {
+	if !s.inDoubt(f) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.NewestGroup(f).GetLearners()), func(m *api.Member) bool { return s.recovery.answers[m.Replica] == nil })
+}
+
 // unlistedVoters returns the other voters that the catalog has dropped.
 func (s *State) unlistedVoters(f Facts) []*api.Member {
 	group := s.NewestGroup(f)
@@ -107,7 +117,19 @@ func (s *State) unlistedVoters(f Facts) []*api.Member {
 	})
 }
 
-// droppedVoters returns those of them that no log which has been heard of removes.
+// unlistedPromotees returns those that the catalog has dropped, and that a voter's log is about to promote.
+func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
+	for _, v := range s.NewestGroup(f).Voting() {
+		for _, p := range s.recovery.changes[v.Replica].Promoted {
+			if dropped(f.Plan, p.Member, p.PlacementVersion) {
+				promotees = s.union(promotees, p.Member)
+			}
+		}
+	}
+	return promotees
+}
+
+// droppedVoters returns the unlisted voters that no log which has been heard of removes.
 func (s *State) droppedVoters(f Facts) []*api.Member {
 	return slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
 		for _, c := range s.recovery.changes {
@@ -119,21 +141,16 @@ func (s *State) droppedVoters(f Facts) []*api.Member {
 	})
 }
 
-// Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, their nodes
-// have deleted them, and the rest are no majority. That takes no operator, since nothing is left to wait for.
+// Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, and their nodes
+// have deleted them. That takes no operator, since nothing is left to wait for.
 func (s *State) Deleted(f Facts) []*api.Member {
-	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
+	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged || !contains(s.NewestGroup(f).Voting(), s.self) {
 		return nil
 	}
-	voters := s.NewestGroup(f).Voting()
-	deleted := slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
+	return slices.DeleteFunc(s.union(s.unlistedVoters(f), s.unlistedPromotees(f)...), func(v *api.Member) bool {
 		a := s.recovery.answers[v.Replica]
 		return s.IsGivenUp(v.Replica) || a != nil && !a.Absent
 	})
-	if left := len(voters) - s.givenUpAmong(voters); left-len(deleted) > left/2 || !contains(voters, s.self) {
-		return nil
-	}
-	return deleted
 }
 
 // LostBy returns the members that a plan gives up. If that leaves no majority, a survivor that has missed a move may never learn

@@ -24,6 +24,7 @@ import (
 //	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
 //	tell P Q                    Q merges P's vector
 //	give-up P q version=        P hears that an operator has given q up
+//	awaited-nodes P             the nodes that P waits for, by number
 //	deleted P                   whom P gives up by itself
 //	vote P last=                whether P may vote for such a log
 //	heeds P Q                   whether P takes Q's messages
@@ -122,6 +123,12 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		if p.InRaft() && p.MustRecover(p.Facts, p.start.Changes) {
 			p.Recover(p.start)
 		}
+	case "awaited-nodes":
+		var nodes []api.NodeID
+		for _, m := range p.WaitingFor(p.Facts) {
+			nodes = append(nodes, m.Node)
+		}
+		return fmt.Sprint(nodes)
 	case "deleted":
 		return list("", p.Deleted(p.Facts))
 	case "vote":
@@ -179,6 +186,12 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			}
 		case "confirmed":
 			p.PlanMayBeOld = value == "false"
+		case "last-removed":
+			p.Plan.LastRemoved = replica(value)
+		case "nodes":
+			for _, m := range members(value) {
+				p.Nodes = append(p.Nodes, &api.Node{Id: m.Node, State: api.Node_ACTIVE})
+			}
 		case "hearsay":
 			p.PlanIsHearsay = true
 		case "promoting":

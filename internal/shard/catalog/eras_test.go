@@ -184,3 +184,17 @@ func TestStatusSaysThatEveryReplicaOfAShardIsEmpty(t *testing.T) {
 		t.Error("it is said of the wrong shards")
 	}
 }
+
+func TestThePlanNamesTheLastReplicaThatWasRemoved(t *testing.T) {
+	w := worldWithOrders(t, 4)
+	w.rest()
+	s := w.view().Shard(w.orders().Ranges[0].Shard)
+	leaver := s.Members[0]
+	w.tamper = func(of *api.Shard, report *wire.Report) {
+		if of.Id == s.Id {
+			report.LastRemoved = leaver.Replica
+		}
+	}
+	w.do(w.drain(w.view().Node(leaver.Node).Name))
+	w.until("the note of the removal", func() bool { return w.view().Shard(s.Id).LastRemoved == leaver.Replica })
+}

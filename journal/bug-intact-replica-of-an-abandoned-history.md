@@ -1,0 +1,11 @@
+# An intact replica of an abandoned history was elected
+
+**How it showed.** A machine took replicas after the backups, its process died, and it was drained. It returned after a restore. In 3 simulated runs of 8 the live voters elected it, over their own later writes, and the shard never served again.
+
+**The cause.** Its machine had not rebooted, so its disk was current, and a current disk was never stale.
+
+**The fix.** That holds only for a replica that the catalog lists.
+
+**The test.** `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded`.
+
+**The cost.** None.

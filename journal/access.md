@@ -18,7 +18,7 @@ The node that is told tells all others, and saves the lists in its data folder. 
 A list never goes stale, since a node that is cut off must go on serving. So a node that reaches nobody who knows still accepts the certificate, and the command names such nodes.
 
 Each connection with a certificate repeats its handshake's check once a second. A register of all connections would end them sooner, but would need a hook in each of the
-four kinds, and in the client. Calls by gRPC and HTTP are also checked one by one. Requests on a framed connection are not, so the hot path pays nothing.
+four kinds, and in the client. Calls by gRPC and HTTP are also checked one by one. A message on a framed connection is checked only if the count of revocations has risen.
 
 **Measured** on three nodes on one busy machine, with two clients writing by HTTP, about 450 writes a second in all. Each phase lasted three to five seconds. No write failed.
 

@@ -8,15 +8,15 @@
 **Fix.**
 - A request's account names its key or certificate, and the replica that serves it judges that again (`host/credentials.go`). So does the catalog as it decides a change, and each node that is told of a give-up.
 - Revocation lists travel on every link, ahead of its frames (`transport/revocations.go`). A node cannot hear another, and so cannot rejoin or lead, without learning what that knew. This replaces the periodic exchange.
-- `certs revoke` fails, and names them, unless all nodes have saved the list.
+- `certs revoke` fails, and names them, unless all nodes have saved the list. From then on no framed connection takes another message under it, where it had up to a second.
 - A node that has rebooted doubts certificates as it does keys, but for `status`, `give-up` and `certs revoke`.
 
 **What cannot be fixed.** Take two histories. In one, the other nodes have died. In the other they are cut off, and have revoked the certificate. The node receives the same in both, however long it waits.
 In the first an operator's certificate must reach `status` and `give-up`, which is the only way on. So in the second the thief's does, and after a give-up it has what that node has.
 If the node has not rebooted, the first history also demands that it serves what it can without the others; but then the revocation has failed, and named it.
-A stolen certificate of a node can pose as a peer to it, for the same reason.
+A stolen certificate of a node can pose as a peer to it, for the same reason, and so put into its replicas what it likes. Such a node must be emptied.
 
-**Tests.** `TestNothingComesOfRevokedCredentialsWhenACutHeals`, `TestRevocationsTravelAheadOfFrames`, `TestAReplicaJudgesCredentialsAgain`, `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestANodeTakesNoGiveUpForRevokedCredentials`.
+**Tests.** `TestNothingComesOfRevokedCredentialsWhenACutHeals`, `TestRevocationsTravelAheadOfFrames`, `TestNoMessageIsTakenOnceItsCertificateIsRevoked`, `TestAReplicaJudgesCredentialsAgain`, `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestANodeTakesNoGiveUpForRevokedCredentials`.
 `TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the remainder as an expected failure.
 
 **Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.

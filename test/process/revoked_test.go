@@ -41,7 +41,7 @@ func TestNothingComesOfRevokedCredentialsWhenACutHeals(t *testing.T) {
 	})
 
 	heal := links.Apply(func(from, to int) (bool, time.Duration) { return from == 2 || to == 2, 0 })
-	run(t, s.command(t, "api-key", "revoke", "stolen", "--timeout", "2s")...)
+	run(t, s.command(t, "api-key", "revoke", "stolen")...) // It waits for the node.
 	revoking := revoke(0, serial)
 	_ = revoking.wait()
 	for i := range 2 {
@@ -86,7 +86,7 @@ func TestNothingComesOfRevokedCredentialsWhenACutHeals(t *testing.T) {
 	revoking.refuses(t, s.Nodes()[2].Name+" may accept")
 	eventually(t, "the node to note the revocation", func() bool {
 		noted, _ := filepath.Glob(filepath.Join(s.Nodes()[2].Dir, "audit", "cluster*"))
-		text, _ := os.ReadFile(noted[0])
+		text, _ := os.ReadFile(noted[0]) // It has noted its start.
 		return strings.Contains(string(text), "revoke_certificate")
 	})
 }

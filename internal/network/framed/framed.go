@@ -53,6 +53,8 @@ type Conn struct {
 	Written func(bytes int)
 	// Screen, unless nil, is asked before memory is taken for a message that is larger than the connection's buffer.
 	Screen func(size int, start []byte) bool
+	// CountRevoked, unless nil, is asked for each message. Once it has risen, the other end's certificate is checked before that is returned.
+	CountRevoked func() int
 
 	socket *socket
 	conn   net.Conn // the socket, or TLS over it
@@ -63,6 +65,8 @@ type Conn struct {
 	read    int
 	// skip is what is left of a message that Screen has refused.
 	skip int
+	// checkedAt is what CountRevoked last said.
+	checkedAt int
 	// Batches leave an outbox and are written under this lock, which keeps them in order.
 	draining sync.Mutex
 	// taken is what has left the outbox since Written was last told.
@@ -157,7 +161,25 @@ func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
 	}
 	message := c.message
 	c.message = nil
+	if err := c.checkRevoked(); err != nil {
+		return nil, err
+	}
 	return message, nil
+}
+
+// checkRevoked spares a revocation the second that EndWhenRevoked may take, in which a node's certificate could forge any write.
+func (c *Conn) checkRevoked() error {
+	if c.CountRevoked == nil {
+		return nil
+	}
+	count := c.CountRevoked()
+	if secured, ok := c.conn.(*tls.Conn); ok && count != c.checkedAt {
+		if err := c.config.VerifyConnection(secured.ConnectionState()); err != nil {
+			return err
+		}
+		c.checkedAt = count
+	}
+	return nil
 }
 
 // Send writes a short message, ahead of any outbox.

@@ -34,6 +34,7 @@ func (t *Transport) acceptClient(in *ingress.Conn, serving *tls.Config, serve fu
 		t.refused(in.RemoteAddr(), err)
 		return
 	}
+	t.heedRevocations(conn)
 	serve(&ClientConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
 )
 
 // Revocations travel ahead of frames. So whatever a node hears from another, it has first learned of every certificate
@@ -21,6 +22,13 @@ type Revocations interface {
 
 // Carry has the links carry revocations. It must precede Attach.
 func (t *Transport) Carry(r Revocations) { t.revocations = r }
+
+// heedRevocations has a connection take no message once its certificate is known to be revoked.
+func (t *Transport) heedRevocations(c *framed.Conn) {
+	if t.revocations != nil {
+		c.CountRevoked = t.revocations.CountRevoked
+	}
+}
 
 // tellRevocations precedes each batch of frames, which has been taken by then.
 func (t *Transport) tellRevocations(c *connection) {

@@ -40,7 +40,7 @@ A node with a disk from before a revocation refused the key by all three protoco
 | Calls left at a node that is cut off, with a revoked key or certificate | [All were made](bug-cut-off-node-and-revoked-certificate.md) when the cut healed. Fixed. |
 | Spoiled requests, through the simulation's hosts | [No panic](bug-panic-in-a-request.md), and [one bug](bug-check-cursor-condemns.md). |
 | Peers' frames and detours (`FuzzFrame`), for nine minutes | Nothing. It leaves out the protocols between a shard's replicas, which trust each other: a node's certificate can forge any write. |
-| Chaos with TLS, by a patch that was not kept: three and five nodes, 150 s each, 30 faults. Meanwhile the nodes' certificate was renewed and the old one revoked 21 times, and thieves tried each key and certificate whose revocation had succeeded | Every promise held in 59,000 calls, and none of 16,000 thefts succeeded. |
+| Chaos with TLS, by a patch that was not kept: three to five nodes, four runs of 150 s, 85 faults. Meanwhile the nodes' certificate was renewed and the old one revoked some 50 times, and thieves tried each key and certificate whose revocation had succeeded | Every promise held in 121,000 calls, and no theft succeeded. |
 | The systemd unit. systemd itself could not run here, so its limits were applied by hand: another user, no capabilities, a read-only system, a private `/tmp` | `systemd-analyze verify` has no complaint but the missing binary. Every system call of a node under load is in `@system-service`. The ballast is made, the marker outlasts a kill and a stop, and SIGTERM gives status 0. Reading it found [one bug](bug-word-outlasts-its-start.md). |
 
 **Audit entries are lost with their disk,** and that is no bug. No promise says more than that each node keeps its own, and `audit` names the nodes that it could not ask.

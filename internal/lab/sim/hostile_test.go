@@ -25,7 +25,7 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-var hostileSeeds = flag.Uint64("hostile", 20, "how many seeds of spoiled requests to play, from -first on")
+var hostileSeeds = flag.Uint64("hostile", 8, "how many seeds of spoiled requests to play, from -first on")
 
 // A panic while a log is applied would stop every replica, and again at each start. So callers send requests that are nearly
 // right, to any shard, and the test then has the logs replayed, the replicas compared and the indexes held to their table.

@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/crashfs"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
 
 var powerCuts = flag.Int("power-cuts", 0, "how many more rounds, drawn at random, TestRealProcessesLosePower has")
@@ -53,6 +55,7 @@ type trap struct {
 // A hall is a lab whose nodes keep their directories on disks that lose what was not synced.
 type hall struct {
 	lab
+	cfg      local.Config
 	all      []int
 	dirs     []string
 	disks    []*crashfs.Disk
@@ -64,11 +67,12 @@ type hall struct {
 	trap *trap
 }
 
+// newHall mounts the disks, and starts nothing.
 func newHall(t *testing.T, nodes int) *hall {
 	cfg := local.Config{Nodes: nodes, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Args: func(int) []string {
-		return append([]string{"--snapshot-table-size", "16KiB"}, smallLog...)
+		return append([]string{"--cores", "2", "--memory", "512MiB", "--snapshot-table-size", "16KiB"}, smallLog...)
 	}}
-	h := &hall{lab: lab{ledger: &ledger{t: t}}}
+	h := &hall{lab: lab{ledger: &ledger{t: t}}, cfg: cfg}
 	for i := range nodes {
 		dir := filepath.Join(cfg.Dir, fmt.Sprint("n", i+1))
 		must(t, os.Mkdir(dir, 0o700))
@@ -80,7 +84,13 @@ func newHall(t *testing.T, nodes int) *hall {
 		h.all, h.dirs, h.disks, h.unmounts = append(h.all, i), append(h.dirs, dir), append(h.disks, disk), append(h.unmounts, unmount)
 		t.Cleanup(func() { must(t, h.unmounts[i]()) })
 	}
-	h.Cluster = localtest.Start(t, cfg)
+	return h
+}
+
+// open starts the cluster, with a replica of each shard on every node.
+func (h *hall) open() {
+	t, nodes := h.t, len(h.all)
+	h.Cluster = localtest.Start(t, h.cfg)
 	h.ledger = newLedger(t, h.Addresses(), largeNote/2)
 	h.options = []client.WriteOption{client.IfAbsent()} // So a retry that takes effect a second time fails.
 	for _, table := range []string{"", "accounts"} {
@@ -88,7 +98,6 @@ func newHall(t *testing.T, nodes int) *hall {
 		must(t, err)
 	}
 	h.awaitStatus(h.whole)
-	return h
 }
 
 func (h *hall) whole(status *api.StatusReply) error {
@@ -157,7 +166,10 @@ func (h *hall) cut(nodes ...int) {
 	h.powerOff(nodes)
 	time.Sleep(100 * time.Millisecond)
 	for _, i := range nodes {
-		h.PowerOff(i)
+		if h.Cluster != nil {
+			h.Kill(i)
+		}
+		marker.Remove("", h.dirs[i]) // A machine's memory goes with its power.
 		must(h.t, h.unmounts[i]())
 		h.unmounts[i] = func() error { return nil }
 		keep := [...]float64{0, 0, 0.5, 0.5, 0.9, 1}[rand.IntN(6)]
@@ -204,10 +216,10 @@ func (h *hall) cutInASnapshot() {
 func (h *hall) failAndCut(at moment, errno syscall.Errno) {
 	node := h.some(1)
 	h.spring(at, node, errno, func() {})
-	h.write(30)
+	time.Sleep(100 * time.Millisecond) // It may stop, or go on.
 	h.restart(node...)
-	h.awaitStatus(h.whole)
-	h.cutAt(inTheLog, h.all...)
+	h.spring(moment{inTheLog.pattern, 10}, node, 0, func() {}) // Soon, or the log would no longer have those pages.
+	h.cut(h.all...)
 }
 
 func (h *hall) some(count int) []int { return rand.Perm(len(h.all))[:count] }
@@ -241,6 +253,7 @@ func TestRealProcessesLosePower(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			h := newHall(t, nodes)
+			h.open()
 			anyMoment := func() moment { return moments[rand.IntN(len(moments))] }
 			h.keepNothing = true
 			h.round(func() { h.cutAt(inTheLog, h.all...) })
@@ -267,4 +280,22 @@ func TestRealProcessesLosePower(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClusterBeginsThoughThePowerFailsInItsFirstStart(t *testing.T) {
+	t.Parallel()
+	h := newHall(t, 3)
+	h.spring(moment{`.`, 150}, h.all, 0, func() {
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		defer cancel()
+		if cluster, err := local.Start(ctx, h.cfg); err == nil {
+			cluster.Stop()
+		}
+	})
+	h.cut(h.all...)
+	h.open()
+	h.write(30)
+	h.cut(h.all...)
+	h.restart(h.all...)
+	h.verify()
 }

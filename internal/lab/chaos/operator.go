@@ -35,15 +35,24 @@ func (n *nemesis) playOperator() {
 	defer cancel()
 	gaveUp := false
 	for time.Sleep(patience); ctx.Err() == nil && n.whole(ctx) != nil; time.Sleep(200 * time.Millisecond) {
-		if status, err := n.Admin().Status(ctx, &api.StatusRequest{}); err != nil || !n.doubts.explain(status) {
+		status, err := n.Admin().Status(ctx, &api.StatusRequest{})
+		if err != nil || !n.doubts.explain(status) {
 			continue
 		}
-		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: n.doubts.lost}); err == nil && !gaveUp {
-			n.Say("  gave up what was lost on %s", strings.Join(n.doubts.lost, " and "))
+		// Damage may have cost a node nothing, and then it cannot be given up.
+		awaited := slices.DeleteFunc(slices.Clone(n.doubts.lost), func(name string) bool { return !awaits(status, name) })
+		if _, err := n.Admin().GiveUp(ctx, &api.GiveUpRequest{Nodes: awaited}); err == nil && !gaveUp {
+			n.Say("  gave up what was lost on %s", strings.Join(awaited, " and "))
 			gaveUp = true
 			n.giveUps++
 		}
 	}
+}
+
+func awaits(status *api.StatusReply, name string) bool {
+	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
+		return n.Node.Name == name && slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return slices.Contains(s.WaitingFor, n.Node.Id) })
+	})
 }
 
 // explain reports whether some shard waits for a lost disk, and every such shard is right to.

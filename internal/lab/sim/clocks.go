@@ -7,13 +7,16 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 )
 
-// maxDrift is how much faster than another a monotonic clock may run, in percent. Both kinds of lease allow for
-// exactly this. No clock runs slow, since a page's lag, which is measured in true time, allows for nothing.
+// maxDrift is how much faster than true time a monotonic clock may run, in percent. Both kinds of lease allow for exactly this.
 const maxDrift = 25
 
+// drawDrift makes a clock slow only where no wall clock jumps, since leases and a page's lag need one clock of the two to keep time.
 func (w *world) drawDrift() time.Duration {
 	if !w.drifting && !w.deposing {
 		return 0
+	}
+	if w.suspending {
+		return oneOf[time.Duration](w.schedule, 0, maxDrift, maxDrift, -maxDrift)
 	}
 	return oneOf[time.Duration](w.schedule, 0, maxDrift, maxDrift)
 }

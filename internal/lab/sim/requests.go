@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -35,25 +34,44 @@ func idOf(req *api.WriteRequest) writeID {
 	return writeID{string(req.RequestId), schema.Fingerprint(req)}
 }
 
-type sentID struct {
-	drawn time.Time
-	at    time.Duration
-}
-
 func timeIn(req *api.WriteRequest) time.Time {
 	return time.UnixMilli(must(schema.ParseRequestID(req.RequestId)).Millis())
 }
 
-// sentBefore reports whether an id of some time, or of a later one, had been sent by an instant.
-func (w *world) sentBefore(at time.Duration, drawn time.Time) bool {
-	i := slices.IndexFunc(w.sentIDs, func(s sentID) bool { return !s.drawn.Before(drawn) })
-	return i >= 0 && w.sentIDs[i].at <= at
+// noteTaken notes when a shard first kept a result under an id of some time.
+func (w *world) noteTaken(c *wire.Commit) {
+	if len(c.Request) == 0 {
+		return
+	}
+	if w.takenIDs == nil {
+		w.takenIDs = map[int64]time.Duration{}
+	}
+	if millis := schema.RequestID(c.Request).Millis(); w.takenIDs[millis] == 0 {
+		w.takenIDs[millis] = w.now
+	}
+}
+
+// takenAround reports whether a time lay among those of the ids that had results by an instant. A refused id counts for nothing.
+func (w *world) takenAround(at time.Duration, drawn time.Time) bool {
+	var before, after bool
+	for millis, since := range w.takenIDs {
+		before = before || since <= at && millis <= drawn.UnixMilli()
+		after = after || since <= at && millis >= drawn.UnixMilli()
+	}
+	return before && after
+}
+
+// inheritsAllIDs reports whether a table follows one that may have taken any id, since a shard of it was given up.
+func (w *world) inheritsAllIDs() bool {
+	for _, t := range w.truths {
+		if taken := t.table.GetTakenIds(); t.partial || len(taken) > 0 && taken[0].First == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *client) noteSent(try *api.WriteRequest) {
-	if n := len(c.sentIDs); len(try.RequestId) > 0 && (n == 0 || timeIn(try).After(c.sentIDs[n-1].drawn)) {
-		c.sentIDs = append(c.sentIDs, sentID{timeIn(try), c.now})
-	}
 	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {
 		c.firstRetry[idOf(try)] = c.now
 	}
@@ -91,12 +109,13 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 		aheadOfSome := drawn.Sub(c.trueTime().Add(-c.slowest)) > schema.MaxClockLead/2
 		return aheadOfSome && (drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit)
 	case strings.Contains(reason, "created again"):
-		return req.Table == trials && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
+		inherited := c.takenAround(c.now, drawn) || c.inheritsAllIDs()
+		return req.Table == trials && inherited && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
 	// Where results are kept for seconds, they still outlast the ids that callers have just drawn.
 	fresh := c.trueTime().Sub(drawn) < min(c.retention/2, schema.MaxClockLead) && !c.wrongClocks()
 	kept := cmp.Or(c.retention, 10*time.Minute) * 100 / (100 + maxDrift)
-	return c.sentBefore(c.now-kept, drawn) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
+	return c.takenAround(c.now-kept, drawn) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
 }
 
 // auditClocks shows that machines whose clocks are still wrong take the ids of right ones. It changes no record.

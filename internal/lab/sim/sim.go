@@ -90,8 +90,8 @@ func (s *Stats) Add(t Stats) {
 type world struct {
 	// trialCreated is when the table whose name is reused was last created. It is zero while that is under way.
 	trialCreated time.Time
-	// sentIDs holds each time in a request id that was the latest so far, and when it was first sent.
-	sentIDs []sentID
+	// takenIDs holds when each time in a request id first had a result.
+	takenIDs map[int64]time.Duration
 	// slowest is the most that any machine's wall clock has been behind.
 	slowest time.Duration
 	// misled says that callers go by the machines' clocks even if those are ahead.
@@ -208,7 +208,7 @@ type settings struct {
 	grown       bool
 	spanSources int
 	markFirst   bool
-	// Where clocks are drifting, some run fast. Machines are suspended, or else their wall clocks jump.
+	// Where clocks are drifting, some run fast or slow. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
 	deposing bool

@@ -154,7 +154,7 @@ func (w *watched) Apply(command []byte) any {
 	t := w.truth
 	if t.partial {
 		w.commands++
-		return w.Machine.Apply(plain)
+		return w.apply(plain)
 	}
 	first := w.commands == uint64(len(t.digests))
 	if first {
@@ -163,7 +163,7 @@ func (w *watched) Apply(command []byte) any {
 		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
 	}
 	w.commands++
-	result := w.Machine.Apply(plain)
+	result := w.apply(plain)
 	if first && result == nil && w.kind == api.Shard_BASE {
 		w.noteDefinition(plain)
 	}
@@ -172,6 +172,14 @@ func (w *watched) Apply(command []byte) any {
 		for _, m := range commit.Mutations {
 			t.reached = max(t.reached, m.Version)
 		}
+	}
+	return result
+}
+
+func (w *watched) apply(command []byte) any {
+	result := w.Machine.Apply(command)
+	if commit, ok := result.(*wire.Commit); ok {
+		w.process.noteTaken(commit)
 	}
 	return result
 }

@@ -11,7 +11,7 @@ A figure is the highest resident memory of any node, in MiB, from one run. The b
 | [Large entries into ten paused builds](bug-large-entries-into-a-paused-build.md) | 996 | 257 |
 | [Pauses and resumes of a table with 1 MB of definitions](bug-pauses-copy-the-table.md) | 762 | 216 |
 | [32 unique builds that fail over keys of 2 KB](bug-reports-of-failing-builds.md) | 706 | 457 |
-| [Large entries, in a build with cgo](bug-malloc-keeps-large-blocks.md) | 551 | open: its fix needed C |
+| [Large entries, in a build with cgo](bug-malloc-keeps-large-blocks.md) | 551 | [mended later](bug-malloc-keeps-large-blocks.md) |
 
 ## What held
 
@@ -29,9 +29,22 @@ A figure is the highest resident memory of any node, in MiB, from one run. The b
 | Strangers that stall a native hello or HTTP headers; and together with those 48 keys | 152, 297 |
 
 In these the other key's writes all succeeded. In some other runs with large entries, up to 7 of 99 were `overloaded`.
-Where the attacker's key was revoked under its own load, that took at most 4 s. It failed once, in a run that paused nodes, among them at times the one that was asked.
+Where the attacker's key was revoked under its own load, that took at most 4 s. It [failed once](bug-revocation-under-pauses.md), in a run that paused nodes, among them at times the one that was asked.
 
 A node with a disk from before a revocation refused the key by all three protocols in 344 tries: while the others were paused, after a kill and after a clean stop, and once they were back. An open native session was closed by the revocation.
+
+## A second round
+
+| Attack | Outcome |
+|---|---|
+| Calls left at a node that is cut off, with a revoked key or certificate | [All were made](bug-cut-off-node-and-revoked-certificate.md) when the cut healed. Fixed. |
+| Spoiled requests, through the simulation's hosts | [No panic](bug-panic-in-a-request.md), and [one bug](bug-check-cursor-condemns.md). |
+| Peers' frames and detours (`FuzzFrame`), for nine minutes | Nothing. It leaves out the protocols between a shard's replicas, which trust each other: a node's certificate can forge any write. |
+| Chaos with TLS, by a patch that was not kept: three and five nodes, 150 s each, 30 faults. Meanwhile the nodes' certificate was renewed and the old one revoked 21 times, and thieves tried each key and certificate whose revocation had succeeded | Every promise held in 59,000 calls, and none of 16,000 thefts succeeded. |
+| The systemd unit. systemd itself could not run here, so its limits were applied by hand: another user, no capabilities, a read-only system, a private `/tmp` | `systemd-analyze verify` has no complaint but the missing binary. Every system call of a node under load is in `@system-service`. The ballast is made, the marker outlasts a kill and a stop, and SIGTERM gives status 0. Reading it found [one bug](bug-word-outlasts-its-start.md). |
+
+**Audit entries are lost with their disk,** and that is no bug. No promise says more than that each node keeps its own, and `audit` names the nodes that it could not ask.
+The node itself removes none but by rotation: `audit/` stays in place when a store is set aside, or repaired. [access.md](access.md) says why they are not replicated.
 
 ## Not attacked
 

@@ -124,14 +124,14 @@ func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
 	const fast = 40 * time.Second
 	load := withClocks(t, fast, 0, time.Second)
 	for range 5 {
-		if load.writeByClock(fast, orders, int64(load.stamps)) > 1 {
+		if load.writeByClock(fast, orders, load.stamps) > 1 {
 			t.Fatal("the fast caller's id was refused")
 		}
 		load.sleep(time.Second)
 	}
 	load.machines[0].jumpClockBy(-fast)
 	for range fast / time.Second {
-		if load.sleep(time.Second); load.writeByRightClock(orders, int64(load.stamps)) > 1 {
+		if load.sleep(time.Second); load.writeByRightClock(orders, load.stamps) > 1 {
 			t.Fatal("an id of the right time was refused")
 		}
 	}
@@ -141,7 +141,7 @@ func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
 func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing.T) {
 	const bug = "wrong clocks have the ids of right callers refused"
 	refusal := func(load *workload) error {
-		if load.writeByRightClock(orders, int64(load.stamps)) > 1 {
+		if load.writeByRightClock(orders, load.stamps) > 1 {
 			return errors.New("an id of the right time was refused")
 		}
 		return nil
@@ -153,7 +153,7 @@ func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing
 	load := withClocks(t, fast, fast, time.Second)
 	load.misled = true
 	for range 2 * fast / time.Second {
-		load.writeByClock(fast, orders, int64(load.stamps))
+		load.writeByClock(fast, orders, load.stamps)
 		load.sleep(time.Second)
 	}
 	for _, m := range load.machines {

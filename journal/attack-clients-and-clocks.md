@@ -44,3 +44,8 @@ Bugs 10, 19 to 30 and 38 to 40, by someone who wrote none of their fixes. Runs w
 | The excuse of a near miss in `TestWrongClockSchedules` | Right. It allows a second draw only after clocks were 20 s fast, when the present is in a span, and the write must still succeed. |
 | The five plants for request ids | The same bugs, and all are caught. `name-free-too-soon` took until seed 861, and 509 before. |
 | `TestImportResumes` | Stricter: it allows no second write. |
+
+## A second round
+
+Eight Python callers, with clocks up to an hour off, raised counters by `if_version`, created keys, and replayed old writes under their own ids. Meanwhile nodes were killed and frozen, their clocks jumped by 20 s to an hour,
+results were kept for 3 s, and one table was dropped and created again 81 times. Three runs of 150 s had 2,735 late replays and 2,310 stale versions. None took effect, every counter was exact, and none of 2,750 writes of new keys ended in doubt.

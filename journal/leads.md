@@ -77,10 +77,10 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 |---|---|
 | The simulation let two accounts share an email after a failed rebuild. | [Fixed](bug-04-unique-rebuild-fails.md), and the excuse is gone. |
 | It restored nothing across a change of the catalog, and used no token after a loss. | Fixed: it [does](restore-rule.md) [both](bug-05-tokens-after-a-restore.md). |
-| It set callers' clocks to the nodes', and excused most refusals of ids. | [Narrowed](bug-39-clocks-set-right.md). |
+| It set callers' clocks to the nodes', and excused most refusals of ids. | [Narrowed](bug-39-clocks-set-right.md). "Too old" is now excused only by ids that a shard took (`expiry-covers-all-earlier-times`). |
 | It excuses a demoted replica's wait, and plays the operator. Tests were turned round to demand waits. | No bug: those are the waits above. |
 | It excused refusals while a link was cut, always restarted after damage, kept random tables out of disasters, and switched checks off for good after a give-up. | Narrowed, each of them, in `internal/lab/sim`. |
-| It draws no slow monotonic clock. | No bug: leases lean on the ratio of two rates, which a fast clock tests as well. |
+| It draws no slow monotonic clock. | It now does, where no wall clock jumps. That found no bug. |
 | Four seeds failed. | Fixed: bugs [7](bug-07-intents-of-a-lost-term.md), [32](bug-32-dead-voter-promoted.md) and [58](bug-58-rests-that-were-cut-short.md), and [a hand-back](bug-hand-back-by-an-older-view.md). |
 | The test of a slow rebuild held by its seed. | [Fixed](bug-53-slow-rebuilds.md). |
 | A scene of `TestRaces` took 167 s. | [Fixed](bug-slow-scene-of-testraces.md). |

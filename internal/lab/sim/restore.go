@@ -257,7 +257,7 @@ func (w *world) restoreTwoOfFive(*contest) {
 
 // forgetPromotion copies the disks of two of a shard's three replicas while the third is demoted. That returns, and is needed for every write
 // from then on. The two are then set back while it is down. It has all that they forget, so this shard must lose nothing.
-func (w *world) forgetPromotion(*contest) {
+func (w *world) forgetPromotion(c *contest) {
 	s := oneOf(w.schedule, w.view.Shards()...)
 	t := w.truths[s.Id]
 	if len(s.Members) != api.DefaultReplicas || s.Kind == api.Shard_CATALOG || t.leader() == nil {
@@ -271,7 +271,9 @@ func (w *world) forgetPromotion(*contest) {
 	backups := map[*machine]*disk{leader: leader.copyDisk(), third: third.copyDisk()}
 	returner.boot()
 	w.sleep(time.Second)
+	c.paused = true // A cluster rests only at an instant without a claim, and sign-ups on a slow network overlap without end.
 	w.rest()
+	c.paused = false
 	third.parted = s.Id
 	defer func() { third.parted, w.spared = 0, 0 }()
 	w.sleep(2 * time.Second)

@@ -134,11 +134,48 @@ A third reader, who had made none of them either, took the last changes.
 | The full CI, in a fresh clone | `68c0214` | passed, in 14.5 minutes |
 | The same | `29162ab` | **failed**: a planted bug no longer fitted the code. It was refitted. |
 | 4,000 schedules from seed 100,000 | `0fad50e` | 7 **failed**. Four were bugs, and three were errors of the simulation. All are fixed. |
-| 3,000 schedules from seed 200,000 | `975ce48` | 1 **failed**, with nothing lost: see below. |
+| 3,000 schedules from seed 200,000 | `975ce48` | 1 **failed**, with nothing lost: seed 200018, below. |
 | The outside reproductions | `b3fbdee` | 118 of 121 pass. Those of bugs 52 and 60 **fail**, and a fix keeps one from being staged. Its copy passed earlier. |
 
-**Seed 200018 still fails.** Every machine is restored in the middle of a move, and the log of the node that is leaving is damaged. It cannot say whether it deleted its replica or lost it, and that may have had the latest writes.
-So the shard waits for an operator, and names the node. The simulation's operator knows that wait only where a replica reports its own damage, and has yet to be taught this one. The seed passes if the node hides its damage.
+### The simulation, by someone who had not written it
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 1,100 from 2,000,000 | `a8517e6` | 2000386: [a lost give-up named a joiner](bug-lost-give-up-names-a-joiner.md), and the catalog waited for good |
+| 1,000 from 2,001,100 | `1fb9014` | 2001311: the same |
+| 1,000 each from 2,002,100, 2,003,100 and 2,004,100 | `bfd849b`, `be5994e`, `cf64e3b` | none |
+| 1,000 from 2,005,100 | `3eefc2e` | 2005796: the simulation's error. It held a shard to what it had done before it was dropped, though every machine had been set back to before that. |
+| 1,000 from 2,006,100 | `517e1aef` | none |
+| 1,000 from 2,007,100 | `2c802d56` | 2007799: the simulation's error. It waited for an instant without a claim, while its own sign-ups overlapped. |
+| 1,000 from 2,100,000 | `0e07b936` | none |
+| 500 that play only `loseBranch` or `forgetReturn`, and 300 that all damage a running log | `c145e72`, `9e0ec60` | none |
+| Every planted bug | `a8517e6` | 23 of 153 were **not caught** in 150 or 500 seeds: [the third hunt](planted-bugs.md#a-third-hunt) |
+| The same, with the tests that two of them came to name just afterwards | `aac8cc82` | All 156 were caught: 23 by the test that they name, and the rest within 320 seeds. |
+
+Both errors of the simulation are mended, and each seed passes at its commit with that change alone. The seeds that had been left untraced:
+
+| Seed | Cause | Now |
+|---|---|---|
+| 200018 at `a8517e6` | It had been read as a right wait. It was [a bug](bug-old-gap-of-a-drained-node.md): the damage was old, and long made good. | Fixed. Fresh damage there is a right wait, which the simulation's operator does not know, so such a seed would fail. None has. |
+| 881000151 at `f752518` | [A restart ended a node's binding.](bug-restart-ends-a-binding.md) | It was still there, and is fixed. |
+| 881000486 at `f752518` | A give-up reached the restored catalog by a crash vector, without the plan that it calls for. | The plan has gone with it since `e4e7e3b`. What was left of it was seed 2000386. |
+| 881000161, 881002086 at `f752518` | A replica that had been given up replayed what it had taken after the backups, as in seed 511. | The simulation's error, which `writtenOff` mends. |
+| 336 | It failed in a schedule that had been changed by hand. | **Not traced.** It passes at `e4e7e3b`, the commit of that hour. |
+
+Four evasions were taken out. Only seed 2005796 has come of that.
+
+| Evasion | Now |
+|---|---|
+| Any `index_not_ready` was excused with a short change log. | The catalog must show a rebuild of that index at that time. |
+| Damage to a running log always ended in a restart. | Mostly the process runs on, and is restarted only once the cluster has settled. Damage that lies unseen until a second disk is lost is still not played. |
+| Random tables took no part in disasters. | They are written to and queried throughout, and verified afterwards. They get no new index then. |
+| A shard whose majority was given up was never checked again. | It is, from half a second later. |
+
+| Changed test | Verdict of a second reader |
+|---|---|
+| The operator for disputes (`800c45a`) | Stricter: a check that never finds a majority fails 2 of 16 schedules that alter a replica. It still helps a dispute that is never checked again after its third voter has returned. `TestAShardInDisputeRefusesUntilItsThirdReplicaDecides` fails for that. |
+| The same, for copies (`99a3b73`) | It was **looser**: those schedules passed with a verdict that calls every replica a copy. Now the simulation must have seen that replica's state replaced, and two of them fail. |
+| `TestWhichDisksAreStale` | Right, and stricter than before. It failed for 10 of 12 faults in `Stale`. Two new cases are for the others: a replica that was given up, and a disk that has forgotten much, but not the restart in question. |
 
 ### What the round cost in speed
 

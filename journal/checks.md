@@ -147,7 +147,8 @@ A third reader, who had made none of them either, took the last changes.
 | 1,000 from 2,005,100 | `3eefc2e` | 2005796: the simulation's error. It held a shard to what it had done before it was dropped, though every machine had been set back to before that. |
 | 1,000 from 2,006,100 | `517e1aef` | none |
 | 1,000 from 2,007,100 | `2c802d56` | 2007799: the simulation's error. It waited for an instant without a claim, while its own sign-ups overlapped. |
-| 1,000 from 2,100,000 | `0e07b936` | none |
+| 1,000 each from 2,008,100 and 2,100,000 | `ed2f5b57`, `0e07b936` | none |
+| Part of 1,200 from 2,101,000 | `73cc0bac` | none before it was stopped, to free the machine |
 | 500 that play only `loseBranch` or `forgetReturn`, and 300 that all damage a running log | `c145e72`, `9e0ec60` | none |
 | Every planted bug | `a8517e6` | 23 of 153 were **not caught** in 150 or 500 seeds: [the third hunt](planted-bugs.md#a-third-hunt) |
 | The same, with the tests that two of them came to name just afterwards | `aac8cc82` | All 156 were caught: 23 by the test that they name, and the rest within 320 seeds. |

@@ -100,3 +100,24 @@ func TestDamagedFilesOutlastAGiveUp(t *testing.T) {
 		t.Fatal("the last copy of some writes has been deleted")
 	}
 }
+
+func TestTheRecordsOfAStoreThatHasLostItsLogCanBeHad(t *testing.T) {
+	t.Parallel()
+	const written = 20
+	cluster := localtest.Start(t, local.Config{Nodes: 1})
+	l := &lab{ledger: &ledger{t: t, client: dial(t, cluster.Addresses())}, Cluster: cluster}
+	l.table = l.client.Table("accounts")
+	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 2}))
+	for id := range written {
+		_, err := l.table.Put(t.Context(), account{ID: id})
+		must(t, err)
+	}
+	l.Terminate(a)
+	store, dir := l.Nodes()[a].Dir, t.TempDir()
+	must(t, os.RemoveAll(filepath.Join(store, "log")))
+	must(t, l.shell(dir, a, "ledgerline extract "+store+" found && cat found/accounts-*.jsonl > all"))
+	lines, err := os.ReadFile(filepath.Join(dir, "all"))
+	if must(t, err); bytes.Count(lines, []byte("\n")) != written {
+		t.Errorf("it found:\n%s", lines)
+	}
+}

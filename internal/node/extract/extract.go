@@ -79,15 +79,11 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 
 	var tables []*Table
 	writer, spaces := logs.NewWriter(), engine.Spaces()
-	for _, log := range logs.Logs() {
-		meta := &wire.ReplicaMeta{}
-		if log.ID() != 0 { // That one is the node's own.
-			wire.MustDecode(meta, log.Meta())
-		}
-		if meta.Space == 0 || meta.Kind != api.Shard_BASE || meta.Shelved != cfg.Shelved {
+	for _, r := range findReplicas(dir, logs, writer, engine) {
+		log, meta := r.log, r.meta
+		if meta.Kind != api.Shard_BASE || meta.Shelved != cfg.Shelved {
 			continue
 		}
-		writer.Adopt(log)
 		partial := false
 		if !slices.Contains(spaces, meta.Space) && !replica.Replayable(log, meta) {
 			if partial, err = fillFromRemains(engine, dir, meta); err != nil {
@@ -111,6 +107,49 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 	}
 	slices.SortFunc(tables, func(a, b *Table) int { return cmp.Compare(a.Id, b.Id) })
 	return use(tables)
+}
+
+type stored struct {
+	log  *raftlog.Log
+	meta *wire.ReplicaMeta
+}
+
+// findReplicas returns those that have a log, and those of the store's view that have lost theirs but still have their state.
+func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer, engine kv.Engine) (all []stored) {
+	var named []uint64
+	unnamed := map[api.ReplicaID]*raftlog.Log{} // Every record of their meta is lost.
+	for _, log := range logs.Logs() {
+		if log.ID() == 0 { // That one is the node's own.
+			continue
+		}
+		meta := &wire.ReplicaMeta{}
+		wire.MustDecode(meta, log.Meta())
+		if writer.Adopt(log); meta.Space == 0 {
+			unnamed[api.ReplicaID(log.ID())] = log
+		} else {
+			all, named = append(all, stored{log, meta}), append(named, meta.Space, meta.FormerSpace)
+		}
+	}
+	whole, _ := dir.LoadView() // A store that has lost that too still has the replicas which its logs name.
+	if whole == nil || len(logs.Damage()) == 0 {
+		return all
+	}
+	view, orphanOf := new(topology.View).Apply(whole), replica.FindOrphans(engine, named)
+	for _, sh := range view.Shards() {
+		for _, m := range sh.Members {
+			if view.Node(m.Node).GetStore() != dir.Store || slices.ContainsFunc(all, func(r stored) bool { return r.meta.Shard == sh.Id && !r.meta.Shelved }) {
+				continue
+			}
+			if space := orphanOf(m.Replica); space != 0 {
+				log := unnamed[m.Replica]
+				if log == nil {
+					log = writer.Create(uint64(m.Replica))
+				}
+				all = append(all, stored{log, &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: space, Damaged: true}})
+			}
+		}
+	}
+	return all
 }
 
 // fillFromRemains gives a replica whose state was damaged what can still be read of it.

@@ -55,3 +55,17 @@ func Replay(log *raftlog.Log, meta *wire.ReplicaMeta, engine kv.Engine, open sha
 	}
 	return machine, space, whole, nil
 }
+
+// FindOrphans returns a function that finds the space of a replica which has lost its whole log, or 0. It passes over those that logs name.
+func FindOrphans(engine kv.Engine, named []uint64) func(api.ReplicaID) uint64 {
+	found := findSpaces(engine)
+	for _, space := range named {
+		found.keep(space)
+	}
+	return func(replica api.ReplicaID) uint64 {
+		if orphan := found.adopt(replica); orphan != nil {
+			return orphan.id
+		}
+		return 0
+	}
+}

@@ -46,6 +46,40 @@ func TestAnOverloadedLaneRefusesOnlyTheAccountsThatLoadIt(t *testing.T) {
 	}
 }
 
+// Those that are refused hold nothing, so by memory alone nobody would stand out.
+func TestALaneThatManyAccountsOverloadServesOneWithFewRequests(t *testing.T) {
+	s := newSite(t)
+	w := s.workers[0]
+	s.Host.cfg.Memory = quota.NewPool(1 << 20)
+	for account := range uint64(640) {
+		s.Submit(ownShard, &wire.Request{Account: 1 + account%20, Op: lookup.Op}, nil, func(*wire.Reply) {})
+	}
+	for tick := range time.Duration(100) {
+		for range 100 {
+			_, _ = w.admit(lookup), w.admit(write)
+		}
+		w.admission.Tick((tick+1)*shard.TickInterval, time.Second)
+	}
+	if many, few := w.admit(&wire.Request{Account: 1, Op: write.Op}), w.admit(&wire.Request{Account: 99, Op: write.Op}); many == nil || few != nil {
+		t.Errorf("an account with many requests got %v, and one with few %v", many, few)
+	}
+}
+
+func TestAFloodThatFillsALaneLeavesRoomForAQuietAccount(t *testing.T) {
+	s := newSite(t)
+	w := s.workers[0]
+	flood, quiet := &wire.Request{Account: 1, Op: lookup.Op}, &wire.Request{Account: 2, Op: lookup.Op}
+	for i := range 40_000 {
+		if s.Submit(ownShard, flood, nil, func(*wire.Reply) {}); i%100 == 0 {
+			s.Submit(ownShard, quiet, nil, func(*wire.Reply) {})
+		}
+	}
+	w.accounts.Tick()
+	if first, second := w.admit(flood), w.admit(quiet); first == nil || second != nil {
+		t.Errorf("the flood got %v, and the quiet account %v", first, second)
+	}
+}
+
 func TestAFullLaneRefusesLookups(t *testing.T) {
 	w := newSite(t).workers[0]
 	for range 1 << 17 {

@@ -19,7 +19,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | A replica that differs serves until the next check. | [No bug](bug-copies-outvote.md): it takes a node that lies, which the promises exclude. |
 | Damage to a log's last second before a reboot passes for an old copy. | [No bug](bug-log-rots-unseen.md): a write that another replica has is kept. |
 | Nothing reads the Raft log in the background. | [Fixed](bug-log-rots-unseen.md): it is no write's only copy for over a minute. |
-| One bad block costs a lone replica all its state. | [Fixed](bug-damaged-last-copies.md): `extract` reads around it. |
+| One bad block costs a lone replica all its state. | [Fixed](bug-damaged-last-copies.md): `extract` reads around it, and [does without a lost log](bug-extract-needs-the-log.md). |
 | Giving up a node that is only cut off loses its side's writes. | [Cannot be fixed](bug-an-operator-who-is-wrong.md), but they are now kept for `extract`. |
 | `init` begins a second cluster if all founders are blank and the rest are out of reach. | [Cannot be fixed](bug-an-operator-who-is-wrong.md): that is a first start. Neither cluster harms the other. |
 | P4 fails if both of a node's clocks stand still. | No bug: P4 may lean on their rate. `check_on_read` leans on none. |
@@ -57,7 +57,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | Two idle damaged logs wait for an operator. | [Fixed](bug-log-rots-unseen.md). |
 | Deletes do not reach a full follower. | [Fixed](bug-50-full-node-never-recovers.md). |
 | A node stops if its ballast is taken, or after five restarts for damage. | [Fixed](bug-node-stops-for-good.md). |
-| `--memory` is a goal and not a wall. | The collector's limit is soft, so what a node holds must be bounded. Wherever that was found not to be so it is fixed: bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md), [answers between nodes](bug-costly-reads-keep-the-lane.md), [spread pages](bug-spread-pages-are-not-charged.md), [ended requests](bug-ended-requests-are-kept.md), [scans](bug-scans-hold-rows-uncharged.md) and [malloc](bug-malloc-keeps-large-blocks.md). |
+| `--memory` is a goal and not a wall. | Every overrun that was found is fixed: [ended requests](bug-ended-requests-are-kept.md), [spread pages](bug-spread-pages-are-not-charged.md), [scans](bug-scans-hold-rows-uncharged.md), [cgo](bug-malloc-keeps-large-blocks.md). It held [with nine times as much data](attack-larger-than-memory.md). It is **still no wall**: one attack reached 359 MiB of 256 after its fix. |
 
 ## Security
 
@@ -67,9 +67,10 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | A node that is cut off accepts a revoked certificate. | [Fixed](bug-cut-off-node-and-revoked-certificate.md) for all that needs another node. The rest is **open**, and cannot be fixed. |
 | Python shows an API key in an exception. | [Fixed](bug-python-shows-api-key.md). |
 | A table's admin can push others' entries out of the audit log. | [Fixed](bug-audit-entries-pushed-out.md). |
-| Audit entries are lost with their disk. | No bug: they are logs, and the guide says to ship them. |
+| Audit entries are lost with their disk. | [No bug](attack-security.md): they are logs, and the guide says to ship them. |
 | Many keys together take a node. | [Fixed](bug-a-few-keys-take-everything.md). |
-| Forged tokens, floods of lookups, and large gets and scans slow a bystander. A lost cancel runs to its deadline. | Gets, scans and floods starved it, which is [fixed](bug-costly-reads-keep-the-lane.md). Forged tokens and lost cancels [do not](hostile-clients.md#what-is-left). |
+| Forged tokens, floods of lookups, and large gets and scans slow a bystander. | [Fixed](bug-costly-reads-keep-the-lane.md) for one key. **Open** for a hundred together, under which [4 of a bystander's 4,067 calls failed](hostile-clients.md). |
+| A lost cancel runs to its deadline. | [No bug](hostile-clients.md): the work stays charged to its account. |
 
 ## Tests
 

@@ -43,6 +43,10 @@ func (m mirroredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	// Pebble syncs the directory only once it has made the marker too, which a loss of power could then keep alone.
+	if err := syncDir(m.FS, m.PathDir(path)); err != nil {
+		return nil, errors.Join(err, file.Close(), second.Close())
+	}
 	return mirroredFile{file, second}, nil
 }
 

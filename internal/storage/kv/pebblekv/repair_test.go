@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -296,5 +297,28 @@ func TestAQuietEngineFlushesUnasked(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the commit is only in memory")
 		}
+	}
+}
+
+// Each start writes a new MANIFEST, and a loss of power may keep any of a directory's unsynced names.
+func TestAMarkerNeverOutlivesTheManifestThatItNames(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	e, err := Open(Config{FS: disk, Dir: "/data", MemoryBytes: minMemoryBytes})
+	must(t, err)
+	must(t, e.Close())
+	var markers atomic.Int64
+	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if marker := filepath.Base(op.Path); op.Kind == errorfs.OpCreate && strings.HasPrefix(marker, "marker.manifest.") {
+			markers.Add(1)
+			if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("/data/" + filepath.Ext(marker)[1:]); err != nil {
+				t.Errorf("%s is made too soon: %v", marker, err)
+			}
+		}
+		return nil
+	}))
+	e, err = Open(Config{FS: watched, Dir: "/data", MemoryBytes: minMemoryBytes})
+	must(t, err)
+	if must(t, e.Close()); markers.Load() == 0 {
+		t.Error("no marker was made")
 	}
 }

@@ -57,7 +57,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | Two idle damaged logs wait for an operator. | [Fixed](bug-log-rots-unseen.md). |
 | Deletes do not reach a full follower. | [Fixed](bug-50-full-node-never-recovers.md). |
 | A node stops if its ballast is taken, or after five restarts for damage. | [Fixed](bug-node-stops-for-good.md). |
-| `--memory` is a goal and not a wall. | **Open.** Bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md) are fixed. |
+| `--memory` is a goal and not a wall. | The collector's limit is soft, so what a node holds must be bounded. Wherever that was found not to be so it is fixed: bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md), [answers between nodes](bug-costly-reads-keep-the-lane.md), [spread pages](bug-spread-pages-are-not-charged.md), [ended requests](bug-ended-requests-are-kept.md), [scans](bug-scans-hold-rows-uncharged.md) and [malloc](bug-malloc-keeps-large-blocks.md). |
 
 ## Security
 
@@ -69,7 +69,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | A table's admin can push others' entries out of the audit log. | [Fixed](bug-audit-entries-pushed-out.md). |
 | Audit entries are lost with their disk. | No bug: they are logs, and the guide says to ship them. |
 | Many keys together take a node. | [Fixed](bug-a-few-keys-take-everything.md). |
-| Forged tokens, floods of lookups, and large gets and scans slow a bystander. A lost cancel runs to its deadline. | **Open.** |
+| Forged tokens, floods of lookups, and large gets and scans slow a bystander. A lost cancel runs to its deadline. | Gets, scans and floods starved it, which is [fixed](bug-costly-reads-keep-the-lane.md). Forged tokens and lost cancels [do not](hostile-clients.md#what-is-left). |
 
 ## Tests
 
@@ -77,10 +77,10 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 |---|---|
 | The simulation let two accounts share an email after a failed rebuild. | [Fixed](bug-04-unique-rebuild-fails.md), and the excuse is gone. |
 | It restored nothing across a change of the catalog, and used no token after a loss. | Fixed: it [does](restore-rule.md) [both](bug-05-tokens-after-a-restore.md). |
-| It set callers' clocks to the nodes', and excused most refusals of ids. | [Narrowed](bug-39-clocks-set-right.md). |
+| It set callers' clocks to the nodes', and excused most refusals of ids. | [Narrowed](bug-39-clocks-set-right.md). "Too old" is now excused only by ids that a shard took (`expiry-covers-all-earlier-times`). |
 | It excuses a demoted replica's wait, and plays the operator. Tests were turned round to demand waits. | No bug: those are the waits above. |
 | It excused refusals while a link was cut, always restarted after damage, kept random tables out of disasters, and switched checks off for good after a give-up. | Narrowed, each of them, in `internal/lab/sim`. |
-| It draws no slow monotonic clock. | No bug: leases lean on the ratio of two rates, which a fast clock tests as well. |
+| It draws no slow monotonic clock. | It now does, where no wall clock jumps. That found no bug. |
 | Four seeds failed. | Fixed: bugs [7](bug-07-intents-of-a-lost-term.md), [32](bug-32-dead-voter-promoted.md) and [58](bug-58-rests-that-were-cut-short.md), and [a hand-back](bug-hand-back-by-an-older-view.md). |
 | The test of a slow rebuild held by its seed. | [Fixed](bug-53-slow-rebuilds.md). |
 | A scene of `TestRaces` took 167 s. | [Fixed](bug-slow-scene-of-testraces.md). |

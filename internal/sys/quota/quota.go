@@ -6,6 +6,7 @@
 // k greedy ones leave 1/(3k+1) free, and most of that is there for the next to come.
 // But those that come in turn and keep what they have leave only 1/4^k. So a pool may have a spare
 // beyond its capacity, for accounts that hold little: each may have a 64th of what is free with that.
+// If even that leaves an account too little, the others are held to an equal share (crowd.go).
 // Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
 package quota
 
@@ -27,6 +28,8 @@ const (
 	spareDivisor = 64
 	// An account is light if it holds less than the mean, divided by this.
 	lightDivisor = 4
+	// It is modest if it holds no more than the capacity, divided by this.
+	modestDivisor = 16
 )
 
 // Account is who is charged: an API key, a certificate at one address, or the address of a caller that has neither.
@@ -97,6 +100,7 @@ type Pool struct {
 	mu   sync.Mutex
 	used int
 	held map[Account]int // has no zeros
+	crowding
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -106,6 +110,19 @@ func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, held: map[Ac
 func (p *Pool) WithSpare(spare int) *Pool {
 	p.spare = spare
 	return p
+}
+
+// allows reports whether an account may take n more, and notes a refusal.
+func (p *Pool) allows(a Account, n int) bool {
+	held, free := p.held[a], p.capacity-p.used
+	fits := Fits(held, n, free) || p.spares(a, n)
+	if p.level > 0 {
+		fits = held+n <= p.level && (fits || n <= free+p.spare/2)
+	}
+	if !fits && (p.leastRefused == 0 || held+n < p.leastRefused) {
+		p.leastRefused = held + n
+	}
+	return fits
 }
 
 // spares reports whether an account is small enough to take n more from the spare.
@@ -128,6 +145,16 @@ func (p *Pool) Light(a Account) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.held[a]*lightDivisor*len(p.held) < p.used
+}
+
+// Modest reports whether an account holds only a small part of the pool, whatever the others do.
+func (p *Pool) Modest(a Account) bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.held[a]*modestDivisor <= p.capacity
 }
 
 // Reservation is a part of what an account holds. It must not be copied once it has grown.
@@ -153,7 +180,7 @@ func (r *Reservation) Grow(n int) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fits := !r.released && (Fits(p.held[r.account], n, p.capacity-p.used) || p.spares(r.account, n))
+	fits := !r.released && p.allows(r.account, n)
 	if fits {
 		r.add(n)
 	}

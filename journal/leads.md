@@ -57,7 +57,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | Two idle damaged logs wait for an operator. | [Fixed](bug-log-rots-unseen.md). |
 | Deletes do not reach a full follower. | [Fixed](bug-50-full-node-never-recovers.md). |
 | A node stops if its ballast is taken, or after five restarts for damage. | [Fixed](bug-node-stops-for-good.md). |
-| `--memory` is a goal and not a wall. | Every overrun that was found is fixed: [ended requests](bug-ended-requests-are-kept.md), [spread pages](bug-spread-pages-are-not-charged.md), [scans](bug-scans-hold-rows-uncharged.md), [cgo](bug-malloc-keeps-large-blocks.md). It held [with nine times as much data](attack-larger-than-memory.md). It is **still no wall**: one attack reached 359 MiB of 256 after its fix. |
+| `--memory` is a goal and not a wall. | The collector's limit is soft, so what a node holds must be bounded. Wherever that was found not to be so it is fixed: bugs [43](bug-43-hung-disk-fills-memory.md) to [46](bug-46-shared-pages.md), [answers between nodes](bug-costly-reads-keep-the-lane.md), [ended requests](bug-ended-requests-are-kept.md), [spread pages](bug-spread-pages-are-not-charged.md), [scans](bug-scans-hold-rows-uncharged.md), [cgo](bug-malloc-keeps-large-blocks.md). It held [with nine times as much data](attack-larger-than-memory.md). It is **still no wall**: one attack reached 359 MiB of 256 after its fix. |
 
 ## Security
 

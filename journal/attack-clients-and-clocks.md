@@ -49,3 +49,15 @@ Bugs 10, 19 to 30 and 38 to 40, by someone who wrote none of their fixes. Runs w
 
 Eight Python callers, with clocks up to an hour off, raised counters by `if_version`, created keys, and replayed old writes under their own ids. Meanwhile nodes were killed and frozen, their clocks jumped by 20 s to an hour,
 results were kept for 3 s, and one table was dropped and created again 81 times. Three runs of 150 s had 2,735 late replays and 2,310 stale versions. None took effect, every counter was exact, and none of 2,750 writes of new keys ended in doubt.
+
+## A third round: tables that are made again
+
+Three attacks broke [the ids that one node's clock agrees with](bug-slow-nodes-refuse-own-ids.md) and [a table's first era](bug-versions-after-a-restore.md), in the simulation.
+
+| Attack | Seen |
+|---|---|
+| A node and its caller are four minutes fast. All of the shard's nodes are given up, that one too, and the table is made again. | The retry of an acknowledged write took effect in the new table, 6 times of 6. The catalog had forgotten the fast clock by the drop. |
+| The same clocks, and an ordinary drop | The new table refused a right caller's own ids for 3.5 minutes. |
+| A table's nodes, and not the catalog's, are restored to before its first write, and it is made again. | It handed on no ids, so the next began without an era, and gave version 1 again, 4 times of 4. |
+
+On processes, a table that was made again had versions of 15 digits. They passed through JSON and a double into 8,967 conditional writes, each followed by a login with its token. No answer was wrong, and the old table's version was refused.

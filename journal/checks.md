@@ -127,6 +127,26 @@ A third reader, who had made none of them either, took the last changes.
 | Python's `test_merged_tokens_keep_a_position_for_each_era` | As strict, by reading. Only its cutting of a token changed, since LSNs are longer. |
 | The tests of retries, of joined pages and of abandoned commits | They were only added to. `BackUp` does what it did. |
 
+A fourth reader, who had made none of them, took the later changes to the tests of clocks, disks, processes and the simulation, by reading. No test's seed was changed. Two limits and one workload were, as marked.
+
+| Test | Verdict |
+|---|---|
+| `mustDecide` | As strict as the new rule allows. It believes in a copy only on a node whose state it saw replaced. |
+| Chaos's `CompareReplicas` and `alterState` | **Looser.** It trusts a replica whenever a verdict calls one a copy, and the check that should rule that out may time out unnoticed. To be strict it would give no help once that check had passed over the whole shard. |
+| Chaos's operator, for five replicas | **Looser,** and rightly: one lost disk and two rebooted may be all that had a write. It does not check that the two rebooted together. Giving up only the disks that are awaited excuses no more. |
+| `TestEveryPromiseHoldsUnderEveryKindOfFault` | Its faults are the same. So no test runs the new one, `lost-majority`. |
+| `TestRealProcessesLosePower` | A **limit** changed: it waits for its trap as long as writes go on. That only stages the fault. But it also lets a first minute without any write pass, which it need not. |
+| `TestADiskIsLostWhileAnotherNodeIsDown` | The same demands, and it repeats only the staging. It is **looser** for writes that now and then stall for 9 s after a node's death. |
+| `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | **Looser** for one get before any fault, which may be `unavailable`. It could be strict if a client waited its whole timeout to hear of a table. |
+| `TestTheVersionOfALostWriteIsNotGivenOutAgain` | A **limit** rose with the jumps. `TestJumpsTakeMostOfTheVersionsThatJSONKeepsExactAndNoMore` holds what it stood for. |
+| `forgetPromotion` | A **workload** changed after a seed failed: sign-ups pause while it waits for rest. The test was wrong to demand an instant without claims under load, and no check changed. Allowing only fresh claims would keep the load. |
+| `putBack` | It now forgets what any dropped shard did. Only those that a backup lists need that. |
+| `mayBeUntimely`, `metRebuild`, `checkDeleted`, `damageRunningLog`, `giveUpIndexShard`, `drawDrift` | Stricter: excuses gained conditions, and faults were added. |
+| `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow` | Stricter, and no longer expected to fail. |
+| The check for stale reads | At a standstill it goes by an LSN that the leader claims, and so sees only a deposed one. The checker of histories still judges those answers. |
+| Planted bugs that name a test | The same bugs. They no longer show that random schedules would meet them. |
+| Python's `losing_replies` | As strict. It loses the same replies. |
+
 ### The other runs of this round
 
 | What | Commit | Result |

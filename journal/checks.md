@@ -198,6 +198,48 @@ Four evasions were taken out. Only seed 2005796 has come of that.
 | The same, for copies (`99a3b73`) | It was **looser**: those schedules passed with a verdict that calls every replica a copy. Now the simulation must have seen that replica's state replaced, and two of them fail. |
 | `TestWhichDisksAreStale` | Right, and stricter than before. It failed for 10 of 12 faults in `Stale`. Two new cases are for the others: a replica that was given up, and a disk that has forgotten much, but not the restart in question. |
 
+### Tests of processes on a busy machine
+
+Each package that starts processes ran whole, with the race detector, about four at a time, on 32 cores that others also used. The load was 100 to 750, mostly over 200.
+The commits were `a8517e6`, `9b6f65e`, `0921ef6`, `b6aec825` and `7e1db332` in turn. **None reached twenty runs, and `test/durability` does not pass at such loads.** No run showed a lost write, a wrong answer or a data race.
+
+| Package | Runs | Failed |
+|---|--:|--:|
+| `test/durability` | 15 | **14** |
+| `test` | 18 | **6** |
+| `test/process` | 18 | **2** |
+| `test/hostile` | 17 | **1** |
+| `test/bench`, `test/cli`, `test/client`, `client`, `examples/quillmart`, `frontend/console` | 17 each | 0 |
+
+| Commit | Failure | Cause |
+|---|---|---|
+| `a8517e6` | Five runs of `durability`, in up to 18 tests: a preferred leader did not lead | [A backlog kept leaderships away for good](bug-leaders-never-return.md). Fixed. |
+| `a8517e6` | `TestSecurity` | [A refusal beside a probe](bug-refusal-beside-a-probe.md). Fixed. |
+| `a8517e6`, `9b6f65e` | `TestADropWaitsForAShardThatIsCutOff`, twice | [The client stayed with a node that was cut off](bug-client-stays-with-a-cut-off-node.md). Fixed. |
+| `9b6f65e`, `0921ef6` | Five runs of `durability`, in 4 to 13 tests: shards without a leader, and waits of a minute that ran out | Partly [elections that never ended](bug-slow-elections.md), which are fixed. Not each test was traced. |
+| the same | `TestADiskIsLostWhileAnotherNodeIsDown`, `TestAClientLivesThroughTwoRestoresFromTheSameBackup`, `TestRealProcessesLosePower` | Each rested on the machine's speed. The first now stages again if a voter may have been demoted, the second asks again after its first `unavailable`, and the third bounds a wait by writes. |
+| `0921ef6` | `TestEveryTestThatADocumentNamesExists`, three times | This page named a test that had yet to land. |
+| `0921ef6` | `TestKeysAreLinearizableThroughKills`, in one of those runs | The audit saw a lag of 2.7 s. **Not traced.** |
+| `b6aec825`, `7e1db332` | Four runs of `durability`, in 1, 12, 24 and 4 tests: waits of a minute ran out, often before any fault | **Not traced** further than this: the load passed 500 in each, and in the logs that were read, nodes took each other for down every few seconds. `TestANodeWhoseReadsHangCountsAsDown` failed in three of them, in its first 400 writes. Whether handing leaderships back makes that worse was not measured. |
+| `7e1db332` | `TestARollingRestartFailsNoRequest`: one write was `unavailable` after 30 s | **Not traced.** The load was about 700. |
+| `7e1db332` | `TestTheShopIsServedAndTheNodesKeepWithinTheirMemory`: 56 lookups of 1,000 were `overloaded` | **Not traced.** The load was about 520. |
+| `7e1db332` | `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone`, with no violation in its history | By reading, the frozen node was demoted: the test sleeps for 8 of those 10 s. **Not mended.** |
+
+Of the other 71 packages with tests, 68 passed `-race -count=20`, at `0921ef6` or `04c6e153`. `shard/catalog`, `shard/scenarios` and `pebblekv` did not finish at a low priority, with no test failed. `lab/sim` was left out.
+
+**Power cuts.** `TestRealProcessesLosePower` found [a panic](bug-failed-directory-sync-panics.md) in its first run, and no loss in any, the longest having 21 rounds each of three replicas and five.
+`TestAClusterBeginsThoughThePowerFailsInItsFirstStart` passed 36 times of 36. Without the sync of the log's frames, of a new segment's name, of the identity and the view, or of the engine's tables, the first test failed
+with three replicas and with five, in one run of each. Without the rewriting of a frame whose sync had failed it passed at first. It now cuts sooner, and failed once in four.
+
+**Chaos with `lost-majority`,** which restores, damages or empties most of a shard's disks at once, amid other faults. There were 23 runs of 3 minutes or more on 3 to 6 nodes, with 62 such losses, and no wrong answer or lost write.
+18 passed. In 5 the cluster waited, and the run's operator did not act, so they **failed**, and had no audit. No test in CI draws this fault, since one takes half a minute.
+
+| Commit | Seeds | Cause |
+|---|---|---|
+| `be5994e` | 35102, 35103 | Of five replicas one was emptied and two had rebooted. By reading the wait is right, and the operator knew it only for three replicas. |
+| `b6aec825` | 35104, 35105, 35209 | It gave up a damaged node too, which had lost nothing, and was refused. On the directories of two of these, giving up the emptied node alone healed the cluster. |
+| `7e1db332` | Those, but for 35105 | passed, with both mended. A seed does not fix every target. |
+
 ### What the round cost in speed
 
 `ledgerline bench steady --rate R --duration 15s` on an idle machine of 32 cores, three runs of each commit in turn. These are medians, with their ranges. No answer was wrong.

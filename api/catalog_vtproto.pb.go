@@ -504,6 +504,7 @@ func (m *Era) CloneVT() *Era {
 	r.Parent = m.Parent
 	r.After = m.After
 	r.First = m.First
+	r.GivenUpBy = m.GivenUpBy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1329,6 +1330,9 @@ func (this *Era) EqualVT(that *Era) bool {
 		return false
 	}
 	if this.First != that.First {
+		return false
+	}
+	if this.GivenUpBy != that.GivenUpBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2647,6 +2651,12 @@ func (m *Era) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GivenUpBy != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GivenUpBy))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.First != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.First))
 		i--
@@ -3283,6 +3293,9 @@ func (m *Era) SizeVT() (n int) {
 	}
 	if m.First != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.First))
+	}
+	if m.GivenUpBy != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6694,6 +6707,16 @@ func (m *Era) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpBy", wireType)
+			}
+			m.GivenUpBy = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUpBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,6 +91,58 @@ func TestNothingComesOfRevokedCredentialsWhenACutHeals(t *testing.T) {
 	})
 }
 
+// The node that is cut off cannot know better, and goes on alone. The network heals before it has begun its era, or after.
+func TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority(t *testing.T) {
+	t.Parallel()
+	for name, early := range map[string]bool{"before": true, "after": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			links := network.New()
+			t.Cleanup(links.Close)
+			s, revoke := startApart(t, local.Config{Args: func(i int) []string {
+				proxy, err := links.Proxy(i)
+				must(t, err)
+				return []string{"--peer-proxy", proxy}
+			}})
+			links.SetAddresses(s.Addresses())
+			const records = 12
+			fill(t, connect(t, s.Cluster), "orders", 1)
+			_, serial := s.newAdmin(t, "alice")
+			heal := links.Apply(func(from, to int) (bool, time.Duration) { return from == 2 || to == 2, 0 })
+			_ = revoke(0, serial).wait()
+			callAll := func(node int, call, body string) func() bool {
+				return func() bool {
+					for id := range records {
+						if code, _ := s.http(s.TLS(), node, "POST /v1/tables/orders/"+call, fmt.Sprintf(body, id)); code != http.StatusOK {
+							return false
+						}
+					}
+					return true
+				}
+			}
+			eventually(t, "the majority to take writes", callAll(0, "put", `{"record": {"id": %d}}`))
+
+			stolen := filepath.Join(s.CertsDir(), "admins", "alice")
+			theft := run(t, s.command(t, "give-up", s.Nodes()[0].Name, s.Nodes()[1].Name, "--accept-data-loss", "--addr", s.Addresses()[2], "--certs", stolen)...)
+			eventually(t, "the node to take the word", func() bool {
+				log, _ := os.ReadFile(s.Nodes()[2].Log)
+				return strings.Contains(string(log), "an operator has given up replicas")
+			})
+			if !early {
+				theft.succeeds(t)
+			}
+			heal()
+			eventually(t, "the node to set its store aside", func() bool {
+				aside, _ := filepath.Glob(filepath.Join(s.Nodes()[2].Dir, "replaced-*"))
+				return len(aside) > 0
+			})
+			for node := range 3 {
+				eventually(t, "the majority's writes", callAll(node, "get", `{"key": {"id": %d}}`))
+			}
+		})
+	}
+}
+
 func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) {
 	t.Parallel()
 	s, revoke := startApart(t, local.Config{})

@@ -60,6 +60,11 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 					t.Fatalf("two seconds after its zone was lost at step %d, shard %d has no leader", step, s.Id)
 				}
 			}
+			committed := len(w.truths[id].entries)
+			w.restartLeader(id)
+			if w.sleep(3 * time.Second); len(w.truths[id].entries) == committed {
+				t.Fatalf("without the zone that was lost at step %d, the shard commits nothing", step)
+			}
 			for _, m := range zone {
 				m.boot()
 			}

@@ -63,3 +63,8 @@ func (v vector) hash() uint64 {
 	}
 	return xxhash.Sum64(data)
 }
+
+// GivesUp reports whether a vector has a replica as given up.
+func GivesUp(stored []*wire.Incarnation, replica api.ReplicaID) bool {
+	return vector(stored).of(replica).GetNumber() == givenUp
+}

@@ -59,6 +59,9 @@ func (l *leader) beginEra(from *topology.View) {
 	random, history := l.term.Rand(), from.History()
 	first := max(from.Version, l.ahead.Version, uint64(shard.FirstTermOfEra(shard.Era(l.term.Number())))) + uint64(jump(random))
 	era := &api.Era{Id: random.Uint64() | 1, Parent: history.Era(), After: from.Version, First: first}
+	if l.gaveUp() {
+		era.GivenUpBy = l.term.GivenUpBy()
+	}
 
 	// A shard may have logged a lost version of its plan or its table, and would take the catalog's for the older.
 	whole := from.Whole().CloneVT()

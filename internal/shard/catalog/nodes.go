@@ -16,6 +16,9 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(heartbeat)
+		if fresh && heartbeat.WantsEra && heartbeat.Version >= l.confirmsFrom {
+			l.beginEra(l.ahead)
+		}
 		if fresh && heartbeat.Moved != nil {
 			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -210,8 +211,9 @@ func (a *agent) unbind() {
 }
 
 // Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
-func (a *agent) Excuse(nodes []api.NodeID) {
-	for _, node := range nodes {
+func (a *agent) Excuse(lost *wire.Lost) {
+	a.toldBy = quota.Account(lost.Account)
+	for _, node := range lost.Nodes {
 		a.excused[node] = true
 	}
 	a.wentOn = false
@@ -220,7 +222,7 @@ func (a *agent) Excuse(nodes []api.NodeID) {
 }
 
 func (a *agent) publish() {
-	s := &shard.Standing{Confirmed: a.confirmed, Heeded: a.heeded, Rivals: slices.Sorted(maps.Keys(a.rivals))}
+	s := &shard.Standing{Confirmed: a.confirmed, Led: a.led(), Heeded: a.heeded, Rivals: slices.Sorted(maps.Keys(a.rivals))}
 	if c := a.canvass; c != nil && a.confirmed {
 		s.Canvassed = true
 	} else if c != nil && c.version == a.env.View().Version {

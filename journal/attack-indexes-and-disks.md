@@ -46,3 +46,5 @@ By reading: `extract` does not look into `data.damaged-N`, and one replica's fat
 - After a minute with one node down and one disk hung, a leader was elected within 4.9 s of the mend in 50 runs, and within 3 s with the former waits of elections.
   With both survivors syncing only every 2.9 s, just short of passing for dead, an election took 26 to 44 s, and 3 of 16 had not ended after 45 s.
 - By reading only: the term in an entry's record, and reading around a bad block.
+
+The [first](bug-demoted-voter-is-no-witness.md), the second and the [reading](bug-kept-remains-were-not-read.md) are fixed. The third is in the known issues.

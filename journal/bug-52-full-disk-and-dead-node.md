@@ -20,3 +20,6 @@ On real processes under eight writers, 191 of 200 gets and logins were answered 
 | The full replica acknowledges positions only, as a witness | A write would be acknowledged with one copy. |
 | It keeps a log without a state, from the leader's commit index on | Each entry would have two copies, so this could be safe. It was not built. That replica can neither lead nor apply, yet may alone have entries beside a dead leader. So elections, the restart rule, lending and give-ups would each need a new case, and a mistake in any loses writes. Its log would also grow on the very disk that is full. |
 | Refusing writes before the follower leaves the log | That was the first design, and made [one full disk worse than a dead node](full-disks.md). |
+
+An attack found that reads stopped again if the follower had died, and the leader had logged a learner or a check that could not commit. Neither changes a majority, so a standstill now reads beside them
+(`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`). Reads still stop if the full node restarts, or either machine reboots.

@@ -141,7 +141,7 @@ func (h *hall) spring(at moment, nodes []int, errno syscall.Errno, lead func()) 
 	lead()
 	// It is writes that lead to the call, so the wait is bounded by those, however slow the machine.
 	const mostWrites = 5000
-	for first, last := len(h.acknowledged()), -1; ; {
+	for first, last := len(h.acknowledged()), 0; ; {
 		select {
 		case call := <-t.sprung:
 			fault := errno.Error()

@@ -191,3 +191,42 @@ func TestAFollowerReadsNothingInADispute(t *testing.T) {
 		t.Error("a follower answers from a state that no majority shares")
 	}
 }
+
+// The right replica is away for so long that it is demoted. A check of the other two then compares a state with its own copy.
+func TestACheckWithoutTheDemotedVoterMakesNoCopyAWitness(t *testing.T) {
+	d := withSmallDisk(t, shortLog, math.MaxInt)
+	d.fallOffTheLog()
+	d.alterLeader()
+	d.small.boot()
+	d.sleep(10 * time.Second)
+	d.other.crash(false)
+	d.sleep(20 * time.Second)
+	if reply, err := d.ask(checkRequest(d.shard, nil)); len(reply.GetCheckReplicas().GetCompared()) != 2 {
+		t.Fatalf("the check found %v, %v", reply, err)
+	}
+	d.other.boot()
+	d.sleep(10 * time.Second)
+	if reply, err := d.ask(checkRequest(d.shard, nil)); !reply.GetCheckReplicas().GetNoMajority() {
+		t.Fatalf("the right replica was outvoted: %v, %v", reply, err)
+	}
+}
+
+// The right replica's node is stopped, as for a copy of its directory. What is left is one state twice.
+func TestADisputeDoesNotEndBecauseTheOddReplicaIsAway(t *testing.T) {
+	for _, away := range []time.Duration{30 * time.Second, 3 * time.Minute} {
+		d := withSmallDisk(t, shortLog, math.MaxInt)
+		d.fallOffTheLog()
+		d.alterLeader()
+		d.small.boot()
+		d.sleep(10 * time.Second)
+		if reply, err := d.ask(checkRequest(d.shard, nil)); !reply.GetCheckReplicas().GetNoMajority() {
+			t.Fatalf("the check found %v, %v", reply, err)
+		}
+		d.other.crash(false)
+		d.sleep(away)
+		_, _ = d.ask(checkRequest(d.shard, nil))
+		if d.get(0) == nil {
+			t.Errorf("after %v without the right replica, the altered state is served", away)
+		}
+	}
+}

@@ -245,6 +245,25 @@ func TestADeposedLeaderAtAStandstillAnswersNothing(t *testing.T) {
 	}
 }
 
+// It is the follower that dies. The leader logs what the catalog and an operator ask of it, which cannot commit, and then has to begin a new term.
+func TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit(t *testing.T) {
+	for _, last := range []func(*smallDisk){
+		func(d *smallDisk) { d.sleep(2 * d.awayAfter) },
+		func(d *smallDisk) { _, _ = d.ask(checkRequest(d.shard, nil)) },
+	} {
+		d := withSmallDisk(t, shortLog, 200*recordBytes)
+		d.write(api.WriteRequest_PUT, 0, 400)
+		d.sleep(10 * time.Second)
+		d.other.crash(false)
+		last(d)
+		d.small.process.freeze(3 * time.Second)
+		d.sleep(10 * time.Second)
+		if err := d.get(0); err != nil {
+			d.fail("a read gets %v", err)
+		}
+	}
+}
+
 // A delete must be on two disks, and the small one takes no entry that does not follow its own.
 func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 	d := standStill(t, func(*smallDisk) {})

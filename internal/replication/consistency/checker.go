@@ -156,7 +156,7 @@ func (k *Checker) gather(c *comparison, now time.Duration) {
 
 func (k *Checker) conclude(c *comparison, now time.Duration) {
 	c.judged = true
-	verdict := judge(k.leader.Voters(), c.sums)
+	verdict := judge(k.witnesses(c.sums), c.sums)
 	verdict.From, verdict.At = c.from, k.site.Lane.Wall().Unix()
 	result := verdict.Result
 	if len(result.Cursor) > 0 || len(result.Absent) > 0 { // The last span of a shard may be of any size.
@@ -168,7 +168,7 @@ func (k *Checker) conclude(c *comparison, now time.Duration) {
 	}
 	k.leader.ProposeCheck(&wire.CheckCommand{Verdict: verdict}, func() {
 		k.open = nil
-		if result.NoMajority {
+		if result.NoMajority || len(result.Absent) > 0 {
 			k.disputeRestsUntil = k.site.Lane.Now() + disputeRest
 		}
 		for _, req := range k.requests {
@@ -177,6 +177,20 @@ func (k *Checker) conclude(c *comparison, now time.Duration) {
 			}
 		}
 	})
+}
+
+// witnesses returns the voters, and a demoted one if it has given a checksum: its state is as much its own as theirs.
+// In a dispute it counts even without, for the others may agree only because one is a copy.
+func (k *Checker) witnesses(sums []memberSum) []*api.Member {
+	voters, applied := k.leader.Voters(), k.leader.Applied()
+	demoted := membership.Find(applied.Group.Voters, applied.Group.Demoted)
+	if demoted == nil || membership.Find(voters, demoted.Replica) != nil {
+		return voters
+	}
+	if applied.Consistency.GetNoMajority() || slices.ContainsFunc(sums, func(s memberSum) bool { return s.Replica == demoted.Replica }) {
+		return append(slices.Clip(voters), demoted)
+	}
+	return voters
 }
 
 func (k *Checker) resize(took time.Duration) {

@@ -29,7 +29,8 @@ func NoteCopy(applied *wire.Applied, self api.ReplicaID) {
 // checkCopy has a cursor of its own, since the shard's may have passed a span before that was copied.
 func checkCopy(applied *wire.Applied, verdict *wire.CheckVerdict, self api.NodeID) {
 	result := verdict.Result
-	alike := !result.Differs() && len(result.Absent) == 0 && slices.Contains(result.Compared, self)
+	// A demoted voter is not listed as absent, and may be the only right one.
+	alike := !result.Differs() && len(result.Absent) == 0 && applied.Group.GetDemoted() == 0 && slices.Contains(result.Compared, self)
 	switch {
 	case len(applied.CopiedFrom) == 0 || !alike || bytes.Compare(verdict.From, applied.CopyCursor) > 0:
 	case len(result.Cursor) == 0:

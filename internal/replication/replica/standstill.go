@@ -6,7 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A shard is at a standstill when its leader has a majority's votes, but no majority that can take its first entry. So
@@ -48,6 +50,10 @@ func (r *replica) undecided() (commands [][]byte, ok bool) {
 	}
 	for _, e := range entries {
 		if e.GetType() != raftpb.EntryNormal {
+			// A leader logs this unaided once a dead node is to be replaced. It changes no majority.
+			if membership.Change(groupChange(e).Kind) == membership.AddLearner {
+				continue
+			}
 			return nil, false
 		}
 		for data := e.Data; len(data) > 0; {
@@ -56,7 +62,11 @@ func (r *replica) undecided() (commands [][]byte, ok bool) {
 				continue
 			}
 			if command[0] == checkCommand {
-				return nil, false
+				var check wire.CheckCommand
+				if wire.MustDecode(&check, command[1:]); check.Span == nil {
+					return nil, false
+				}
+				continue
 			}
 			commands = append(commands, command)
 		}

@@ -108,6 +108,16 @@ func OpenCopy(store, into string) (*Dir, error) {
 			return nil, err
 		}
 	}
+	// The node gives the remains another name as soon as any one replica may need them kept.
+	kept := filepath.Join(store, damagedDir)
+	for number := 1; exists(fmt.Sprint(filepath.Join(store, damagedDir), "-", number)); number++ {
+		kept = fmt.Sprint(filepath.Join(store, damagedDir), "-", number)
+	}
+	if remains := filepath.Join(into, damagedDir); !exists(remains) {
+		if err := copyPart(kept, remains); err != nil {
+			return nil, err
+		}
+	}
 	return Open(into, anyName)
 }
 

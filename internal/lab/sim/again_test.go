@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func (w *world) makeOneShard() api.ShardID {
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 1}}}, nil)
+	w.await("the table", func() bool { return w.altering == 0 && w.view.TableNamed(orders) != nil })
+	w.sleep(2 * time.Second)
+	return w.view.TableNamed(orders).Ranges[0].Shard
+}
+
+func (w *world) dropOrders() {
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: orders}}, nil)
+	w.await("the drop", func() bool { return w.altering == 0 && w.view.TableNamed(orders) == nil })
+}
+
+func (w *world) putOnce(drawn time.Time, nonce uint64, retry bool) (reply *wire.Reply, err error) {
+	c, done := w.newClient("client"), false
+	c.timeout = 2 * time.Second
+	req := &api.WriteRequest{Table: orders, Retry: retry, RequestId: schema.NewRequestID(drawn, nonce).Bytes(), Fields: fields{"id": int64(nonce)}.Encode()}
+	c.call(w.view.TableNamed(orders).Ranges[0].Shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, func(_ history.Call, r *wire.Reply, e error) { reply, err, done = r, e, true })
+	w.await("an answer", func() bool { return done })
+	return reply, err
+}
+
+// One machine is four minutes fast, and runs a node and an application. Their table is dropped and made again.
+func TestOneFastMachineCostsTheNextTableOfItsNameNothing(t *testing.T) {
+	const fast = 4 * time.Minute
+	w := plainWorld(t, 1)
+	w.makeOneShard()
+	w.machines[0].jumpClockBy(fast)
+	w.sleep(4 * time.Second)
+	for n := range uint64(10) {
+		_, _ = w.putOnce(w.trueTime().Add(fast), 2*n, false)
+		_, _ = w.putOnce(w.trueTime(), 2*n+1, false)
+		w.sleep(30 * time.Second)
+	}
+	w.dropOrders()
+	w.makeOneShard()
+	began := w.now
+	for n := uint64(100); w.err == nil; n++ {
+		if _, err := w.putOnce(w.trueTime(), n, false); err == nil {
+			break
+		}
+		w.sleep(5 * time.Second)
+	}
+	var refused error
+	if w.now-began > time.Second {
+		refused = fmt.Errorf("the ids of a right clock were refused for %v", w.now-began)
+	}
+	xfail.Known(t, "one fast machine has the ids of right callers refused in the next table", refused)
+}
+
+// loseEveryReplica has every replica of the table's shard die and be given up. The catalog keeps its majority.
+func loseEveryReplica(t *testing.T, seed uint64, prepare func(w *world, holder *machine)) *world {
+	w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(6) })
+	w.rest()
+	id := w.makeOneShard()
+	w.rest()
+	holders := w.holders(id)
+	shared := slices.DeleteFunc(w.holders(api.CatalogShard), func(m *machine) bool { return !slices.Contains(holders, m) })
+	if len(shared) > 1 {
+		t.Log("not staged", seed)
+		return nil
+	}
+	prepare(w, holders[0])
+	for _, m := range holders {
+		m.crash(true)
+	}
+	w.sleep(10 * time.Second)
+	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: orders}}, nil)
+	w.sleep(2 * time.Second)
+	lost := &wire.Lost{}
+	for _, m := range holders {
+		lost.Nodes = append(lost.Nodes, m.disk.node)
+	}
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}}, func(_ *wire.CatalogReply, err *api.Error) { t.Log("give-up:", err) })
+	if !w.await("the drop", func() bool { return w.altering == 0 && w.view.TableNamed(orders) == nil }) {
+		return nil
+	}
+	w.makeOneShard()
+	return w
+}
+
+func TestARetryFromAFastMachineThatIsLostDoesNotReachTheNextTable(t *testing.T) {
+	const fast = 4 * time.Minute
+	staged := false
+	for seed := range uint64(6) {
+		var drawn time.Time
+		w := loseEveryReplica(t, seed, func(w *world, holder *machine) {
+			holder.jumpClockBy(fast)
+			w.sleep(4 * time.Second)
+			drawn = w.trueTime().Add(fast)
+			if _, err := w.putOnce(drawn, 1, false); err != nil {
+				t.Fatal(err)
+			}
+		})
+		if w == nil {
+			continue
+		}
+		staged = true
+		w.sleep(drawn.Sub(w.trueTime()))
+		if _, err := w.putOnce(drawn, 1, true); err == nil {
+			t.Errorf("seed %d: the write took effect in the next table too", seed)
+		}
+	}
+	if !staged {
+		t.Error("no seed kept the table apart from the catalog")
+	}
+}
+
+// The table's machines are restored to before its first write. The catalog's are not. The table is then dropped and made again.
+func TestAVersionOfAnEmptiedTableDoesNotPassInTheNext(t *testing.T) {
+	for seed := range uint64(4) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(6) })
+		w.rest()
+		id := w.makeOneShard()
+		w.rest()
+		backups := w.copyDisks(w.holders(id))
+		lost, _ := w.putOnce(w.trueTime(), 1, false)
+		w.putBack(backups)
+		w.bootAll(backups)
+		w.serves("after the restore")
+		w.dropOrders()
+		w.makeOneShard()
+		next, err := w.putOnce(w.trueTime(), 1, false)
+		if err != nil || next.GetWrite().GetVersion() == lost.GetWrite().GetVersion() {
+			t.Errorf("seed %d: versions %d and %d, %v", seed, lost.GetWrite().GetVersion(), next.GetWrite().GetVersion(), err)
+		}
+	}
+}

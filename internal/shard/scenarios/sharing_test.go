@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,4 +91,29 @@ func TestAPageIsChargedForItsKeys(t *testing.T) {
 	s.Hold(barriers(orders.shard()))
 	orders.query(&api.QueryRequest{Limit: 100}).waits(moment)
 	s.expect(orders.shard().Memory.Used() >= 200_000, "%d bytes are charged", orders.shard().Memory.Used())
+}
+
+// Their answers are charged where they arrive, so a few such pages at once would each be refused one.
+func TestFewBucketsAreAskedAtOnceWhenTheirRowsHaveProvedLarge(t *testing.T) {
+	const width = 80
+	s := begin(t)
+	def := openOrders()
+	def.Shards = width
+	orders := s.ready(def)
+	orders.spread(width).succeeds()
+	s.Run(time.Second)
+	for i := range width {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"note":%q`, i, strings.Repeat("x", 300_000)).succeeds()
+	}
+	s.Run(time.Second)
+	var rounds []int
+	for page := orders.list(); page.reply == nil; {
+		held := s.Hold(answered(bucketRead))
+		s.Run(moment)
+		answers := held.Steal()
+		rounds = append(rounds, len(answers))
+		slices.SortStableFunc(answers, func(a, b *shardtest.Step) int { return b.Reply.SizeVT() - a.Reply.SizeVT() })
+		takeAll(answers)
+	}
+	s.expect(rounds[0] <= 32 && slices.Max(rounds[1:]) <= 16, "so many buckets answered at once: %v", rounds)
 }

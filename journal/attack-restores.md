@@ -34,6 +34,37 @@ In 17 of those a live node still started again as after a reboot. In 6 the node 
 
 Twins, discards, five replicas and damage to a replica's meta were read, and not run. Nor was anything run against API keys.
 
+## A second attack
+
+It began at `a8517e6`, and followed the fixes as they came. The attacker had written none of the code, but sketched several of the fixes.
+Scripts on real processes ran once each. The rest was a random simulation, which crossed backups of uneven age with drains, five replicas, demotions,
+full disks, index builds, drops, give-ups, wrong clocks and damage, and struck the canvass with kills, pauses and cuts. It is not in the repository; what it found has directed tests.
+
+| What broke | How often | Outcome |
+|---|---|---|
+| Backups were started beside their running originals, fenced them, and went on without 30 of 30 writes | 3 scripts of 3 | [Fixed](bug-backup-beside-its-original.md), but **not** if the originals are silent just as the copies start |
+| A node that was given up beside restored disks deleted the only copy of their lost writes | 2 of 2 | [Fixed](bug-given-up-beside-old-disks.md) |
+| A damaged log was mended with the entries of an abandoned history | 7 seeds of 30 | [Fixed](bug-mended-from-an-abandoned-history.md) |
+| A later backup that no restart named was not found stale. Once it was elected, and an intact store was set aside. | 8 of 8 | [Fixed](bug-later-backup-that-no-restart-names.md) |
+| Backups from before and after several moves: an old group went on beside a later one, and lost what that had | 7 of 12 | [Fixed](bug-old-group-beside-a-later-one.md) |
+| The same, after the first fix, where the latest backup was a learner's | 2 of 8 | Fixed there too |
+| An intact machine that had been drained while down returned with an abandoned history, and its shards never served again | 3 of 8 | [Fixed](bug-intact-replica-of-an-abandoned-history.md) |
+| After a restore in the middle of a move, shards stalled with every node up | about 1 seed in 100 | Fixed, [for unlisted replicas](bug-unlisted-replicas-after-a-restore.md) and [deleted voters](bug-deleted-voters-are-awaited.md) |
+| A node that was bound by one canvass never answered the next | once | [Fixed](bug-bound-node-misses-the-next-canvass.md) |
+
+**What held.**
+- Joint groups, in 4,300 seeds that struck each step of a move with an old disk, a give-up, a restore, or kills and pauses.
+- The fixed rule, in 940 seeds at `2c1e1d71` that moved every replica between backups. One ended in the first wait below.
+- Four random walks of 26 to 33 steps on real processes, at `055163a`.
+- A revoked API key, beside a restored pair, and beside an old disk and a node that had been drained while frozen.
+- Unique values through restores with other faults, in 160 seeds.
+
+**What is left.**
+- If every node of a shard is restored to before it had its replica, the shard waits for an operator. So does one of an index, which could be rebuilt, and the catalog, though every node has a view.
+- An old disk of a fork counts a store that has since been replaced for its own side. Among three nodes it then never gives way, and must be stopped.
+- From reading only: where a shard was restored and the catalog was not, the drained machine above is heeded until its first heartbeat.
+- A few seeds that crossed restores with give-ups or damage lost what only a replica that was given up had, or so it seemed. Not all were traced to the end. A view that is set back alone could not be judged by the simulation.
+
 ## The changed tests, read a second time
 
 | Change | Verdict |

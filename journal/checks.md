@@ -17,6 +17,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `29162ab` | 270108 | 33 | 1,640,388 | held, by the unchanged check |
 | `b3fbdee` | 270109 | 33 | 1,633,300 | held, by the unchanged check |
 | `a8517e6` | 270201 | 33 | 1,490,291 | held, by the unchanged check |
+| `2c1e1d71` | 270202 | 10, then stopped | 308,389 | **failed**, at a load of over 500 on 32 cores, with a second run of the check beside it. 8 plans did not heal or serve in time, 1 could not be judged, and 1 held. No answer was wrong. Its runner had by then sketched fixes of the restore rule. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.

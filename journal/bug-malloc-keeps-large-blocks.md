@@ -11,3 +11,6 @@ It keeps its process id, and any setting that the operator has made. The collect
 **Test.** `TestANodeThatIsBuiltWithCgoHasMallocGiveLargeBlocksBack` holds only that the node has the setting. A short load that we tried stayed within the bound without the fix too.
 
 **Cost.** With cgo, a start takes one more `exec`, and each block of 128 KB or more two system calls. A build without cgo is as it was.
+
+**A loop.** The first fix started again whenever the settings were missing. But newer versions of glibc remove both from the environment of a binary that has been given capabilities, say to listen on a low port.
+Such a node would never have started. That was found by reading glibc, since ours leaves them. The second start now has a mark of its own, and warns if the settings are gone (`TestANodeStartsAgainOnlyOnceThoughTheLoaderRemovesItsSettings`).

@@ -74,3 +74,15 @@ full disks, index builds, drops, give-ups, wrong clocks and damage, and struck t
 | `writtenOff` in `applied` | Accepted. It leaves out only replicas whose give-up is in the backups, and which nobody may therefore ask. |
 | `checker/pages.go` | Accepted. A page that stops early must say so, move its cursor on, and answer for every row up to it. Schedules with the usual limits allow none. Chaos does not check that a page had cause to stop. |
 | `TestEveryPromiseHoldsUnderEveryKindOfFault` | Accepted. Its seed, length and faults are as before, and the new fault has a test of its own. The two are not mixed in CI. Its operator now also gives up an emptied disk for which a rebooted majority waits, as the rule demands. |
+
+## A third attack
+
+It began at `f66fd26`, and asked first whether the newest fixes do harm where nothing was restored. The attacker had written none of the code.
+
+| What broke | How often | Cause |
+|---|---|---|
+| An admin gave a node up, and was revoked later. Another admin's give-up then reached the catalog's nodes only by a detour. Both set their stores aside, and the cluster was dead. | 1 of 1 | The new era named the account of the last word that had come directly. |
+| The certificate of a rightful rescue was revoked before its era had begun. The last node set its store aside. | 1 of 1 | Its own catalog's answer passed for that of a working majority. |
+| A revoked certificate was used at a node that was cut off. The majority set its stores aside, and 25 of 30 writes were denied. | 1 of 1 | Its holder had once given a node up, so each took the word for its own. |
+
+All three came of [the fix for give-ups under revoked credentials](bug-give-up-under-revoked-credentials.md), and ran on real processes.

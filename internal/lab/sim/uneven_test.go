@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -167,4 +170,29 @@ func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 			w.fail("a live replica has given way to an abandoned one")
 		}
 	}
+}
+
+// The catalog moves to three newcomers, which are then set back to before they had it. The other nodes still have its latest copy.
+func TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews(t *testing.T) {
+	w, _ := worldWithTables(t, 1, 3)
+	founders, backups := w.machines, map[*machine]*disk{}
+	for range founders {
+		m := w.newMachine()
+		m.boot()
+		w.await("the newcomer to join", func() bool { return m.process != nil })
+		backups[m] = m.copyDisk()
+	}
+	for _, m := range founders {
+		w.drain(m, time.Hour)
+		w.await("the drain", func() bool { return !w.view.Holders()[m.disk.node] })
+	}
+	w.sleep(5 * time.Second)
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(30 * time.Second)
+	var stopped error
+	if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Term != 0 }) {
+		stopped = errors.New("the catalog has no leader")
+	}
+	xfail.Known(t, "a catalog whose replicas are all empty does not go on", stopped)
 }

@@ -46,6 +46,20 @@ A node with a disk from before a revocation refused the key by all three protoco
 **Audit entries are lost with their disk,** and that is no bug. No promise says more than that each node keeps its own, and `audit` names the nodes that it could not ask.
 The node itself removes none but by rotation: `audit/` stays in place when a store is set aside, or repaired. [access.md](access.md) says why they are not replicated.
 
+## A third round
+
+Someone who wrote none of it attacked the later fixes of credentials, clients and drops, on real processes at `2c1e1d71` and `6767fbea`. Each ran once, unless a count is given.
+
+| Attack | Outcome |
+|---|---|
+| With a revoked admin's certificate or key, a thief gives the other two up at a node that is cut off, and creates a key there | **Broke,** 4 times in 4, twice with an old disk after `certs revoke` had succeeded. At the heal the two obeyed, though they knew of the revocation. They shelved up to 60 of 60 acknowledged writes, and all three took the thief's key. A give-up spreads without its account. |
+| A Go client writes to a table half of whose shards are dead | **Broke.** Every waiting write was [forwarded](bug-client-reaches-no-replica.md), and took the caller's memory at the live nodes. At 60 writes a second of 100 KB, 59 of 322 to live shards failed, and at 200 of 20 KB, 89 of 1,087. Without forwarding none did, and small writes did no harm. |
+| 32 callers with a revoked key or certificate read and write at a cut-off node while it heals, four times | None was served. |
+| The guide's rescues with TLS after a power cut: a dark node, a last copy, a lost disk, a restore of two, and a lone node | `status`, `give-up` and `certs revoke` worked, and then a valid key did. A certificate also lists tables and keys meanwhile, which the refusal's "nothing else" denies. |
+| Indexes are dropped and made again beside given-up shards, duplicates are written, and the nodes return from a kill, a reboot or a pause | No record was missing, the unique build failed as it should, and the other verified. Two runs at a load of 990 did not settle in a minute, and passed on a quiet machine. Given-up nodes that woke alone answered 12 of 80 logins from the dropped index, as the guide warns of nodes that are only cut off. |
+
+The rule for later views, a refused write's wait for its probes, and the client's `Status` were only read, and nothing was found.
+
 ## Not attacked
 
 Bugs 10, 14, 18 and 46 only got their own scripts again, which pass. No attack ran for minutes, on more than three nodes, or from a client faster than Python.

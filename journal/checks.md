@@ -18,6 +18,9 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `b3fbdee` | 270109 | 33 | 1,633,300 | held, by the unchanged check |
 | `a8517e6` | 270201 | 33 | 1,490,291 | held, by the unchanged check |
 | `2c1e1d71` | 270202 | 10, then stopped | 308,389 | **failed**, at a load of over 500 on 32 cores, with a second run of the check beside it. 8 plans did not heal or serve in time, 1 could not be judged, and 1 held. No answer was wrong. Its runner had by then sketched fixes of the restore rule. |
+| `2c1e1d71` | 270202 | 8, then stopped | 248,898 | **failed**: that second run. It had under 4 cores for ten plans at a time, which need a core or two each. 5 did not heal or serve in time. No answer was wrong. |
+| `2c1e1d71` | 270202 | 8, then stopped | 476,937 | **failed** again, in five parts of about 2 cores each, at a load of 800 to 990. None of the 8 healed in time. No answer was wrong. Given less CPU still, neither this commit nor `a8517e6` could make the tables, so that comparison showed nothing. |
+| `6767fbea` | 270202 | 33 | 1,863,486 | held, by the unchanged check, once other work had been cut back and the run had a larger share of the CPU. The load was still 120 to 600. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -147,6 +150,19 @@ A fourth reader, who had made none of them, took the later changes to the tests 
 | The check for stale reads | At a standstill it goes by an LSN that the leader claims, and so sees only a deposed one. The checker of histories still judges those answers. |
 | Planted bugs that name a test | The same bugs. They no longer show that random schedules would meet them. |
 | Python's `losing_replies` | As strict. It loses the same replies. |
+
+A fifth reader, who had made none of them, took those of credentials, joint groups and the relayed vector.
+
+| Test | Verdict |
+|---|---|
+| `TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown` | Stricter, by reading: the command must fail and name both dead nodes, and every other demand stays. |
+| `TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` | Stricter for an old disk, by reading. But its expected failure shows **less** than the one that it replaced: only `status`, where a node that has not rebooted still serves everything. And it gives no real node up, so it missed [what a give-up does](attack-security.md#a-third-round). |
+| `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestAChangeNamesItsCertificateToTheCatalog` | As strict. They fail if the catalog passes over the certificate, and if the account does not name it. |
+| The operator's `excuse`, for a joint group | **Looser,** as the rule is. If one of the two that move is lost while one that stays reboots, the shard waits and is excused. By reading, only the two that stay need that wait. Three voters wait in the same case. |
+| The operator's `catalogMayBeOld` | As strict, by reading. It is unchanged but for a joint group, where it asks for a majority of both halves. |
+| The scenarios of `membership` | As strict. They name the voter that is relieved, and one has a step more. |
+| `TestAShardOutlivesAZoneInTheMiddleOfAMove` | Stricter: five steps, a leader's move too, every shard, and 2 s. It fails without joint groups. As before, it takes a leader's report for service, which one that cannot commit also gives. |
+| `TestAnEmptiedReplicaSupersedesNobody` | Stricter, by reading: the same history, no expected failure, and service afterwards. Its copy with a clock that was ahead fails as expected. |
 
 ### The other runs of this round
 

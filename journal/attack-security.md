@@ -64,3 +64,5 @@ The rule for later views, a refused write's wait for its probes, and the client'
 
 Bugs 10, 14, 18 and 46 only got their own scripts again, which pass. No attack ran for minutes, on more than three nodes, or from a client faster than Python.
 An index shard's queue of changes is bounded for each shard (32 MB) and not for the node. No load here filled several, once large entries were held back for builds too.
+
+Both are fixed since: [the give-up](bug-give-up-under-revoked-credentials.md), whose three scripts then passed, and [the forwarding](bug-client-reaches-no-replica.md).

@@ -9,4 +9,7 @@ A way that brings an answer is kept for later calls. One that brings none lapses
 
 **Tests.** `TestAClientThatReachesNoReplicaIsServedByWayOfAnotherNode`, and on real processes `TestAClientIsServedByAShardNoneOfWhoseReplicasItReaches`.
 
-**Cost.** A forwarded write may have arrived. So while all of a shard's nodes are dead, the Go client's writes to it end as `outcome_unknown`, where they were `unavailable`.
+An attack found that the first form of this forwarded every call that waited for a dead shard, which took the memory that live shards needed: 59 of 322 of their writes failed.
+A way now carries only probes until a replica has answered by it (`TestTheCallsThatWaitForADeadShardAreNotAllForwarded`), and none failed.
+
+**Cost.** A forwarded write may have arrived. So while all of a shard's nodes are dead, a few of the Go client's writes to it end as `outcome_unknown`, where all were `unavailable`.

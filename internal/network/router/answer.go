@@ -42,7 +42,7 @@ type Answer struct {
 // Answered takes an answer. Only a Lossy driver may pass one twice, or one to a try that was withdrawn.
 func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 	r.now = now
-	r.heard(a.Node, a.Via)
+	r.heard(a.Node, a.Via, a.Err.GetCode())
 	rt, try := c.route, c.take(a.Node, a.Via)
 	switch code := a.Err.GetCode(); {
 	case code == api.Error_NOT_LEADER, code == api.Error_SHARD_GONE && r.policy.Persistent:

@@ -33,6 +33,9 @@ type bypass struct {
 	via api.NodeID
 	// since is when the present way to it, direct or by via, was chosen or last brought an answer.
 	since, until time.Duration
+	// untried keeps all but probes off a way that no replica has answered by. Were the shard dead, the calls
+	// would wait at that node, and take the memory that the caller needs there for live shards.
+	untried bool
 }
 
 // via returns the node by which another is reached, or 0 if that is done directly.
@@ -41,7 +44,7 @@ func (r *Router) via(node api.NodeID) api.NodeID {
 		return via
 	}
 	b := r.bypasses[node]
-	if b.via == 0 || r.now >= b.until || r.cluster.Health(b.via) >= Suspect {
+	if b.via == 0 || b.untried || r.now >= b.until || r.cluster.Health(b.via) >= Suspect {
 		return 0
 	}
 	return b.via
@@ -74,7 +77,7 @@ func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 		b = bypass{since: missedSince}
 	}
 	b.until = max(b.until, r.now+missedFor)
-	changed := r.now-b.since >= bypassAfter && b.via != replica
+	changed := r.now-b.since >= bypassAfter && (b.via != replica || b.untried)
 	if changed {
 		b = bypass{via: replica, since: r.now, until: r.now + bypassFor}
 	}
@@ -85,7 +88,7 @@ func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 // goRound sends a probe by way of a node outside the shard, once a call has long found all replicas out of reach.
 // That is far more often a shard that is dead, so another node is tried whenever a bypass lapses without an answer.
 func (r *Router) goRound(c *Call) {
-	if !r.policy.AnyNode || r.now < max(c.slowAt+bypassAfter, r.aloneUntil) {
+	if !r.policy.AnyNode || r.now < max(c.slowAt+bypassAfter, r.aloneUntil, c.route.roundAt) {
 		return
 	}
 	view, inReach := r.cluster.View(), func(node api.NodeID) bool { return r.cluster.Health(node) < Suspect }
@@ -93,18 +96,24 @@ func (r *Router) goRound(c *Call) {
 	if slices.ContainsFunc(members, func(m *api.Member) bool { return inReach(m.Node) }) {
 		return
 	}
+	c.route.roundAt = r.now + bypassAfter
 	for _, m := range members {
-		if r.via(m.Node) == 0 {
+		via := r.via(m.Node)
+		if b := r.bypasses[m.Node]; b.untried && r.now < b.until && inReach(b.via) {
+			via = b.via
+		}
+		if via == 0 {
 			others := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.State != api.Node_ACTIVE || !inReach(n.Id) })
 			if len(others) == 0 {
 				r.aloneUntil = r.now + missedFor
 				return
 			}
-			r.bypasses[m.Node] = bypass{via: others[r.rand.IntN(len(others))].Id, since: r.now, until: r.now + missedFor}
+			via = others[r.rand.IntN(len(others))].Id
+			r.bypasses[m.Node] = bypass{via: via, since: r.now, until: r.now + missedFor, untried: true}
 		}
-		if via := r.via(m.Node); m.Node != c.route.leader && c.find(m.Node, via) < 0 {
+		if c.find(m.Node, via) < 0 {
 			r.makeRoom(c)
-			_ = r.send(c, Try{Node: m.Node, Via: via})
+			_ = r.send(c, Try{Node: m.Node, Via: via, toLeader: m.Node == c.route.leader})
 		}
 	}
 	r.makeRoom(c)
@@ -118,8 +127,10 @@ func (r *Router) makeRoom(c *Call) {
 }
 
 // heard notes by which way an answer has come.
-func (r *Router) heard(node, via api.NodeID) {
-	if len(r.bypasses) == 0 {
+func (r *Router) heard(node, via api.NodeID, code api.Error_Code) {
+	// The node in the middle gives these answers too.
+	unsure := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
+	if len(r.bypasses) == 0 || via != 0 && unsure && r.bypasses[node].untried {
 		return
 	}
 	switch via {

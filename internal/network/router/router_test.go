@@ -320,3 +320,23 @@ func TestARefusedWriteWaitsAMomentForTheProbeThatKeepsItInDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The nodes in the middle hold what they forward, in memory that the caller needs for its live shards.
+func TestTheCallsThatWaitForADeadShardAreNotAllForwarded(t *testing.T) {
+	d := newDriver(t)
+	d.health[1], d.health[2], d.health[3] = Down, Down, Down
+	d.view = d.view.Apply(&api.Delta{Since: 1, Version: 2, Nodes: []*api.Node{{Id: 8}, {Id: 9}}})
+	forwarded := 0
+	for d.now < 3*time.Second {
+		d.start(Call{Write: true})
+		d.tick()
+		for _, s := range d.take() {
+			if s.Via != 0 {
+				forwarded++
+			}
+		}
+	}
+	if forwarded == 0 || forwarded > 30 {
+		t.Errorf("%d tries were forwarded in %v", forwarded, d.now)
+	}
+}

@@ -44,6 +44,8 @@ type route struct {
 	searching bool
 	// No probe is sent before probeAt, nor one for a leader that is merely slow before slowProbeAt.
 	probeAt, slowProbeAt time.Duration
+	// No probe goes by way of a node outside the shard before roundAt.
+	roundAt time.Duration
 	// probes counts those since a leader last answered.
 	probes int
 }

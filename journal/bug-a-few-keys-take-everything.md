@@ -16,12 +16,25 @@ A shard's places need none, since every request there has a deadline.
 **How it showed.** The spare is for small calls only. Beside eight keys that read no replies, 18 of another key's 114 puts of 390 KB failed, and keys that never give back could keep it out for good.
 
 **Fix.** No rule for taking helps against those who keep what they have. So once an account is refused less than an equal share, the pool is shared by max-min fairness for a minute (`quota/crowd.go`).
-An account that keeps twice its share for 2 s meanwhile loses its connections, also those that it borrows from another key. Then none of 115 such puts failed, nor any of 98 beside 100 keys.
+An account that keeps a quarter more than its share for 2 s meanwhile loses its connections, also those that it borrows from another key. Then none of 115 such puts failed, nor any of 98 beside 100 keys.
 
 **Tests.** `TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds`, `TestACallerThatHoardsLosesItsConnectionsOnceOthersAreRefused`, and two that nobody else is taken for a hoarder.
 
 **Cost.** An honest caller whose requests pile up, say for a dead shard, can lose its connections when the node has no room for others. Its writes that were open are then in doubt.
 An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed.
+
+## Hoarders just under the limit
+
+**How it showed.** The two tests above failed, every time, once the limit had been raised to twice a share in order to spare equal accounts.
+
+**Cause.** A crowded pool lends only a quarter beyond its capacity, so accounts that each kept under twice their share could fill it for good.
+And the level took those who were refused to want no more. So the first of them took what a hoarder gave back, and each such round took 2 s more.
+
+**Fix.** The limit is a share and its part of what is lent, so those within it always leave a share free. The level takes those who were refused to want everything, so one round is enough.
+
+**Tests.** Those two, unchanged, and `TestManyKeysThatHoardAreHeldToTheirSharesInOneRound`.
+
+**Cost.** A caller loses its connections at a quarter over its share, not at twice. When the crowded minute ends, hoarders can have another's large calls refused until the next tick, 250 ms later.
 
 ## A lane's quota
 

@@ -83,7 +83,7 @@ func (s *Server) sweep(ctx context.Context) {
 	every(ctx, sweepInterval, func() {
 		s.connections.CloseInvalid()
 		if hoarders := s.Memory.Tick(); len(hoarders) > 0 {
-			s.Log.Warn("callers lose their connections, since they keep over twice an equal share of the memory for requests while others are refused", "callers", len(hoarders))
+			s.Log.Warn("callers lose their connections, since they keep well over an equal share of the memory for requests while others are refused", "callers", len(hoarders))
 			s.connections.CloseOf(hoarders)
 		}
 		s.throttle.Tick(time.Now())

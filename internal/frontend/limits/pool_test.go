@@ -59,6 +59,34 @@ func TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds(t *testing.T) {
 	}
 }
 
+// What one hoarder gives back must not make the next, or the wait would grow with their number.
+func TestManyKeysThatHoardAreHeldToTheirSharesInOneRound(t *testing.T) {
+	capacity := memory.Requests(1 << 30)
+	for keys := 8; keys <= 64; keys++ {
+		pool := NewPool(capacity)
+		held := map[quota.Account]*quota.Reservation{}
+		for tick := range 40 {
+			for key := range uint32(keys) {
+				a := quota.OfKey(key + 2)
+				if held[a] == nil {
+					held[a] = new(pool.For(a))
+				}
+				for held[a].Grow(CallBytes) {
+				}
+			}
+			share := pool.For(quota.OfKey(1))
+			if !share.Grow(capacity/(keys+1)) && tick > 10 {
+				t.Fatalf("%d keys leave no equal share at tick %d", keys, tick)
+			}
+			share.Release()
+			for _, a := range pool.Tick() {
+				held[a].Release()
+				delete(held, a)
+			}
+		}
+	}
+}
+
 // So it is when many application servers wait for one shard.
 func TestEqualAccountsThatFillThePoolDoNotHoard(t *testing.T) {
 	pool := NewPool(memory.Requests(256 << 20))

@@ -100,11 +100,15 @@ type Pool struct {
 	mu   sync.Mutex
 	used int
 	held map[Account]int // has no zeros
+	// wanting has those of them that were refused since the last tick.
+	wanting map[Account]bool
 	crowding
 }
 
 // NewPool returns a pool of which nothing is held.
-func NewPool(capacity int) *Pool { return &Pool{capacity: capacity, held: map[Account]int{}} }
+func NewPool(capacity int) *Pool {
+	return &Pool{capacity: capacity, held: map[Account]int{}, wanting: map[Account]bool{}}
+}
 
 // WithSpare lets a new pool's small accounts go so much beyond its capacity together.
 func (p *Pool) WithSpare(spare int) *Pool {
@@ -117,10 +121,13 @@ func (p *Pool) allows(a Account, n int) bool {
 	held, free := p.held[a], p.capacity-p.used
 	fits := Fits(held, n, free) || p.spares(a, n)
 	if p.level > 0 {
-		fits = held+n <= p.level && (fits || n <= free+p.spare/2)
+		fits = held+n <= p.level && (fits || n <= free+p.lent())
 	}
 	if !fits && (p.leastRefused == 0 || held+n < p.leastRefused) {
 		p.leastRefused = held + n
+	}
+	if !fits && held > 0 {
+		p.wanting[a] = true
 	}
 	return fits
 }
@@ -225,6 +232,7 @@ func (r *Reservation) add(n int) {
 	p.used += n
 	if held := p.held[r.account] + n; held == 0 {
 		delete(p.held, r.account)
+		delete(p.wanting, r.account)
 	} else {
 		p.held[r.account] = held
 	}

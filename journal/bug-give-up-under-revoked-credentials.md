@@ -6,10 +6,11 @@ Their 60 later writes were shelved, the new key worked everywhere, and `status` 
 **The cause.** Only the call named its credentials. The give-up itself spread by crash vectors and by an era that outranks what it lost, and nobody judged those.
 
 **The fix.** Such an era names the account. A node whose own catalog works does not take it if it knows that to be revoked, and has its catalog begin an era too. That is a fork, so the nodes are counted, and the lone one sets its store aside.
-If the cut heals before that era, a replica of a catalog that works takes no give-up of itself from a vector or from another's report, and the node that took the word sets its store aside.
+If the cut heals before that era, a replica of a catalog that works takes no give-up of itself from a vector or from another's report. The node that took the word goes with its era, and is counted like any other.
+The first version had that node set its store aside at once, and remembered a word for ever. [An attack](attack-restores.md#a-third-attack) showed that this emptied healthy nodes.
 
 **What is left.** Nodes that have no working catalog of their own still obey. A rightful give-up by credentials that were revoked later looks the same to them.
 
-**The test.** `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority`.
+**The test.** `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` and `TestWhoTakesAnEraThatARevokedKeyHasBegun`.
 
 **The cost.** A field in an era and one in a heartbeat, in format 3. If a majority that was only cut off is given up, and those credentials are then revoked, the majority wins.

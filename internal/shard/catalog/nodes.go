@@ -16,7 +16,8 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool
 		fresh, reply.Resend = l.roll.hear(heartbeat)
-		if fresh && heartbeat.WantsEra && heartbeat.Version >= l.confirmsFrom {
+		// A node that is behind may have disowned an era of this very catalog.
+		if fresh && heartbeat.WantsEra && !slices.ContainsFunc(l.ahead.History().Eras, func(e *api.Era) bool { return e.First > heartbeat.Version }) {
 			l.beginEra(l.ahead)
 		}
 		if fresh && heartbeat.Moved != nil {

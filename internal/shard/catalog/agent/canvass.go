@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -212,7 +211,12 @@ func (a *agent) unbind() {
 
 // Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
 func (a *agent) Excuse(lost *wire.Lost) {
-	a.toldBy = quota.Account(lost.Account)
+	a.word = &wire.Lost{Account: lost.Account}
+	for _, m := range a.env.View().Shard(api.CatalogShard).GetMembers() {
+		if lost.Includes(m) {
+			a.word.Replicas = append(a.word.Replicas, m.Replica)
+		}
+	}
 	for _, node := range lost.Nodes {
 		a.excused[node] = true
 	}

@@ -48,6 +48,37 @@ func TestOnlyNodesThatHoldReplicasOutnumberASide(t *testing.T) {
 	}
 }
 
+// The view has no API keys, so every key counts as revoked.
+func TestWhoTakesAnEraThatARevokedKeyHasBegun(t *testing.T) {
+	const key = 9
+	whole := func(version uint64, eras ...*api.Era) *api.Delta {
+		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1, Replica: 1}, {Node: 2, Replica: 2}, {Node: 3, Replica: 3}}, Eras: eras}
+		return &api.Delta{Version: version, Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}, Shards: []*api.Shard{catalog}}
+	}
+	for name, c := range map[string]struct {
+		gaveUp     []api.NodeID
+		led, taken bool
+	}{
+		"a node whose catalog works":      {nil, true, false},
+		"one that once took another word": {[]api.NodeID{4}, true, false},
+		"one that has taken this word":    {[]api.NodeID{2, 3}, true, true},
+		"one that returns":                {nil, false, true},
+	} {
+		node := &teller{viewer: viewer{view: new(topology.View).Apply(whole(43))}}
+		a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { t.Errorf("%s sets its store aside", name) }}).(*agent)
+		if c.gaveUp != nil {
+			a.Excuse(&wire.Lost{Account: key, Nodes: c.gaveUp})
+		}
+		if c.led {
+			a.hear(&wire.Reply{})
+		}
+		era := whole(2<<32, &api.Era{Id: 7, After: 43, First: 2 << 32, GivenUpBy: key})
+		if a.hear(&wire.Reply{Result: &wire.Reply_Catalog{Catalog: &wire.CatalogReply{Delta: era}}}); (node.view.Version != 43) != c.taken {
+			t.Errorf("%s: taken is not %v", name, c.taken)
+		}
+	}
+}
+
 // The others had taken a change that only the log had, and lost power before their era began.
 func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
 	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}}}

@@ -6,6 +6,11 @@
 
 **The fix.** They are taken only from a replica with the same crash vector, and so of the same history.
 
-**The test.** `TestADamagedLogIsNotMendedFromAnAbandonedHistory`.
+That was not enough, as its test showed in a later CI run, and then in 5 seeds of 100. The hole can swallow the very restart by which the other disk is stale, and the vectors then became equal.
+So a disk that may be old lends only once all voters have answered, and none is whole and current. And a damaged replica that is current refuses a disk whose restart names another copy of it. 300 seeds then passed.
+
+**What is left,** by reading: every other disk has rebooted, the abandoned one has no restart that names the damaged replica, and it lends in the moment before it is found stale.
+
+**The test.** `TestARestartThatNamesAnotherCopyIsNoticed` and `TestADamagedLogIsNotMendedFromAnAbandonedHistory`.
 
 **The cost.** A hole is mended a round trip later.

@@ -55,6 +55,12 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
+// NamesAnotherCopy reports whether another's last restart names an incarnation of a replica that its disk has not lived through.
+func NamesAnotherCopy(replica api.ReplicaID, disk, other *wire.Lineage) bool {
+	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)
+	return then != nil && then.Number != givenUp && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
+}
+
 // Passed reports whether a log has gone past one of another's restarts without it, as no log of that history can have: it has committed
 // something else there, or is as up to date. That shows a stale disk which no restart names, as that of a replica which was made again later.
 func Passed(logged []*wire.Restart, commit, last Position, other *wire.Lineage) bool {

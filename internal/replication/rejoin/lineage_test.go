@@ -3,6 +3,7 @@ package rejoin
 import (
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -72,5 +73,15 @@ func TestWhichLogsHavePassedARestart(t *testing.T) {
 		if Passed(c.logged, c.commit, c.last, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != c.passed {
 			t.Errorf("%s: passed is not %v", name, c.passed)
 		}
+	}
+}
+
+func TestARestartThatNamesAnotherCopyIsNoticed(t *testing.T) {
+	other := &wire.Lineage{Restarts: []*wire.Restart{{Vector: []*wire.Incarnation{{Replica: 1, Number: 1, Nonce: 7}}}}}
+	names := func(replica api.ReplicaID, nonce uint64) bool {
+		return NamesAnotherCopy(replica, &wire.Lineage{Nonces: []uint64{nonce}, Harmless: true}, other)
+	}
+	if !names(1, 8) || names(1, 7) || names(2, 8) {
+		t.Error("it names the wrong disks")
 	}
 }

@@ -1,10 +1,12 @@
 package limits
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
@@ -85,6 +87,34 @@ func TestManyKeysThatHoardAreHeldToTheirSharesInOneRound(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each of the others has one write open at most, and asks again at once. So none hoards, and they take whatever is given back.
+func TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo(t *testing.T) {
+	const largestWrite, writes = CallBytes + (Copies+3)*400<<10, 100
+	pool := NewPool(memory.Requests(256 << 20))
+	var open []*quota.Reservation
+	next, refused := uint32(0), 0
+	for range writes {
+		for range 100 {
+			if write := new(pool.For(quota.OfKey(2 + next%100))); len(open) < 100 && write.Grow(largestWrite) {
+				open, next = append(open, write), next+1
+			}
+		}
+		write := pool.For(quota.OfKey(1))
+		if !write.Grow(largestWrite) {
+			refused++
+		}
+		write.Release()
+		pool.Tick()
+		open[0].Release()
+		open = open[1:]
+	}
+	var broken error
+	if refused > writes/10 {
+		broken = fmt.Errorf("%d of its %d writes are refused", refused, writes)
+	}
+	xfail.Known(t, "large writes beside many keys", broken)
 }
 
 // So it is when many application servers wait for one shard.

@@ -1,12 +1,14 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func (s *scenario) putBody(id string, at, bytes int) *call {
@@ -46,6 +48,26 @@ func TestLargeEntriesAreHeldBackBeforeTheirIndexLagsByTwoSeconds(t *testing.T) {
 		outcomes[w.code()]++
 	}
 	s.expect(len(outcomes) == 2 && outcomes[api.Error_OVERLOADED] > 0 && outcomes[ok] >= 100, "outcomes: %v", outcomes)
+}
+
+// An index shard that shares its node with many others of its kind gets only a few megabytes a second.
+func TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds(t *testing.T) {
+	s := begin(t)
+	documents := s.including(1)
+	ids, lag := s.neighbours("ann", 20), uint32(0)
+	s.trickle(func(step *shardtest.Step) bool { return answered(fetch)(step) && step.To == s.home("ann").ID }, 40*moment, 6*time.Second, func() {
+		for i, id := range ids {
+			s.putBody(id, i, 390_000)
+		}
+		ids, lag = nil, max(lag, documents.shard().Report().Index.GetLagMs())
+	})
+	last := documents.shard().Report().Index.LagMs
+	s.expect(last != nil && *last <= 2000, "the index has not caught up")
+	var broken error
+	if lag > 2000 {
+		broken = fmt.Errorf("the lag reached %d ms", lag)
+	}
+	xfail.Known(t, "a burst of large entries", broken)
 }
 
 func TestAWriterIsChargedForLargeEntriesUntilALiveIndexHasLoggedThem(t *testing.T) {

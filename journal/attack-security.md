@@ -60,6 +60,18 @@ Someone who wrote none of it attacked the later fixes of credentials, clients an
 
 The rule for later views, a refused write's wait for its probes, and the client's `Status` were only read, and nothing was found.
 
+## The fixes of memory and fairness
+
+Someone who wrote none of them looked above all for wrong answers, and found none.
+
+| Attack | Outcome |
+|---|---|
+| Work that waits for its share of a lane after a barrier or a latch, barriers that are dropped, and pages that take several turns | Read, and nothing found. Then 300 schedules ran with a patch that was not kept: it held a sixth of all such work back for up to 256 ms, and refused a tenth of the answers to forwarded writes for lack of room. None failed. |
+| Honest callers whose calls wait 5 s for a dead shard, in a model of one pool: nine mixes of 1 to 30 keys, for a minute each | A bystander was never refused. Connections were closed only in one mix, of eight very unequal keys, and there twice. That is [the known cost](bug-a-few-keys-take-everything.md). It was not run on real processes. |
+| The second start of a build with cgo, by reading | It could [loop for ever](bug-malloc-keeps-large-blocks.md). Fixed. |
+| 48 keys write large entries to ten indexes | **Broke:** [the lag passed 2 s](bug-burst-of-large-entries.md). Partly fixed. |
+| 100 keys write large records | **Broke:** [another key's were refused](bug-large-writes-beside-many-keys.md). Open. |
+
 ## Not attacked
 
 Bugs 10, 14, 18 and 46 only got their own scripts again, which pass. No attack ran for minutes, on more than three nodes, or from a client faster than Python.

@@ -14,4 +14,4 @@ With 10 indexes of 400 KB, or 31 of 120 KB, the lag stayed under 1.6 s on a busy
 **Cost.** A fetch for each batch with a large entry. Writes with large entries are refused while a live index shard catches up after an outage, and for up to 2 s when its log stops.
 
 **Tried again** with 48 writers, on a machine whose load of 90 to 200 left each node a fraction of a core. The lag reached 0.8 s with 30 indexes of 7.8 KB, 1.2 s with 30 of 120 KB, and 1.9 s with 10 of 390 KB, or 2.2 s under 48 keys.
-At loads of 190 to 490 the last two reached 2.2 to 4.3 s. The lag was reported. No quiet machine was to be had.
+At loads of 190 to 490 the last two reached 2.2 to 4.3 s. The lag was reported. No quiet machine was to be had. On a quieter one that showed [another bug](bug-burst-of-large-entries.md).

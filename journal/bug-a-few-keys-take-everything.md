@@ -21,7 +21,7 @@ An account that keeps a quarter more than its share for 2 s meanwhile loses its 
 **Tests.** `TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds`, `TestACallerThatHoardsLosesItsConnectionsOnceOthersAreRefused`, and two that nobody else is taken for a hoarder.
 
 **Cost.** An honest caller whose requests pile up, say for a dead shard, can lose its connections when the node has no room for others. Its writes that were open are then in doubt.
-An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed.
+An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed, and later two thirds: [that is open](bug-large-writes-beside-many-keys.md).
 
 ## Hoarders just under the limit
 
@@ -43,6 +43,6 @@ And the level took those who were refused to want no more. So the first of them 
 **Cause.** An overloaded lane spared an account only if it held far less memory than the others. But those who are being refused hold none. And beyond a backlog that one account could make, it spared nobody.
 
 **Fix.** It also spares an account that sends far less than the others, or has fewer than 16 requests open there and no large ones (`admission/accounts.go`). Then 2 of 85 were refused for that reason, in one run on a starved machine.
-A node whose engine has stalled, or whose log is 64 MB behind, still refuses everybody's writes.
+A node whose engine has stalled, or whose log is 64 MB behind, still refuses everybody's writes. In six runs of large entries on a quieter machine, none of another key's 2,170 puts was refused, and their p99 was 0.3 to 0.65 s.
 
 **Tests.** `TestALaneThatManyAccountsOverloadServesOneWithFewRequests`, `TestAFloodThatFillsALaneLeavesRoomForAQuietAccount`.

@@ -164,6 +164,17 @@ A fifth reader, who had made none of them, took those of credentials, joint grou
 | `TestAShardOutlivesAZoneInTheMiddleOfAMove` | Stricter: five steps, a leader's move too, every shard, and 2 s. It fails without joint groups. As before, it takes a leader's report for service, which one that cannot commit also gives. |
 | `TestAnEmptiedReplicaSupersedesNobody` | Stricter, by reading: the same history, no expected failure, and service afterwards. Its copy with a clock that was ahead fails as expected. |
 
+Another reader, who had made none of them, took those of memory and of disks, by reading.
+
+| Test | Verdict |
+|---|---|
+| `test/hostile` | Stricter: two more attacks, under the same assertions. |
+| The plants `no-latch`, `shared-page-too-old`, `token-lost-in-refill` and `nested-change-skips-index` | The same bugs, to be caught by the same checks. |
+| `shardtest`'s `Busy` and `Kept`, and the simulation's `Postpone` | Only added to. But the simulation holds shared work back for a few milliseconds at most, and `shardtest` never drops a barrier. |
+| `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead` | Stricter: the same history, and four reads where it expected one to fail. Deletes have an expected failure of their own. |
+| `ReadBeside` in `sim/watch.go`, and the lock in `power_test.go` | As strict. One only passes a call on, and the other does nothing unless a test holds it. |
+| A standstill's `ReadReply.Lsn` | Nothing but the simulation reads it. The bound covers every undecided entry, so the check for stale reads **cannot see** one that ignores those. It does see a deposed leader, since a later term's LSNs begin beyond it. The true LSN would fail right answers, and the plant `standstill-ignores-undecided` has a test of its own. |
+
 ### The other runs of this round
 
 | What | Commit | Result |

@@ -14,7 +14,7 @@ import (
 const (
 	// An index shard whose checkpoint has stood still for so long is out of service, and is not waited for until that moves.
 	stalledAfter = 2 * time.Second
-	// Lag ends only once an index shard has everything, so it is never left more to fetch than takes a few round trips.
+	// Lag ends only once an index shard has everything, so a source's indexes are never left more to fetch than takes a few round trips.
 	maxUnloggedBytes = 4 * maxBytesRead
 )
 
@@ -44,6 +44,27 @@ type unlogged struct {
 	bytes   int
 	movedAt time.Duration // when its checkpoint last rose
 	stalled bool
+}
+
+func largeBytesOf(c *wire.Commit) (bytes int) {
+	for _, e := range c.Mutations {
+		if e.Large() {
+			bytes += len(e.Fields)
+		}
+	}
+	return bytes
+}
+
+// countLarge counts an attempt's large entries for as long as it is charged. It begins before the commit, or a burst would
+// all be let in. And it is one count for all indexes, since those share their nodes' time.
+func (l *leader) countLarge(w *write) {
+	if bytes, release := largeBytesOf(w.commit), w.release; bytes > 0 {
+		l.largeBytes += bytes
+		w.release = func() {
+			l.largeBytes -= bytes
+			release()
+		}
+	}
 }
 
 // followLarge takes the mutations of a change that has just been applied, and calls release once no index shard is waited for.

@@ -21,6 +21,8 @@ type leader struct {
 
 	// Each key's writes in order of arrival. The first holds the latch.
 	latches map[string][]*write
+	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
+	largeBytes int
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64

@@ -37,6 +37,9 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 			backlog = max(backlog, behind)
 		}
 	}
+	if bytes := largeBytesOf(c); bytes > 0 && l.largeBytes > 0 && l.largeBytes+bytes > maxUnloggedBytes {
+		backlog = refuseAll
+	}
 	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
 		return 0, shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
 	}

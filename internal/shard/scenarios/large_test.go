@@ -50,24 +50,48 @@ func TestLargeEntriesAreHeldBackBeforeTheirIndexLagsByTwoSeconds(t *testing.T) {
 	s.expect(len(outcomes) == 2 && outcomes[api.Error_OVERLOADED] > 0 && outcomes[ok] >= 100, "outcomes: %v", outcomes)
 }
 
-// An index shard that shares its node with many others of its kind gets only a few megabytes a second.
-func TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds(t *testing.T) {
+// lagOfABurst sends 20 large entries at once to an index shard that gets one fetch in each interval, as one among many on a busy node does.
+func lagOfABurst(t *testing.T, interval time.Duration) (broken error) {
 	s := begin(t)
 	documents := s.including(1)
-	ids, lag := s.neighbours("ann", 20), uint32(0)
-	s.trickle(func(step *shardtest.Step) bool { return answered(fetch)(step) && step.To == s.home("ann").ID }, 40*moment, 6*time.Second, func() {
+	ids := s.neighbours("ann", 20)
+	s.trickle(func(step *shardtest.Step) bool { return answered(fetch)(step) && step.To == s.home("ann").ID }, interval, 6*time.Second, func() {
 		for i, id := range ids {
 			s.putBody(id, i, 390_000)
 		}
-		ids, lag = nil, max(lag, documents.shard().Report().Index.GetLagMs())
+		ids = nil
+		if lag := documents.shard().Report().Index.GetLagMs(); lag > 2000 {
+			broken = fmt.Errorf("the lag reached %d ms", lag)
+		}
 	})
-	last := documents.shard().Report().Index.LagMs
-	s.expect(last != nil && *last <= 2000, "the index has not caught up")
-	var broken error
-	if lag > 2000 {
-		broken = fmt.Errorf("the lag reached %d ms", lag)
+	s.putBody("ann", 0, 390_000).succeeds()
+	return broken
+}
+
+func TestABurstOfLargeEntriesIsCountedBeforeItCommits(t *testing.T) {
+	if err := lagOfABurst(t, 20*moment); err != nil {
+		t.Error(err)
 	}
-	xfail.Known(t, "a burst of large entries", broken)
+}
+
+// What is let in is bounded in bytes, whatever the index can take in that time.
+func TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds(t *testing.T) {
+	xfail.Known(t, "a burst of large entries", lagOfABurst(t, 40*moment))
+}
+
+func TestTheLargeEntriesOfAllIndexesCountTogether(t *testing.T) {
+	s := begin(t)
+	s.including(10)
+	held := s.Hold(commits(s.home("ann")))
+	ids := s.neighbours("ann", 3)
+	first, second, small := s.putBody(ids[0], 1, 390_000), s.putBody(ids[1], 2, 390_000), s.putBody(ids[2], 3, 100)
+	s.Run(moment)
+	held.Release()
+	first.succeeds()
+	small.succeeds()
+	s.expect(second.code() == api.Error_OVERLOADED, "a second write of 4 MB of entries gets %v", second.code())
+	s.Run(time.Second)
+	s.putBody(ids[1], 2, 390_000).succeeds()
 }
 
 func TestAWriterIsChargedForLargeEntriesUntilALiveIndexHasLoggedThem(t *testing.T) {

@@ -86,3 +86,24 @@ It began at `f66fd26`, and asked first whether the newest fixes do harm where no
 | A revoked certificate was used at a node that was cut off. The majority set its stores aside, and 25 of 30 writes were denied. | 1 of 1 | Its holder had once given a node up, so each took the word for its own. |
 
 All three came of [the fix for give-ups under revoked credentials](bug-give-up-under-revoked-credentials.md), and ran on real processes.
+The attacker sketched the mending. With it each of the three passed, and so did the first attack with a revoked key and with an old disk. Nobody else has attacked that.
+
+Two more were staged in the simulation.
+- **Only a shard was restored.** The drained machine of [the abandoned history](bug-intact-replica-of-an-abandoned-history.md) returned while the catalog was slow, and restarts of the leader followed.
+  In 11 seeds of 190 it was elected, gave a stale proof, or left the shard short of replicas. The first sketch had a current disk refuse another whose restart it had passed.
+  That stranded an intact voter with no restore at all, in 4 seeds of 4: a restart was committed two terms late, as in figure 8 of the Raft paper, and the leader in between had a later entry.
+  The second counts only what a current disk has committed. Of 100 seeds, 5 elected the abandoned replica without it, and none with it.
+- **The same late restart, if that leader has rebooted.** Its intact replica is [taken for stale](bug-later-backup-that-no-restart-names.md), shelved and rebuilt, in 4 seeds of 4.
+  It takes a power cut, and then two leaders that each fail within a round trip of an entry. Nothing is lost, since the other has applied all that this one had committed. It is not fixed.
+
+**What held.**
+- 1,020 random seeds with no restore, on three to seven machines: power cuts, drains, changes of the number of replicas, kills, pauses and cuts. Some of the last 700, which had both sketches, also gave a node up and let it return.
+  No replica was shelved but on such a node, no operator was needed, and eras stayed few. On seven machines, shards that rebooted during a drain waited for no dead node that had no part in them.
+- A rightful give-up of a majority whose cut healed at once, in 3 runs, and a node that returned after the key of its give-up was revoked, in one.
+
+Incarnations that are numbered by the clock, `Deleted`, and the binding that runs out were read, and met only those seeds. The search for a backup's original was not attacked.
+
+| Changed test | Verdict |
+|---|---|
+| `TestAShardOutlivesAZoneInTheMiddleOfAMove` | Accepted. It keeps its checks, and now also restarts the leader and demands a commit. It demands that only of the shard that it follows. |
+| `spring` in `test/durability` | Accepted, by reading. A first wait without any acknowledged write now fails, where it was given a second. |

@@ -4,8 +4,8 @@
 
 **The cause.** A restart names the incarnations that the shard went on from. This replica's node had answered in its place, so none named it, and it passed for a plain old copy.
 
-**The fix.** A disk is also stale if its log has passed a restart without it: it has committed something else there, or is as up to date. No log of that history can be either. A deposed leader's uncommitted tail is neither.
+**The fix.** A disk is also stale if its log has passed a restart without it: it has committed something else there, or is as up to date. No log of that history can have done the first. A deposed leader's uncommitted tail is as up to date only if the restart was committed two terms late.
 
 **The test.** `TestALaterBackupOfAReplicaThatNoRestartNamesIsStale` and `TestWhichLogsHavePassedARestart`.
 
-**The cost.** A restart has its term, in format 3.
+**The cost.** A restart has its term, in format 3. If such a deposed leader has rebooted, its intact replica is [shelved and rebuilt](attack-restores.md#a-third-attack).

@@ -8,4 +8,4 @@
 
 **The test.** `TestALaterBackupOfAReplicaThatNoRestartNamesIsStale` and `TestWhichLogsHavePassedARestart`.
 
-**The cost.** A restart has its term, in format 3. If such a deposed leader has rebooted, its intact replica is [shelved and rebuilt](attack-restores.md#a-third-attack).
+**The cost.** A restart has its term, in format 3. [An attack](attack-restores.md#a-third-attack) had such a deposed leader's intact replica shelved and rebuilt. So the tail now counts only of a rebooted disk that the last restart does not name (`TestADeposedLeaderHasNotPassedARestartThatCommittedLate`). That one may still be rebuilt without need.

@@ -11,7 +11,11 @@ import (
 // rebootBesideLost follows an act that has lost a machine for good. Once that has been absent for long,
 // any others may reboot in turn, and need no operator. If they reboot together, the operator may act only for a shard of which they are a majority.
 func (w *world) rebootBesideLost() bool {
-	w.sleep(cmp.Or(w.absentAfter, shard.DefaultAbsentAfter))
+	pace := time.Duration(100) // Leaders time an absence by their own clocks, and one may be slow.
+	for _, p := range w.processes() {
+		pace = min(pace, 100+p.drift)
+	}
+	w.sleep(cmp.Or(w.absentAfter, shard.DefaultAbsentAfter) * 100 / pace)
 	w.rest()
 	w.stats.RebootsBesideLost++
 	together := w.chance(30)

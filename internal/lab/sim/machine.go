@@ -32,9 +32,9 @@ type machine struct {
 	*world
 	number  int
 	disk    *disk
-	backup  *disk    // an old copy, or nil
-	process *process // nil while it is down, or joining
-	links   [maxMachines]link
+	backup  *disk                 // an old copy, or nil
+	process *process              // nil while it is down, or joining
+	links   [maxMachines + 2]link // A directed test may have more machines than a schedule.
 	// marker is lost with the power.
 	marker *marker.Marker
 	// twin, unless nil, is a hung machine of the same name: see cloneAndWake.

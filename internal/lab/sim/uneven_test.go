@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -195,4 +197,122 @@ func TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews(t *testing.T) {
 		stopped = errors.New("the catalog has no leader")
 	}
 	xfail.Known(t, "a catalog whose replicas are all empty does not go on", stopped)
+}
+
+// The same where the catalog begins no era, since only one of its machines is restored. The returning machine's
+// view still lists its replica, and the catalog is slow to say otherwise.
+func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T) {
+	for seed, staged := uint64(0), 0; staged < 3; seed++ {
+		w, load := worldWithTables(t, seed, 8)
+		inCatalog := func(m *machine) bool { return slices.Contains(w.holders(api.CatalogShard), m) }
+		var id api.ShardID
+		for _, s := range w.view.Shards() {
+			if s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), inCatalog) {
+				id = s.Id
+			}
+		}
+		if id == 0 {
+			continue
+		}
+		moveOff := func(m *machine) *machine {
+			before := w.holders(id)
+			w.drain(m, time.Hour)
+			w.await("the move", func() bool { return !w.view.Holders()[m.disk.node] })
+			return w.holders(id)[max(slices.IndexFunc(w.holders(id), func(m *machine) bool { return !slices.Contains(before, m) }), 0)]
+		}
+		first, monday := w.holders(id), w.copyDisks(w.machines)
+		late := moveOff(first[2])
+		for range 6 {
+			w.restartLeader(id)
+			w.sleep(2 * time.Second)
+		}
+		late.crash(false)
+		keeper := moveOff(late)
+		if inCatalog(first[0]) || inCatalog(first[1]) || slices.Contains(first, late) {
+			continue // Placement has gone another way.
+		}
+		staged++
+		maps.DeleteFunc(monday, func(m *machine, _ *disk) bool { return m == late || inCatalog(m) && m != keeper })
+		catalog := w.holders(api.CatalogShard)
+		w.sleep(time.Second)
+		w.putBack(monday)
+		for _, truth := range w.truths {
+			truth.witnessed = 0
+		}
+		w.bootAll(monday)
+		w.sleep(10 * time.Second)
+		load.startClients()
+		w.sleep(3 * time.Second)
+		for _, m := range catalog {
+			m.freeze(3 * time.Second)
+		}
+		late.replaying = true
+		late.boot()
+		returned := late.process
+		for range 8 {
+			w.sleep(w.upTo(300 * time.Millisecond))
+			w.restartLeader(id)
+		}
+		w.sleep(4 * time.Second)
+		load.stopped = true
+		if w.settle("beside the intact machine") && slices.Contains(slices.Collect(maps.Values(w.truths[id].leaders)), returned) {
+			w.fail("the abandoned replica was elected")
+		}
+	}
+}
+
+// lastTerm returns the term of the last entry that a machine has logged for a shard.
+func (m *machine) lastTerm(id api.ShardID) api.Term {
+	for _, l := range m.process.logs.Logs()[1:] {
+		meta := &wire.ReplicaMeta{}
+		if wire.MustDecode(meta, l.Meta()); meta.Shard == id {
+			term, err := l.Term(l.LastIndex())
+			mustDo(err)
+			return api.Term(term)
+		}
+	}
+	return 0
+}
+
+// Nothing is restored. A restart is logged in one term and committed two terms later, as in figure 8 of the Raft paper.
+// The leader of the term between lacks it, and has a later entry. It must still take the others' vector.
+func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
+	for seed := range uint64(4) {
+		reboots := seed >= 2
+		w, _ := worldWithTables(t, seed, 3)
+		id, _, _ := w.baseShardWith()
+		terms := len(w.truths[id].leaders)
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		if !w.await("a leader", func() bool { return len(w.truths[id].leaders) > terms }) {
+			return
+		}
+		first := w.truths[id].leader().machine
+		term, others := first.lastTerm(id), w.othersThan(first)
+		second, third := others[0], others[1]
+		second.crash(false)
+		third.crash(false)
+		w.sleep(50 * time.Millisecond)
+		first.crash(false)
+		second.boot()
+		third.boot()
+		leads := func(m *machine) bool { return m.process != nil && m.lastTerm(id) > term }
+		if w.await("another leader", func() bool { return leads(second) || leads(third) }); !leads(second) {
+			second, third = third, second
+		}
+		third.crash(false)
+		w.sleep(50 * time.Millisecond)
+		second.crash(reboots)
+		first.boot()
+		third.boot()
+		if w.sleep(shard.DefaultAbsentAfter + 3*time.Second); !reboots {
+			third.reboot() // The vectors then differ.
+			w.sleep(3 * time.Second)
+		}
+		second.boot()
+		if w.settle("with all three") && second.hasShelved(id) {
+			w.fail("an intact replica was shelved")
+		}
+	}
 }

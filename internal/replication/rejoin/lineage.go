@@ -55,6 +55,12 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
+// Names reports whether another's last restart names an incarnation that a replica's disk has lived through.
+func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
+	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)
+	return then != nil && slices.Contains(disk.Nonces, then.Nonce)
+}
+
 // NamesAnotherCopy reports whether another's last restart names an incarnation of a replica that its disk has not lived through.
 func NamesAnotherCopy(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)

@@ -9,6 +9,8 @@
 That was not enough, as its test showed in a later CI run, and then in 5 seeds of 100. The hole can swallow the very restart by which the other disk is stale, and the vectors then became equal.
 So a disk that may be old lends only once all voters have answered, and none is whole and current. And a damaged replica that is current refuses a disk whose restart names another copy of it. 300 seeds then passed.
 
+That rule at first kept two rebooted logs from mending each other beside a current replica that was behind, in 11 staged seeds of 40. A log that ends before the hole now counts as no lender (`TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind`).
+
 **What is left,** by reading: every other disk has rebooted, the abandoned one has no restart that names the damaged replica, and it lends in the moment before it is found stale.
 
 **The test.** `TestARestartThatNamesAnotherCopyIsNoticed` and `TestADamagedLogIsNotMendedFromAnAbandonedHistory`.

@@ -268,6 +268,17 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 | `b6aec825` | 35104, 35105, 35209 | It gave up a damaged node too, which had lost nothing, and was refused. On the directories of two of these, giving up the emptied node alone healed the cluster. |
 | `7e1db332` | Those, but for 35105 | passed, with both mended. A seed does not fix every target. |
 
+### The whole, after the second batch of fixes
+
+| Commit | What ran | Result |
+|---|---|---|
+| `6a788ed` | `test`, `test/process` and `test/durability`, at a load of 500 | **Failed:** `TestADiskOlderThanAllOthersRejoins` and `TestADropWaitsForAShardThatIsCutOff`. They fit [slow elections](bug-slow-elections.md) and a client's `Status` at a node that is cut off, which were mended afterwards. A check of the documents found a test that had been deleted by mistake. |
+| `87e30477` | CI, in a fresh clone | **Failed:** two tests of hoarding keys, and [a log that was mended from an abandoned history](bug-mended-from-an-abandoned-history.md). All three were faults of the system, and the tests are unchanged. |
+| `84a66b31` | Every reproduction | 120 of 121 passed, with those of bugs 52 and 60. `late_snapshot_answer_crashes_the_follower` cannot be staged since its fix. |
+| `84a66b31` | 8,000 schedules from seed 3,000,000 | One **failed,** 3004986, by the test's error: it timed an absence by true time, and the leader's clock was slow. It passes with that mended. |
+
+`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It is unchanged.
+
 ### What the round cost in speed
 
 `ledgerline bench steady --rate R --duration 15s` on an idle machine of 32 cores, three runs of each commit in turn. These are medians, with their ranges. No answer was wrong.
@@ -280,6 +291,17 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 | 50,000 | `cad6634` | 181 (181–183) | 5.1 (4.5–5.5) | 23 (20–29) |
 
 So a call takes about 2% more CPU, and any change of latency is within the noise. At 50,000, two runs of the old code and one of the new broke a limit of latency.
+
+The same after the second batch of fixes:
+
+| Rate | Commit | CPU, µs a call | Login p99, ms | Write p99, ms |
+|--:|---|--:|--:|--:|
+| 12,000 | `9fffcf1` | 416 (404–451) | 1.5 (1.5–2.5) | 11.2 (10.9–14.5) |
+| 12,000 | `aa62e78f` | 442 (425–442) | 1.7 (1.7–1.7) | 12.2 (11.8–12.3) |
+| 50,000 | `9fffcf1` | 175 (174–188) | 3.9 (3.8–6.2) | 19 (18–27) |
+| 50,000 | `aa62e78f` | 183 (182–184) | 4.8 (4.5–5.1) | 23 (22–23) |
+
+The old code's first run was disturbed by its host, and is the top of each range. By the other two, a call now takes 5 to 8% more CPU, and the tails are a tenth to a quarter longer.
 
 ## The check of `067629a`
 

@@ -2,10 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // abandon has every machine reboot some times, and then sets all back. It returns their disks from before and after the reboots.
@@ -284,4 +290,63 @@ func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
 		}
 		w.serves("with it")
 	}
+}
+
+// Nothing is restored. Two machines lose power while the third is behind, and each loses other entries.
+// The one current replica has nothing to lend, and must not keep the two from mending each other.
+func TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind(t *testing.T) {
+	for seed := range uint64(12) {
+		w, load := worldWithTables(t, seed, 3)
+		pair := w.machines[:2]
+		w.machines[2].crash(false)
+		load.startClients()
+		w.sleep(time.Second)
+		for _, m := range pair {
+			must(m.process.logs.Sync())
+			m.crash(true)
+		}
+		load.stopped = true
+		for i := range 40 {
+			damaged, images := pair[i%2], map[*machine]*disk{}
+			for _, m := range w.machines {
+				images[m] = m.image()
+			}
+			if damaged.flipLogBit(images[damaged]); w.canMend(images) && w.keepEveryEntry(images[pair[0]], images[pair[1]]) {
+				w.mendable, damaged.disk.files = true, images[damaged].files
+			}
+		}
+		for _, m := range w.machines {
+			m.boot()
+		}
+		w.sleep(9 * time.Second)
+		for _, r := range w.reports() {
+			if len(r.WaitingFor) > 0 {
+				w.fail("shard %d waits for nodes %v", r.Shard, r.WaitingFor)
+			}
+		}
+	}
+}
+
+// keepEveryEntry reports whether each entry that one of the disks has lost is on another. canMend looks only at a log's first hole.
+func (w *world) keepEveryEntry(disks ...*disk) bool {
+	byShard := map[api.ShardID][]*raftlog.Log{}
+	for _, d := range disks {
+		for _, l := range w.openLogs(&disk{files: d.files.CrashClone(vfs.CrashCloneCfg{})}).Logs()[1:] {
+			meta := &wire.ReplicaMeta{}
+			wire.MustDecode(meta, l.Meta())
+			byShard[meta.Shard] = append(byShard[meta.Shard], l)
+		}
+	}
+	for _, logs := range byShard {
+		for _, l := range logs {
+			end, term := l.End()
+			for i := l.LastIndex() + 1; i <= end; i++ {
+				hole := raftlog.Hole{First: i, Last: i, Anchor: end, AnchorTerm: term}
+				if !slices.ContainsFunc(logs, func(other *raftlog.Log) bool { return len(other.Lend(hole, 1)) == 1 }) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }

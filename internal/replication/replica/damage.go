@@ -143,7 +143,7 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	}
 	r.flush() // If Raft has taken other entries, the hole is gone.
 	current, holed := r.log.Hole()
-	fillsHole := holed && current == hole && r.meta.Damaged && r.rejoin.MayMendFrom(r.facts(), from)
+	fillsHole := holed && current == hole && r.meta.Damaged && r.rejoin.MayMendFrom(r.facts(), from, hole.First)
 	isTail := !holed && r.rejoin.Phase() == rejoin.Recovering && r.lastEntry() == rejoin.Position{Term: m.Anchor.GetTerm(), Index: m.First - 1} && hole.Anchor < m.First
 	if !fillsHole && !isTail && m.Lender == 0 {
 		return

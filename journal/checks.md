@@ -21,6 +21,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `2c1e1d71` | 270202 | 8, then stopped | 248,898 | **failed**: that second run. It had under 4 cores for ten plans at a time, which need a core or two each. 5 did not heal or serve in time. No answer was wrong. |
 | `2c1e1d71` | 270202 | 8, then stopped | 476,937 | **failed** again, in five parts of about 2 cores each, at a load of 800 to 990. None of the 8 healed in time. No answer was wrong. Given less CPU still, neither this commit nor `a8517e6` could make the tables, so that comparison showed nothing. |
 | `6767fbea` | 270202 | 33 | 1,863,486 | held, by the unchanged check, once other work had been cut back and the run had a larger share of the CPU. The load was still 120 to 600. |
+| `3172be7f` | 270203 | 33 | 1,710,597 | held, by the unchanged check, at a load of about 20 when it began and ended. Its runner ran short simulations beside it, on up to 6 cores. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -74,6 +75,14 @@ These ran at `b3fbdee`, once each unless a count is given.
 | 220 schedules that panic if Raft could silently drop a change of the group, or a write skips over 1,024 terms; 8 simulated drains after a power cut | passed. A further run was cut off by its time limit, with no failure. |
 
 About one term in a thousand that owes a restart begins during a hand-over, when Raft refuses it. By reading, commands then go just ahead of it if the hand-over fails. No harm was seen.
+
+The last fixes of all were attacked at `3172be7f`, in the simulation or by reading.
+
+| Fix | Result |
+|---|---|
+| `MayMendFrom`: two logs are damaged in a loss of power, and the third replica is current but behind | **failed** in 11 seeds of 40, by [that fix](bug-mended-from-an-abandoned-history.md). The third counted as the better lender and had nothing to lend, so the shard waited. All 40 pass if a log that ends before the hole counts as no lender. |
+| The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
+| `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
 
 ### Changed tests
 
@@ -174,6 +183,14 @@ Another reader, who had made none of them, took those of memory and of disks, by
 | `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead` | Stricter: the same history, and four reads where it expected one to fail. Deletes have an expected failure of their own. |
 | `ReadBeside` in `sim/watch.go`, and the lock in `power_test.go` | As strict. One only passes a call on, and the other does nothing unless a test holds it. |
 | A standstill's `ReadReply.Lsn` | Nothing but the simulation reads it. The bound covers every undecided entry, so the check for stale reads **cannot see** one that ignores those. It does see a deposed leader, since a later term's LSNs begin beyond it. The true LSN would fail right answers, and the plant `standstill-ignores-undecided` has a test of its own. |
+
+A last reader, who had made none of them, took these.
+
+| Test | Verdict |
+|---|---|
+| `rebootBesideLost` | Its **timing** changed after seed 3004986 failed at `84a66b31`. The test was wrong to time an absence by true time: the leader's clock ran at 75%, and had counted 9.7 s of 13. That seed passes there with the test's change alone. It is the same where no clock is slow. It waits a third longer where any is, even one that leads nothing, and no check changed. So the promised ten seconds are those of the nodes' clocks. |
+| `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored`, `TestADeposedLeaderHasNotPassedARestartThatCommittedLate` | Only added. Each fails at two seeds without the fix, and passes with it. |
+| The wider `links` of a machine | As strict, by reading. Schedules still have six machines at most. |
 
 ### The other runs of this round
 

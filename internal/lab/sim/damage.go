@@ -47,36 +47,36 @@ func (w *world) strikeLater(age time.Duration, harm func(*disk)) {
 	w.faultsUntil = max(w.faultsUntil, w.now+age)
 }
 
-func (w *world) damageLog() {
-	w.strikeLater(w.upTo(4*time.Second), func(d *disk) {
-		names, _ := d.files.List("log")
-		if len(names) == 0 {
-			return // It has yet to join.
-		}
-		slices.Sort(names)
-		name := "log/" + oneOf(w.schedule, oneOf(w.schedule, names...), names[len(names)-1])
-		content := readFile(d.files, name)
-		switch how := w.rand.IntN(10); {
-		case how == 0:
-			w.note("%s loses its whole log", w.suspect)
-			mustDo(d.files.RemoveAll("log"))
-		case how == 1 || len(content) == 0:
-			w.note("%s loses %s", w.suspect, name)
-			mustDo(d.files.Remove(name))
-		case how <= 3:
-			w.note("%s of %s is cut short", name, w.suspect)
-			writeFile(d.files, name, content[:w.usedOffset(content)])
-		case how <= 5:
-			w.note("%s of %s loses a sector", name, w.suspect)
-			at := w.usedOffset(content) / sectorBytes * sectorBytes
-			clear(content[at:min(at+sectorBytes, len(content))])
-			writeFile(d.files, name, content)
-		default:
-			w.suspect.flipLogBit(d)
-		}
-		syncDir(d.files, "/")
-		syncDir(d.files, "log")
-	})
+func (w *world) damageLog() { w.strikeLater(w.upTo(4*time.Second), w.harmLog) }
+
+func (w *world) harmLog(d *disk) {
+	names, _ := d.files.List("log")
+	if len(names) == 0 {
+		return // It has yet to join.
+	}
+	slices.Sort(names)
+	name := "log/" + oneOf(w.schedule, oneOf(w.schedule, names...), names[len(names)-1])
+	content := readFile(d.files, name)
+	switch how := w.rand.IntN(10); {
+	case how == 0:
+		w.note("%s loses its whole log", w.suspect)
+		mustDo(d.files.RemoveAll("log"))
+	case how == 1 || len(content) == 0:
+		w.note("%s loses %s", w.suspect, name)
+		mustDo(d.files.Remove(name))
+	case how <= 3:
+		w.note("%s of %s is cut short", name, w.suspect)
+		writeFile(d.files, name, content[:w.usedOffset(content)])
+	case how <= 5:
+		w.note("%s of %s loses a sector", name, w.suspect)
+		at := w.usedOffset(content) / sectorBytes * sectorBytes
+		clear(content[at:min(at+sectorBytes, len(content))])
+		writeFile(d.files, name, content)
+	default:
+		w.suspect.flipLogBit(d)
+	}
+	syncDir(d.files, "/")
+	syncDir(d.files, "log")
 }
 
 // damageRunningLog often leaves the process running, to meet the damage when a follower needs those entries or their segment goes.
@@ -258,17 +258,19 @@ func (w *world) damageEngine() {
 		shard := oneOf(w.schedule, w.view.Shards()...).Id
 		p.do(func() { p.host.Rebuild(shard, "a fault") })
 	}
-	w.strikeLater(time.Second+w.upTo(3*time.Second), func(d *disk) {
-		spaces := d.engine.Spaces()
-		if len(spaces) == 0 || w.chance(70) {
-			w.note("the engine of %s goes back", m)
-			d.engine.GoBack(w.rand)
-			return
-		}
-		w.note("the engine of %s loses a space", m)
-		d.engine.Drop(oneOf(w.schedule, spaces...))
-		d.engine.Flush()
-	})
+	w.strikeLater(time.Second+w.upTo(3*time.Second), w.harmEngine)
+}
+
+func (w *world) harmEngine(d *disk) {
+	spaces := d.engine.Spaces()
+	if len(spaces) == 0 || w.chance(70) {
+		w.note("the engine of %s goes back", w.suspect)
+		d.engine.GoBack(w.rand)
+		return
+	}
+	w.note("the engine of %s loses a space", w.suspect)
+	d.engine.Drop(oneOf(w.schedule, spaces...))
+	d.engine.Flush()
 }
 
 // mixAges makes what a copy of a running node's directory can be, and worse.

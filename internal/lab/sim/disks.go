@@ -81,9 +81,7 @@ func (w *world) othersThan(m *machine) []*machine {
 
 func (m *machine) copyDisk() *disk {
 	m.note("the disk of %s is copied", m)
-	copied := m.image()
-	copied.applied = m.applied()
-	return copied
+	return m.image()
 }
 
 func (m *machine) setBack(old *disk) {

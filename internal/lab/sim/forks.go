@@ -157,7 +157,7 @@ func (w *world) giveUpWhole(m *machine) bool {
 	for _, s := range held.Shards() {
 		for _, member := range s.Members {
 			if member.Node == m.disk.node {
-				w.writtenOff = append(w.writtenOff, member.Replica)
+				w.writeOff(member.Replica)
 			}
 		}
 	}
@@ -201,33 +201,23 @@ func (w *world) putBack(backups map[*machine]*disk) {
 	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })
 	w.note("%v are restored from their backups", machines)
 	w.stats.Restores++
-	witnessed, newest := map[api.ShardID]uint64{}, &topology.View{}
-	for _, m := range w.machines {
-		applied := m.applied()
-		if backups[m] != nil {
-			m.crash(true)
-			m.disk, applied = backups[m], backups[m].applied
-		}
-		if m.astray || m.disk.view == nil {
-			continue
-		}
-		if view := new(topology.View).Apply(m.disk.view); view.Version > newest.Version {
-			newest = view
-		}
-		for id, commands := range applied {
-			witnessed[id] = max(witnessed[id], commands)
-		}
+	for _, m := range machines {
+		m.crash(true)
+		m.marker.Forget() // Its process may have been down already.
+		m.disk, m.rebooted = backups[m], append(m.rebooted, backups[m].node)
 	}
-	before := w.view
-	w.forgetTruths(func(s *api.Shard) bool {
-		// One that has been dropped since the backups comes back with them.
-		return s == nil || s.Id != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(newest.Shard(s.Id), machines) || s.Version > oldest(backups))
+	before, left := w.view, w.survey(&wire.Lost{})
+	maps.DeleteFunc(w.writtenOff, func(replica api.ReplicaID, _ uint64) bool { return !left.givenUp[replica] })
+	w.forgetShards(func(id api.ShardID) bool {
+		s := before.Shard(id)
+		if s == nil { // One that has been dropped since comes back with a backup that lists it.
+			return slices.ContainsFunc(machines, func(m *machine) bool { return new(topology.View).Apply(m.disk.view).Shard(id) != nil })
+		}
+		return id != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(left.view.Shard(id), machines) || s.Version > oldest(backups))
 	})
-	for _, id := range slices.Sorted(maps.Keys(witnessed)) {
-		w.truths[id].witnessed = witnessed[id]
-	}
+	w.holdTo(left)
 	if w.mayLoseWrites(before.Shard(api.CatalogShard), machines) || before.Shard(api.CatalogShard).Version > oldest(backups) {
-		w.view, w.altered = newest, 0
+		w.view, w.altered = left.view, 0
 	}
 }
 
@@ -238,21 +228,6 @@ func oldest(backups map[*machine]*disk) uint64 {
 		versions = append(versions, d.view.GetVersion())
 	}
 	return slices.Min(versions)
-}
-
-// applied returns how many commands the machine's replicas have applied, of those that its view lists and has not given up.
-func (m *machine) applied() map[api.ShardID]uint64 {
-	applied := map[api.ShardID]uint64{}
-	if p := m.process; p != nil {
-		for id, r := range p.replicas {
-			if slices.ContainsFunc(p.host.View().Shard(id).GetMembers(), func(member *api.Member) bool {
-				return member.Node == p.node && !member.GivenUp && !slices.Contains(m.writtenOff, member.Replica) && m.disk.used[member.Replica]
-			}) {
-				applied[id] = r.commands
-			}
-		}
-	}
-	return applied
 }
 
 // strays reports whether what a process applies may be of a history that the others have left.

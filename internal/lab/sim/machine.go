@@ -71,8 +71,6 @@ type disk struct {
 	hasLog bool
 	// used holds the replicas that have applied an entry here.
 	used map[api.ReplicaID]bool
-	// applied holds, for a copy, how many commands of each shard the original had applied.
-	applied map[api.ShardID]uint64
 }
 
 // process is one run of a node.

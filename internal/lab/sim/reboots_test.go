@@ -399,6 +399,7 @@ func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
 	w.putBack(backups)
 	w.bootAll(backups)
 	w.sleep(3 * time.Second)
+	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{intact.disk.node}})
 	w.giveUpMachine(intact)
 	w.sleep(15 * time.Second)
 	w.serves("without the intact machine")

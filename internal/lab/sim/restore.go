@@ -227,7 +227,7 @@ func (w *world) giveUpIndexShard(c *contest) {
 	w.await("the catalog to give replicas up", func() bool { return !w.givingUp })
 	w.sleep(time.Second / 2)                                                     // Those that were given up hear of it first, or they would bring the last one up to date.
 	w.forgetTruths(func(other *api.Shard) bool { return other.GetId() == s.Id }) // The shard has one log again, and is held to it.
-	w.writtenOff = append(w.writtenOff, lost.Replicas...)
+	w.writeOff(lost.Replicas...)
 	behind.stranded = 0
 	w.sleep(3 * time.Second)
 }
@@ -301,14 +301,18 @@ func (w *world) mayLoseWrites(s *api.Shard, machines []*machine) bool {
 
 // forgetTruths keeps only what is still so after some shards may have lost writes. The others are held to all that they did.
 func (w *world) forgetTruths(lost func(*api.Shard) bool) {
+	w.forgetShards(func(id api.ShardID) bool { return lost(w.view.Shard(id)) })
+}
+
+func (w *world) forgetShards(lost func(api.ShardID) bool) {
 	w.losses++
 	for id, t := range w.truths {
-		if !lost(w.view.Shard(id)) {
+		if !lost(id) {
 			continue
 		}
 		old := *t
 		*t = *newTruth()
-		t.partial, t.lastLoss = true, w.losses
+		t.partial, t.lastLoss, t.ancestry = true, w.losses, old.ancestry
 		t.altered, t.replaced = old.altered, old.replaced // The verdict on that is applied again.
 		t.leaders = old.leaders
 		maps.DeleteFunc(t.leaders, func(term api.Term, p *process) bool { return term != old.term || !p.alive() })

@@ -21,7 +21,13 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
-			problem = cmp.Or(w.playOperator(reports), problem)
+			refusal, hopeless := "", false
+			if w.rescue == nil {
+				refusal = w.playOperator(reports)
+			} else if refusal, hopeless = w.rescue(reports); hopeless {
+				return false
+			}
+			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}

@@ -161,10 +161,12 @@ type world struct {
 	mending int
 	// trusting is set while the operator's choice of a replica is under way.
 	trusting bool
+	// rescue, unless nil, plays the operator. It returns why it refuses, if it does, and whether it is in vain to wait.
+	rescue func(reports []*wire.Report) (refusal string, hopeless bool)
 	// splitting says that the nodes may be split between two histories so that only an operator can choose.
 	splitting bool
-	// writtenOff holds the replicas that were given up before some backups were made. Nobody asks them for what the others lose.
-	writtenOff []api.ReplicaID
+	// writtenOff holds the replicas that were given up, with how many commands the catalog had by then. Nobody asks them for what the others lose.
+	writtenOff map[api.ReplicaID]uint64
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
 

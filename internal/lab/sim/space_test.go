@@ -322,6 +322,7 @@ func TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState(t *testing.T) {
 	w.putBack(backups)
 	w.bootAll(backups)
 	w.sleep(3 * time.Second)
+	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{intact.disk.node}})
 	w.giveUpMachine(intact)
 	w.sleep(15 * time.Second)
 	intact.replaying = true

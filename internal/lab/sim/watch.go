@@ -41,8 +41,10 @@ type truth struct {
 	verdictAt uint64
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
-	// witnessed is how many commands some disk that is left had applied, when others were set back.
+	// witnessed is how many commands of the line some disk that is left had, when others were set back.
 	witnessed uint64
+	// The ancestry outlasts a loss.
+	*ancestry
 	// lastLoss is the number of the latest disaster in which the shard may have lost writes, or 0.
 	lastLoss int
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
@@ -52,7 +54,7 @@ type truth struct {
 }
 
 func newTruth() *truth {
-	return &truth{replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -66,7 +68,9 @@ type watched struct {
 	kind    api.Shard_Kind
 	truth   *truth
 
-	commands, digest uint64
+	position
+	// replica is 0 until it has applied an entry.
+	replica api.ReplicaID
 
 	space kv.Space
 	// stray has the next save alter the state.
@@ -103,8 +107,8 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 	if replica >= replication.FirstCopyID {
 		return
 	}
-	p.machine.disk.used[replica] = true
-	if p.strays() || p.truths[id].partial && slices.Contains(p.writtenOff, replica) {
+	p.machine.disk.used[replica], p.replicas[id].replica = true, replica
+	if !p.replicas[id].counts() {
 		return
 	}
 	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
@@ -117,6 +121,20 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 	entries[e.GetIndex()] = digest
 	p.watchVerdicts(id, e)
 	p.springTrap(id, e)
+}
+
+// counts reports whether what a replica applies must be of its shard's history.
+func (w *watched) counts() bool {
+	return w.replica != 0 && !w.process.strays() && (!w.truth.partial || w.process.writtenOff[w.replica] == 0)
+}
+
+// checkKept holds a replica to what a restore has left of its shard's history.
+func (w *watched) checkKept() {
+	if t := w.truth; w.counts() {
+		if shared := t.follow(w.position); shared < min(w.commands, t.witnessed) {
+			w.process.fail("shard %d has lost commands that a disk still has: %s has others after %d of %d", w.id, w.process.machine, shared, t.witnessed)
+		}
+	}
 }
 
 // checkDeleted finds a replica that a start would make again, empty. It would then
@@ -167,19 +185,18 @@ func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 
 func (w *watched) Apply(command []byte) any {
 	plain := w.readable(command)
-	w.digest = w.digest*31 + xxhash.Sum64(command)
-	t := w.truth
-	if t.partial {
-		w.commands++
+	t, before := w.truth, w.position
+	w.position = before.after(command)
+	t.parents[w.position] = before
+	if w.checkKept(); t.partial {
 		return w.apply(plain)
 	}
-	first := w.commands == uint64(len(t.digests))
+	first := before.commands == uint64(len(t.digests))
 	if first {
 		t.digests = append(t.digests, w.digest)
-	} else if t.digests[w.commands] != w.digest {
-		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
+	} else if t.digests[before.commands] != w.digest {
+		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, before.commands, w.process.machine)
 	}
-	w.commands++
 	result := w.apply(plain)
 	if first && result == nil && w.kind == api.Shard_BASE {
 		w.noteDefinition(plain)
@@ -212,6 +229,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	case number > t.term && w.commands < uint64(len(t.digests)):
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
+	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }

@@ -177,6 +177,7 @@ func (m *Node) CloneVT() *Node {
 	r.NewestFormat = m.NewestFormat
 	r.Incarnation = m.Incarnation
 	r.GivenUp = m.GivenUp
+	r.KnowsDrained = m.KnowsDrained
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -811,6 +812,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.GivenUp != that.GivenUp {
+		return false
+	}
+	if this.KnowsDrained != that.KnowsDrained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1758,6 +1762,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnowsDrained {
+		i--
+		if m.KnowsDrained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.GivenUp {
 		i--
@@ -2951,6 +2967,9 @@ func (m *Node) SizeVT() (n int) {
 		n += 10
 	}
 	if m.GivenUp {
+		n += 3
+	}
+	if m.KnowsDrained {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4636,6 +4655,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.GivenUp = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsDrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsDrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,10 +14,13 @@
 **What cannot be fixed.** Take two histories. In one, the other nodes have died. In the other they are cut off, and have revoked the certificate. The node receives the same in both, however long it waits.
 In the first an operator's certificate must reach `status` and `give-up`, which is the only way on. So in the second the thief's does, and after a give-up it has what that node has.
 If the node has not rebooted, the first history also demands that it serves what it can without the others; but then the revocation has failed, and named it.
-A stolen certificate of a node can pose as a peer to it, for the same reason, and so put into its replicas what it likes. Such a node must be emptied.
+
+A stolen certificate of a node can pose as a peer to it, and so put into its replicas what it likes. In one history the certificate's owner calls, the third node is dead, and the two must serve as a majority.
+In the other a thief sends the same bytes. Nor can the node empty itself once it learns of the revocation: after a routine renewal the caller was the owner, and the two may hold the only copies of acknowledged writes.
+To tie a certificate to one node's id would not help, since one peer that lies can lead any shard. So an operator must empty the nodes that the command names.
 
 **Tests.** `TestNothingComesOfRevokedCredentialsWhenACutHeals`, `TestRevocationsTravelAheadOfFrames`, `TestNoMessageIsTakenOnceItsCertificateIsRevoked`, `TestAReplicaJudgesCredentialsAgain`, `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestANodeTakesNoGiveUpForRevokedCredentials`.
-`TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the remainder as an expected failure.
+`TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the first remainder as an expected failure. `TestARevokedCertificateOfANodeDoesNotPassForAPeer` shows the second.
 
 **Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.
 A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down, or is reached only by a detour.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ func (r *remote) awaitEmpty(ctx context.Context, node string) error {
 				}
 			}
 		}
-		if left == 0 {
+		if left == 0 && !r.mayYetLearnOfDrain(ctx, node) {
 			return nil
 		}
 		total = max(total, left)
@@ -66,4 +67,12 @@ func (r *remote) awaitEmpty(ctx context.Context, node string) error {
 			return fmt.Errorf("stopped watching; node %s goes on draining, and has %d replicas left", node, left)
 		}
 	}
+}
+
+// mayYetLearnOfDrain reports whether a node is up, and has yet to save that it is drained. Were it switched off now, it would fail every revocation.
+func (r *remote) mayYetLearnOfDrain(ctx context.Context, node string) bool {
+	status, _ := r.Status(ctx, &api.StatusRequest{})
+	return slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
+		return n.Up && n.Node.GetName() == node && n.Node.State == api.Node_DRAINING && !n.Node.KnowsDrained
+	})
 }

@@ -64,3 +64,33 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	restart(t, s.Cluster, 2)
 	eventually(t, "the good key to work on the node alone", func() bool { return ask(good) == http.StatusOK })
 }
+
+func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.T) {
+	t.Parallel()
+	s, revoke := startApart(t, local.Config{Nodes: 4})
+	key := s.cli(t, "api-key", "create", "stolen", "*:admin")
+	alice, serial := s.newAdmin(t, "alice")
+	s.cli(t, "drain", s.Nodes()[3].Name)
+	eventually(t, "the drained node to take the key", func() bool {
+		code, _ := s.http(s.anonymous, 3, "GET /metrics", "", "Authorization", "Bearer "+key)
+		return code == http.StatusOK
+	})
+	s.Kill(3)
+	revoke(0, serial).succeeds(t)
+	s.cli(t, "api-key", "revoke", "stolen")
+
+	for i := range 3 {
+		s.Kill(i)
+	}
+	restart(t, s.Cluster, 3)
+	eventually(t, "an operator to reach the status", func() bool {
+		code, _ := s.http(s.TLS(), 3, "GET /v1/status", "")
+		return code == http.StatusOK
+	})
+	if code, _ := s.http(s.anonymous, 3, "GET /v1/status", "", "Authorization", "Bearer "+key); code != http.StatusServiceUnavailable {
+		t.Errorf("the revoked key got %d", code)
+	}
+	if code, _ := s.http(alice, 3, "GET /metrics", ""); code != http.StatusServiceUnavailable {
+		t.Errorf("the revoked certificate got %d", code)
+	}
+}

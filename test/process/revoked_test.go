@@ -15,8 +15,10 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/network"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Thieves leave their calls with a node that is cut off, which tries them again until the network heals.
@@ -198,5 +200,50 @@ func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) 
 	eventually(t, "the node to serve alone", func() bool { return ask(s.TLS(), "GET /metrics") == http.StatusOK })
 	if code := ask(alice, "GET /v1/status"); code != 0 {
 		t.Errorf("after a restart the revoked certificate gets %d", code)
+	}
+}
+
+func TestARevokedCertificateOfANodeDoesNotPassForAPeer(t *testing.T) {
+	t.Parallel()
+	s, revoke := startApart(t, local.Config{})
+	s.certs(t, "db4.example")
+	thief, err := certs.LoadNode(filepath.Join(s.CertsDir(), "nodes", "db4.example"), "db4.example")
+	must(t, err)
+	stolen := thief.Dialling()
+	nodes := status(t, connect(t, s.Cluster))
+	hello := &wire.Hello{From: &wire.Identity{Cluster: nodes.Cluster}}
+	for _, n := range nodes.Nodes {
+		switch n.Node.Name {
+		case s.Nodes()[1].Name:
+			hello.From.Node = n.Node
+		case s.Nodes()[2].Name:
+			hello.Node, hello.Store = n.Node.Id, n.Node.Store
+		}
+	}
+	s.Kill(2)
+	revoke(0, certs.Serial(thief.Own())).refuses(t, s.Nodes()[2].Name+" may accept")
+	s.Kill(0)
+	s.Kill(1)
+	restart(t, s.Cluster, 2)
+	eventually(t, "the node to serve alone", func() bool {
+		code, _ := s.http(s.TLS(), 2, "GET /metrics", "")
+		return code == http.StatusOK
+	})
+
+	// No fix is possible: the node sees the same as if nothing had been revoked, and a peer had come with which it is a majority.
+	var (
+		welcome wire.Welcome
+		broken  error
+	)
+	_, raw := s.openFramed(t, 2, framed.FromNode, stolen, hello, &welcome)
+	if welcome.Accepted {
+		broken = errors.New("the thief is let in")
+	}
+	xfail.Known(t, "a revoked certificate passes for a peer at a node that reaches nobody who knows", broken)
+
+	restart(t, s.Cluster, 0)
+	ends(t, "the thief's connection", raw)
+	if code, _ := s.http(stolen, 2, "GET /metrics", ""); code != 0 {
+		t.Errorf("once the node has heard another, the certificate gets %d", code)
 	}
 }

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"cmp"
+	"fmt"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
@@ -60,20 +63,41 @@ func (l *leader) refuseRevoked(r *shard.Request) bool {
 
 // unfinishedRevocation returns nil once no node can accept a key that a version
 // of the catalog lacks, even after a restart. A node that is silent may only be
-// cut off, so it counts, unless it has been drained and so is no longer in use.
+// cut off, so it counts, unless it is out of use and has stopped taking keys by itself (agent/keys.go).
 func (l *leader) unfinishedRevocation(name string, version uint64) *api.Error {
-	var unaware []string
-	held := holdings(l.machine.view)
-	for _, n := range l.machine.view.Nodes() {
-		removed := n.State == api.Node_DRAINING && held[n.Id] == 0 && l.roll.called() && !l.roll.heard.up(n.Id)
-		if current(n) && !removed && l.roll.contact(n.Id).saved < version {
-			unaware = append(unaware, n.Name)
+	var unaware, drained []string
+	view := l.machine.view
+	for _, n := range view.Nodes() {
+		if !current(n) || l.roll.contact(n.Id).saved >= version || view.OutOfUse(n.Id) && l.roll.silence(n.Id) >= downAfter {
+			continue
+		}
+		if unaware = append(unaware, n.Name); view.Drained(n.Id) && !view.OutOfUse(n.Id) && l.roll.silence(n.Id) >= downAfter {
+			drained = append(drained, n.Name)
 		}
 	}
 	if len(unaware) == 0 {
 		return nil
 	}
-	return underWay("the catalog has no API key %q any more, but %s may accept it until the news gets there; all other nodes refuse it", name, listOf("node", unaware))
+	var advice string
+	if len(drained) > 0 {
+		advice = fmt.Sprintf("; the drain of %s has not got there either, so start that once, or give it up if its machine is dead", listOf("node", drained))
+	}
+	return underWay("the catalog has no API key %q any more, but %s may accept it until the news gets there; all other nodes refuse it%s", name, listOf("node", unaware), advice)
+}
+
+// noteDrained logs which nodes know that they are drained, since a later leader may never hear from them.
+func (l *leader) noteDrained(e *edit) {
+	for _, n := range l.ahead.Nodes() {
+		c := l.roll.contact(n.Id)
+		if !l.ahead.Drained(n.Id) {
+			c.drainedAt = 0
+			continue
+		}
+		c.drainedAt = cmp.Or(c.drainedAt, l.ahead.Version)
+		if !n.KnowsDrained && c.saved >= c.drainedAt {
+			e.node(n.Id).KnowsDrained = true
+		}
+	}
 }
 
 func apiKeyNamed(view *topology.View, name string) *api.APIKey {

@@ -145,12 +145,14 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 	if activeZones(l.ahead, n.Id).crowd(wanted) && !activeZones(l.ahead, 0).crowd(wanted) {
 		return api.Errorf(api.Error_INVALID, "draining %q would put most of some shards' %d replicas in one zone; add a node to zone %q first", name, wanted, n.Zone)
 	}
-	e.node(n.Id).State = api.Node_DRAINING
+	e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false
+	l.roll.contact(n.Id).drainedAt = 0
 	return nil
 }
 
 // tendNodes notes who has gone away or come back, and forgets replaced stores.
 func (l *leader) tendNodes(e *edit) {
+	l.noteDrained(e)
 	for _, n := range l.ahead.Nodes() {
 		switch {
 		case n.State == api.Node_ACTIVE && l.roll.silence(n.Id) >= l.machine.options.AwayAfter:

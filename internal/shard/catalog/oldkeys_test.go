@@ -48,17 +48,87 @@ func TestRebootedNodesDoNotVouchForEachOthersKeys(t *testing.T) {
 	})
 }
 
-// No fix is possible: both nodes see the same as if all others had died before the drain, and keys must work then.
-func TestANodeThatWasDrainedWhileItWasOffVouchesForNoRevokedKey(t *testing.T) {
-	w := newWorld(t, 4)
-	key := &api.APIKey{Name: "shop", Hash: auth.Hash("secret"), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
-	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
+// acceptsAKey is what the node's host would say.
+func (n *fakeNode) acceptsAKey() bool {
+	return n.keysConfirmed && !n.standing.Lapsed(n.Now) && len(n.view.APIKeys()) > 0
+}
+
+// worldWithADrainedNode has a key, and a node that was drained while it was off.
+func worldWithADrainedNode(t *testing.T) (w *world, drained *fakeNode) {
+	w = newWorld(t, 4)
+	w.do(w.createKey("shop"))
 	w.run(5 * time.Second)
-	backup, restored, drained := w.view(), w.nodes[2], w.nodes[3]
+	drained = w.nodes[3]
 	drained.stop()
-	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_DrainNode{DrainNode: "n4"}}))
+	w.do(w.drain("n4"))
 	w.run(time.Minute)
-	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: "shop"}}))
+	return w, drained
+}
+
+// Such a node takes itself for a member. If it returned where it reaches no intact node, it would accept the key, and vouch for it.
+func TestARevocationWaitsForANodeThatWasDrainedWhileItWasOff(t *testing.T) {
+	w, drained := worldWithADrainedNode(t)
+	w.pending(w.revokeKey("shop"), "the drain of node n4 has not got there either")
+	drained.restart()
+	w.run(5 * time.Second)
+	w.refused(w.ask(w.revokeKey("shop")).Error, api.Error_NOT_FOUND)
+}
+
+func TestANodeThatKnowsOfItsDrainIsPassedOverAndAcceptsNoRevokedKey(t *testing.T) {
+	for _, failOver := range []bool{false, true} {
+		w, drained := worldWithADrainedNode(t)
+		drained.restart()
+		w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
+		for range 100 {
+			if w.run(shard.TickInterval); !drained.acceptsAKey() {
+				t.Fatal("a drained node that is in touch refuses a valid key")
+			}
+		}
+		backup := w.view()
+		drained.stop() // Its standing stays as that of a node that is cut off.
+		if failOver {
+			w.failOver()
+		}
+		w.do(w.revokeKey("shop"))
+		if drained.acceptsAKey() {
+			t.Fatal("the revocation has succeeded while the drained node accepts the key")
+		}
+
+		w.leader = silent{}
+		w.nodes[0].stop()
+		w.nodes[1].stop()
+		restored := w.nodes[2]
+		restored.view, restored.saved, restored.keysConfirmed = backup, backup.Whole(), false
+		restored.restart()
+		drained.restart()
+		for range 1000 {
+			if drained.acceptsAKey() || restored.acceptsAKey() {
+				t.Fatal("the revoked key is accepted")
+			}
+			w.run(shard.TickInterval)
+		}
+	}
+}
+
+func TestANodeThatWasAMemberAgainMustLearnOfItsNextDrainToo(t *testing.T) {
+	w, drained := worldWithADrainedNode(t)
+	drained.restart()
+	w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
+	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: "n4"}}))
+	w.run(5 * time.Second)
+	drained.stop()
+	w.do(w.drain("n4"))
+	w.run(time.Minute)
+	w.pending(w.revokeKey("shop"), "node n4 may accept")
+}
+
+// No fix is possible: both nodes see the same as if all others had died before the drain, and keys must work then.
+// And some word must end the wait for a machine that is dead.
+func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
+	w, drained := worldWithADrainedNode(t)
+	backup, restored := drained.view, w.nodes[2]
+	w.must(w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{4}}}}).Error)
+	w.do(w.revokeKey("shop"))
 
 	w.leader = silent{}
 	w.nodes[0].stop()
@@ -68,10 +138,10 @@ func TestANodeThatWasDrainedWhileItWasOffVouchesForNoRevokedKey(t *testing.T) {
 	drained.restart()
 	w.run(time.Minute)
 	var broken error
-	if restored.keysConfirmed && len(restored.view.APIKeys()) > 0 {
+	if restored.acceptsAKey() {
 		broken = errors.New("the node with the old disk accepts the key")
 	}
-	xfail.Known(t, "a node that was drained while it was off vouches for a revoked key", broken)
+	xfail.Known(t, "a node that was given up, and returns without a reboot, vouches for a revoked key", broken)
 
 	w.nodes[0].restart()
 	w.until("both to refuse the key", func() bool { return len(restored.view.APIKeys())+len(drained.view.APIKeys()) == 0 })

@@ -227,6 +227,10 @@ func (a *agent) Excuse(lost *wire.Lost) {
 
 func (a *agent) publish() {
 	s := &shard.Standing{Confirmed: a.confirmed, Led: a.led(), Heeded: a.heeded, Rivals: slices.Sorted(maps.Keys(a.rivals))}
+	// The catalog takes a node whose disk hangs for silent.
+	if s.Drained = a.env.View().Drained(a.Node.Id); s.Drained && !a.env.DiskStuck() {
+		s.LeaseUntil = a.keys.leaseUntil
+	}
 	if c := a.canvass; c != nil && a.confirmed {
 		s.Canvassed = true
 	} else if c != nil && c.version == a.env.View().Version {

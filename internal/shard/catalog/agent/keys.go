@@ -12,7 +12,12 @@ import (
 // confirmed leader, or of a node whose own keys are not in doubt. No length of silence stands in for those.
 // The revocations of certificates have come ahead of that view (package transport), and are saved too.
 
+// A revocation does not wait for a silent node that knows that it is drained. So such a node takes credentials only for drainedLease
+// after it has sent a heartbeat that was answered. That is less than the catalog takes to call it silent.
+const drainedLease = 3 * time.Second
+
 type keyDoubt struct {
+	leaseUntil time.Duration
 	// vouched is the version of such a view, or 0.
 	vouched uint64
 	askAt   time.Duration

@@ -107,8 +107,7 @@ func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
 	go func() { original <- n.findOriginal(ctx, view) }()
 	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
 	if address := <-original; address != "" {
-		return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, and would take its place; "+
-			"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
+		return n.copyOf(address)
 	}
 	if bootstrap.Misplaced(n.transport.Identity(), view, peers) {
 		return fmt.Errorf("data directory %s is from another cluster (%s) than --peers; check --dir and --peers", n.Dir, api.ClusterName(view.Cluster))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -62,6 +63,25 @@ func (n *node) findOriginal(ctx context.Context, view *topology.View) (found str
 	return found
 }
 
+// lookAgain returns a check for each new link of a node that has moved. Its original may have been out of reach at the start, as the peers were.
+// That ends when the catalog lists the new address. Until then a link waits for as long as the former address is silent, up to originalLook.
+func (n *node) lookAgain(view func() *topology.View, end func(error)) func(context.Context) error {
+	self := n.transport.Identity()
+	former := view().Node(self.Node.Id).GetAddress()
+	return func(ctx context.Context) error {
+		if former == self.Node.Address || former != view().Node(self.Node.Id).GetAddress() || !otherRuns(ctx, n.dialer, self, former, originalLook) {
+			return nil
+		}
+		end(n.copyOf(former))
+		return n.copyOf(former)
+	}
+}
+
+func (n *node) copyOf(address string) error {
+	return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, and would take its place; "+
+		"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
+}
+
 // superseded ends a run because another process has recovered from a copy of its disk.
 type superseded struct {
 	self    *wire.Identity
@@ -81,7 +101,7 @@ func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 		if !sleep(ctx, time.Second) {
 			return false
 		}
-		if s.otherRuns(ctx) {
+		if otherRuns(ctx, s.dialer, s.self, s.address, identifyTimeout) {
 			misses = -1
 		}
 	}
@@ -89,13 +109,14 @@ func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 	return true
 }
 
-func (s superseded) otherRuns(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+// otherRuns reports whether another process answers for this store at an address.
+func otherRuns(ctx context.Context, dialer *transport.Dialer, self *wire.Identity, address string, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var found *wire.Identity
-	err := s.dialer.Ask(s.address, func(peer wire.PeerClient) (err error) {
+	err := dialer.Ask(address, func(peer wire.PeerClient) (err error) {
 		found, err = peer.Identify(ctx, &emptypb.Empty{})
 		return err
 	})
-	return err == nil && found.GetNode().GetStore() == s.self.Node.Store
+	return err == nil && found.GetNode().GetStore() == self.Node.Store && found.GetRun() != self.Run
 }

@@ -1,6 +1,7 @@
 package durability
 
 import (
+	"bufio"
 	"context"
 	"os"
 	"os/exec"
@@ -36,6 +37,56 @@ func TestABackupDoesNotStartBesideItsOriginal(t *testing.T) {
 		if said, _ := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); !strings.Contains(string(said), "is a copy of the one that the node at "+l.Nodes()[node].GRPC) {
 			t.Fatalf("the copy says:\n%s", said)
 		}
+	}
+	l.awaitStatus(healthy)
+	l.verify()
+}
+
+// Nobody answers when the copies start, as if their network were not up yet. The third node has missed the writes.
+func TestABackupDoesNotGoOnOnceItReachesItsOriginal(t *testing.T) {
+	l := newLab(t, 3, 100)
+	copies := map[int]string{a: t.TempDir(), b: t.TempDir()}
+	for node, dir := range copies {
+		l.Terminate(node)
+		must(t, os.CopyFS(dir, os.DirFS(l.Nodes()[node].Dir)))
+		l.restart(node)
+		l.awaitStatus(healthy)
+	}
+	l.kill(c)
+	l.write(30)
+	l.Freeze(a)
+	l.Freeze(b)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	logs := map[int]*bufio.Scanner{}
+	for node, dir := range copies {
+		addresses, release, err := local.FreeAddresses(2)
+		must(t, err)
+		defer release()
+		argv := append(slices.Clone(l.Nodes()[node].Argv), "--listen", addresses[0], "--http", addresses[1], "--dir", dir)
+		process := exec.CommandContext(ctx, argv[0], argv[1:]...)
+		log, err := process.StderrPipe()
+		must(t, err)
+		must(t, process.Start())
+		t.Cleanup(func() { _ = process.Wait() }) // It fails, or is killed.
+		logs[node] = bufio.NewScanner(log)
+	}
+	await := func(node int, text string) {
+		t.Helper()
+		for logs[node].Scan() {
+			if strings.Contains(logs[node].Text(), text) {
+				return
+			}
+		}
+		t.Fatalf("the copy of node %d has not said %q", node, text)
+	}
+	await(a, "lanes")
+	await(b, "lanes")
+	l.Thaw(a)
+	l.Thaw(b)
+	l.restart(c)
+	for node := range copies {
+		await(node, "is a copy of the one that the node at "+l.Nodes()[node].GRPC)
 	}
 	l.awaitStatus(healthy)
 	l.verify()

@@ -330,3 +330,32 @@ func TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState(t *testing.T) {
 		w.fail("%s has deleted writes that no other replica had", intact)
 	}
 }
+
+// The same where the leader is given up. The third replica has missed the writes, and the snapshot comes from it.
+func TestAReplicaThatIsRebuiltAfterAGiveUpKeepsItsFormerState(t *testing.T) {
+	for seed := range uint64(3) {
+		w, load := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		rebuilt, behind := followers[0], followers[1]
+		behind.crash(false)
+		load.startClients()
+		w.sleep(2 * time.Second)
+		load.stopped = true
+		w.await("the clients to finish", func() bool { return load.running == 0 })
+		w.sleep(time.Second)
+		leader.crash(true)
+		rebuilt.process.do(func() { rebuilt.process.host.Rebuild(id, "a test") })
+		w.sleep(time.Second)
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		behind.boot()
+		w.sleep(3 * time.Second)
+		w.giveUpMachine(leader)
+		w.await("the rebuild", func() bool { _, group, _ := rebuilt.process.stored(id); return group.GetIndex() > 0 })
+		w.sleep(time.Second)
+		rebuilt.crash(false)
+		rebuilt.boot()
+		if w.sleep(time.Second); !rebuilt.hasShelved(id) {
+			w.fail("%s has deleted writes that no other replica had", rebuilt)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -89,9 +90,7 @@ const FirstCopyID = 1 << 62
 
 // shelveCopy gives the state of a closed replica, and the entries that it has yet to apply, to a log of their own.
 func (s *Set) shelveCopy(r *replica) {
-	s.Engine.Flush() // The copy's log begins where the state ends.
-	log := s.Logs.Create(FirstCopyID | s.Lane.Rand().Uint64()>>2)
-	log.Reset(r.applied.Index, uint64(r.applied.Term))
+	log := s.shelveSpace(r, r.meta.Space, r.applied)
 	for log.LastIndex() < r.log.LastIndex() {
 		entries, err := r.log.Entries(log.LastIndex()+1, r.log.LastIndex()+1, 1<<20)
 		if err != nil {
@@ -101,8 +100,17 @@ func (s *Set) shelveCopy(r *replica) {
 	}
 	term, _, commit := r.log.HardState()
 	log.SetHardState(term, 0, max(commit, r.applied.Index))
-	log.SetMeta(wire.Encode(&wire.ReplicaMeta{Shard: r.shard, Kind: r.meta.Kind, Space: r.meta.Space, BornVersion: r.meta.BornVersion, Shelved: true}))
+}
+
+// shelveSpace gives one of a replica's states an empty log of its own.
+func (s *Set) shelveSpace(r *replica, space uint64, applied *wire.Applied) *raftlog.Log {
+	s.Engine.Flush() // The copy's log begins where the state ends.
+	log := s.Logs.Create(FirstCopyID | s.Lane.Rand().Uint64()>>2)
+	log.Reset(applied.Index, uint64(applied.Term))
+	log.SetHardState(uint64(applied.Term), 0, applied.Index)
+	log.SetMeta(wire.Encode(&wire.ReplicaMeta{Shard: r.shard, Kind: r.meta.Kind, Space: space, BornVersion: r.meta.BornVersion, Shelved: true}))
 	s.noteShelved(&replica{log: log}, r.meta.Damaged)
+	return log
 }
 
 // tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.

@@ -85,6 +85,22 @@ func (r *replica) abdicate() {
 	}
 }
 
+// shelveFormerSpace keeps the records that were given up, since after a give-up the snapshot may lack some. The caller stores the meta.
+func (r *replica) shelveFormerSpace() {
+	if r.meta.FormerSpace == 0 || r.meta.Kind != api.Shard_BASE {
+		return
+	}
+	space := r.set.Engine.Space(r.meta.FormerSpace)
+	defer space.Close()
+	if stored := space.Get(appliedKey); stored != nil {
+		applied := &wire.Applied{}
+		wire.MustDecode(applied, stored)
+		r.logger.Error("the state that this replica gave up may have writes that its shard goes on without, so it is kept on disk")
+		r.set.shelveSpace(r, r.meta.FormerSpace, applied)
+		r.meta.FormerSpace = 0
+	}
+}
+
 // dropFormerSpace deletes the state that was given up. The caller stores the meta, or removes the log.
 func (r *replica) dropFormerSpace() {
 	if r.meta.FormerSpace != 0 {

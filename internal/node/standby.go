@@ -23,12 +23,12 @@ const (
 )
 
 // findOriginal returns the address at which another process serves this store, or "". Whichever starts later supersedes the other,
-// and this one may be a backup. So it looks where its own view has the node, at its peers, and where those have it.
+// and this one may be a backup. So it looks where its own view has the node, at its peers and the catalog's nodes, and where those have it.
 func (n *node) findOriginal(ctx context.Context, view *topology.View) (found string) {
 	self := n.transport.Identity()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	asked := map[string]bool{self.Node.Address: true, "": true}
+	asked := map[string]bool{"": true} // Its own address is asked too: a copy may advertise its original's.
 	var ask func(address string, patience time.Duration)
 	ask = func(address string, patience time.Duration) { // The caller holds mu.
 		if asked[address] {
@@ -57,6 +57,9 @@ func (n *node) findOriginal(ctx context.Context, view *topology.View) (found str
 	ask(view.Node(self.Node.Id).GetAddress(), originalLook)
 	for _, address := range n.Peers {
 		ask(address, firstLook)
+	}
+	for _, m := range view.Shard(api.CatalogShard).GetMembers() {
+		ask(view.Node(m.Node).GetAddress(), firstLook)
 	}
 	mu.Unlock()
 	wg.Wait()

@@ -91,3 +91,28 @@ func TestABackupDoesNotGoOnOnceItReachesItsOriginal(t *testing.T) {
 	l.awaitStatus(healthy)
 	l.verify()
 }
+
+// The original has moved since the backup, so only its peers know where it is. Or the copy has its settings, and so advertises its address.
+func TestABackupFindsAnOriginalThatHasMovedOrHasItsAddress(t *testing.T) {
+	l := newLab(t, 3, 100)
+	dir, node := t.TempDir(), l.Nodes()[a]
+	l.Terminate(a)
+	must(t, os.CopyFS(dir, os.DirFS(node.Dir)))
+	addresses, release, err := local.FreeAddresses(4)
+	must(t, err)
+	defer release()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	original := exec.CommandContext(ctx, node.Argv[0], slices.Concat(node.Argv[1:], []string{"--listen", addresses[0], "--http", addresses[1]})...)
+	must(t, original.Start())
+	t.Cleanup(func() { _ = original.Wait() }) // It is killed.
+	l.awaitStatus(healthy)
+
+	argv := append(slices.Clone(node.Argv), "--listen", addresses[2], "--http", addresses[3], "--dir", dir)
+	argv[slices.Index(argv, "--peers")+1] = addresses[2]
+	for _, more := range [][]string{nil, {"--advertise", addresses[0]}} {
+		if said, _ := exec.CommandContext(ctx, argv[0], slices.Concat(argv[1:], more)...).CombinedOutput(); !strings.Contains(string(said), "is a copy of the one that the node at "+addresses[0]) {
+			t.Fatalf("with %q the copy says:\n%s", more, said)
+		}
+	}
+}

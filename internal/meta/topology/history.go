@@ -93,7 +93,7 @@ func (h History) Compare(other History) Order {
 	return Forked
 }
 
-// YieldsTo decides between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
+// YieldsTo breaks a tie between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
 // Decided is false for any other fork, where eras do not tell the cluster from the stray disk.
 func (h History) YieldsTo(other History) (yields, decided bool) {
 	mine, theirs := h.part(other)

@@ -186,3 +186,16 @@ func TestAPageThatLeavesNoRowOutDoesNotStopEarly(t *testing.T) {
 		t.Errorf("the page has %d rows", len(found))
 	}
 }
+
+// Each round once had room for records as large as the largest, so it took few, and the page ended after 64 of them.
+func TestAFewLargeRecordsDoNotCutAFilteredPageShort(t *testing.T) {
+	s := begin(t)
+	const rows = 1500
+	want := s.openWithDisputes(rows, func(i int) int { return 200_000 * (1 - min(i%97, 1)) }, 0, 96, 97, 98, 700, rows-1)
+	orders := s.ready(openOrders())
+	for _, descending := range []bool{false, true} {
+		page := orders.query(&api.QueryRequest{Filter: disputed, Limit: 50, Descending: descending})
+		s.expect(slices.Equal(page.ids(), want) && page.reply.GetQuery().Cursor == "", "found %q, want %q and no cursor", page.ids(), want)
+		slices.Reverse(want)
+	}
+}

@@ -93,3 +93,31 @@ func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
 		t.Error("the binding never ends")
 	}
 }
+
+// Both sides have given nodes up. The view has no API keys, so every key counts as revoked.
+func TestGiveUpsBreakOnlyATie(t *testing.T) {
+	for name, c := range map[string]struct {
+		rivals               int
+		theyGaveUp, key      uint64
+		setAside, mustBeShut bool
+	}{
+		"fewer, which gave up less":           {2, 1, 0, false, false},
+		"as many, which gave up less":         {3, 1, 0, true, true},
+		"as many, under a key that's revoked": {3, 1, 9, false, true},
+		"as many, which gave up more":         {3, 3, 0, false, false},
+		"more, which gave up more":            {4, 3, 0, true, true},
+	} {
+		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}, Eras: []*api.Era{{Id: 5, After: 43, First: 2 << 32}}}
+		node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 2 << 32, Shards: []*api.Shard{catalog}})}}
+		setAside := false
+		a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { setAside = true }}).(*agent)
+		a.ledUntil = rivalTime
+		for i := range c.rivals {
+			first := c.theyGaveUp << 32
+			a.compare(api.NodeID(4+i), &wire.History{Eras: []*api.Era{{Id: 7, After: 43, First: first, GivenUpBy: c.key}}, Version: first, Led: true})
+		}
+		if a.judgeFork(); setAside != c.setAside || a.outnumbered != c.mustBeShut {
+			t.Errorf("three nodes meet %s: set aside is %v, and outnumbered %v", name, setAside, a.outnumbered)
+		}
+	}
+}

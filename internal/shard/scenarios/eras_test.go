@@ -1,11 +1,13 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -106,6 +108,29 @@ func TestTheVersionOfALostWriteIsNotGivenOutAgain(t *testing.T) {
 			s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
 		})
 	}
+}
+
+// Two boots of one backup differ only in what they draw, so no rule passes this: journal/bug-versions-after-a-restore.md.
+func TestAVersionDoesNotPassAfterASecondRestoreThatDrawsTheSameNumbers(t *testing.T) {
+	s := begin(t)
+	s.put("ann", `"n":1`).succeeds()
+	restore := s.home("ann").BackUp()
+	writeAfterRestore := func(seed uint64, n int) api.LSN {
+		s.Reseed(seed)
+		restore()
+		return s.put("ann", `"n":%d`, n).version()
+	}
+	stale := putOf("ann", `"n":5`)
+	stale.IfVersion = new(writeAfterRestore(1, 2))
+	writeAfterRestore(2, 3)
+	s.write("ann", stale).gets(api.Error_CONDITION_FAILED)
+
+	writeAfterRestore(1, 4)
+	var broken error
+	if s.write("ann", stale).code() == ok {
+		broken = errors.New("the version of a lost write passed for another's")
+	}
+	xfail.Known(t, "two restores that draw the same numbers give out the same versions", broken)
 }
 
 func TestAVersionDoesNotPassInTheNextTableOfItsName(t *testing.T) {

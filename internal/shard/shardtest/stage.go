@@ -78,6 +78,9 @@ func New(t testing.TB, open shard.Opener) *Stage {
 	return &Stage{t: t, open: open, rand: rand.New(rand.NewPCG(1, 2)), view: &topology.View{}, shards: map[api.ShardID]*Shard{}, now: time.Second}
 }
 
+// Reseed has the stage draw the random numbers of a seed from now on.
+func (s *Stage) Reseed(seed uint64) { s.rand = rand.New(rand.NewPCG(seed, 2)) }
+
 // Publish makes a table the catalog's newest version of it, and starts its new shards.
 func (s *Stage) Publish(table *api.Table) {
 	table = table.CloneVT()

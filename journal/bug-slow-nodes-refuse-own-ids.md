@@ -9,7 +9,7 @@ It holds back the expiry of times that are so near, whatever the retention. Safe
 
 **Tests.** `TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow`, `TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing`, `TestOneClockThatIsAheadIsBelievedOnlyForMinutes`.
 
-**Cost.** If it is the one node and its caller that are fast, and their table is dropped and created again within those minutes, the new table refuses callers' own ids of the times that the old one took.
+**Cost.** If it is the one node and its caller that are fast, and their table is dropped and created again within those minutes, the new table [inherits those ids](bug-tables-that-are-made-again.md), and beyond 2,048 of them refuses callers' own ids of their times.
 
 ## Open: what no store of bounded size can do
 
@@ -19,7 +19,7 @@ It cannot ask the caller either, who may send one id again at any time. Three ca
 | The nodes see | If they took the id | |
 |---|---|---|
 | Callers and a few nodes that are far ahead | Those may be the wrong ones. Their ids would have to be kept until that time comes, which is any number for any time. | Most nodes are over five minutes slow. |
-| Callers that are ahead of every node | The same, but for the first ten minutes. A drop ends even those, since it frees the table's disk and hands on only spans. Any one caller with a wrong clock could then have right ones refused. | All nodes are over 15 s slow. |
+| Callers that are ahead of every node | The same, but for the first ten minutes. A drop ends even those, since it frees the table's disk and hands on only spans and a few ids. Any one caller with a wrong clock could then have right ones refused. | All nodes are over 15 s slow. |
 | Ids of times that they have forgotten | It may be a late try of a write that was made. Clocks that were fast and are put right look like right ones that are set back. | [All clocks were fast](bug-39-clocks-set-right.md) by more than the retention. |
 
 A quota of early ids would only put the first refusal off, by minutes under load. The same count holds for the catalog, which keeps 4,096 outcomes: an admin who makes more in a minute has the own ids of that table's other admins refused.

@@ -240,7 +240,9 @@ type BaseReport struct {
 	// How many results of writes are kept under their request ids.
 	IdempotencyRecords uint64 `protobuf:"varint,5,opt,name=idempotency_records,json=idempotencyRecords,proto3" json:"idempotency_records,omitempty"`
 	// Once it has logged that its table is being dropped: the times in the request ids that it has decided.
-	TakenIds      []*api.TimeSpan `protobuf:"bytes,12,rep,name=taken_ids,json=takenIds,proto3" json:"taken_ids,omitempty"`
+	TakenIds []*api.TimeSpan `protobuf:"bytes,12,rep,name=taken_ids,json=takenIds,proto3" json:"taken_ids,omitempty"`
+	// Those times leave out these ids, as in a Table.
+	EarlyIds      []uint64 `protobuf:"fixed64,13,rep,packed,name=early_ids,json=earlyIds,proto3" json:"early_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *BaseReport) GetIdempotencyRecords() uint64 {
 func (x *BaseReport) GetTakenIds() []*api.TimeSpan {
 	if x != nil {
 		return x.TakenIds
+	}
+	return nil
+}
+
+func (x *BaseReport) GetEarlyIds() []uint64 {
+	if x != nil {
+		return x.EarlyIds
 	}
 	return nil
 }
@@ -522,7 +531,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowly\x12\x14\n" +
 	"\x05empty\x18\x19 \x01(\bR\x05empty\x120\n" +
 	"\flast_removed\x18\x1a \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\vlastRemovedB\a\n" +
-	"\x05_load\"\xfc\x01\n" +
+	"\x05_load\"\x99\x02\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -530,7 +539,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x121\n" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
 	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x124\n" +
-	"\ttaken_ids\x18\f \x03(\v2\x17.ledgerline.v1.TimeSpanR\btakenIds\"\x95\x01\n" +
+	"\ttaken_ids\x18\f \x03(\v2\x17.ledgerline.v1.TimeSpanR\btakenIds\x12\x1b\n" +
+	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\"\x95\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +

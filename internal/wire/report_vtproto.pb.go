@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	api "github.com/ledgerline/ledgerline/api"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -114,6 +115,11 @@ func (m *BaseReport) CloneVT() *BaseReport {
 			}
 		}
 		r.TakenIds = tmpContainer
+	}
+	if rhs := m.EarlyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -370,6 +376,15 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 			} else if !proto.Equal(p, q) {
 				return false
 			}
+		}
+	}
+	if len(this.EarlyIds) != len(that.EarlyIds) {
+		return false
+	}
+	for i, vx := range this.EarlyIds {
+		vy := that.EarlyIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -809,6 +824,15 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlyIds) > 0 {
+		for iNdEx := len(m.EarlyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlyIds)*8))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if len(m.TakenIds) > 0 {
 		for iNdEx := len(m.TakenIds) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.TakenIds[iNdEx]).(interface {
@@ -1206,6 +1230,9 @@ func (m *BaseReport) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.EarlyIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EarlyIds)*8)) + len(m.EarlyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2291,6 +2318,58 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlyIds = append(m.EarlyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlyIds) == 0 {
+					m.EarlyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlyIds = append(m.EarlyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -55,11 +58,73 @@ func TestOneFastMachineCostsTheNextTableOfItsNameNothing(t *testing.T) {
 		}
 		w.sleep(5 * time.Second)
 	}
-	var refused error
 	if w.now-began > time.Second {
-		refused = fmt.Errorf("the ids of a right clock were refused for %v", w.now-began)
+		t.Errorf("the ids of a right clock were refused for %v", w.now-began)
 	}
-	xfail.Known(t, "one fast machine has the ids of right callers refused in the next table", refused)
+}
+
+// refusesRightIDs says for how long the table refuses the ids that a caller with a right clock draws, within some time.
+func (w *world) refusesRightIDs(within time.Duration) error {
+	var refused time.Duration
+	for n, end := uint64(1<<20), w.now+within; w.now < end && w.err == nil; n++ {
+		if _, err := w.putOnce(w.trueTime(), n, false); err != nil {
+			refused += 5 * time.Second
+		}
+		w.sleep(5 * time.Second)
+	}
+	if refused > 0 {
+		return fmt.Errorf("the ids of a right clock were refused for %v", refused)
+	}
+	return nil
+}
+
+// madeAgainAfterAFastMachine has one machine run a node and an application by a fast clock. That is put right, and their table is made again.
+// It returns the times in the application's ids, whose random parts count from 0.
+func madeAgainAfterAFastMachine(t *testing.T, writes int) (w *world, drawn []time.Time) {
+	const fast = time.Minute
+	w = plainWorld(t, 1)
+	w.makeOneShard()
+	w.machines[0].jumpClockBy(fast)
+	w.sleep(4 * time.Second)
+	for n := range writes {
+		drawn = append(drawn, w.trueTime().Add(fast))
+		if _, err := w.putOnce(drawn[n], uint64(n), false); err != nil {
+			t.Fatal(err)
+		}
+		if n == 0 {
+			w.sleep(fast / 2)
+		}
+	}
+	_, _ = w.putOnce(w.trueTime(), uint64(writes), false)
+	w.machines[0].jumpClockBy(-fast)
+	w.dropOrders()
+	w.makeOneShard()
+	return w, drawn
+}
+
+func (w *world) refusesAgain(drawn []time.Time, nonces ...int) {
+	for _, n := range nonces {
+		if _, err := w.putOnce(drawn[n], uint64(n), n%2 == 0); !strings.Contains(fmt.Sprint(err), "created again") {
+			w.fail("in the next table a late try of write %d got %v", n, err)
+		}
+	}
+}
+
+func TestLaterTablesRefuseJustTheIDsThatCameEarly(t *testing.T) {
+	w, drawn := madeAgainAfterAFastMachine(t, 10)
+	w.dropOrders() // The ids outlast more than one table.
+	w.makeOneShard()
+	if err := w.refusesRightIDs(time.Minute); err != nil {
+		t.Error(err)
+	}
+	w.refusesAgain(drawn, 0, 1, 2, 9)
+}
+
+func TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing(t *testing.T) {
+	const writes = idtime.MaxEarly + 10
+	w, drawn := madeAgainAfterAFastMachine(t, writes)
+	xfail.Known(t, "more early ids than a name hands on", w.refusesRightIDs(time.Minute))
+	w.refusesAgain(drawn, 0, 1, 8, 9, 10, 11, writes-1)
 }
 
 // loseEveryReplica has every replica of the table's shard die and be given up. The catalog keeps its majority.
@@ -118,6 +183,49 @@ func TestARetryFromAFastMachineThatIsLostDoesNotReachTheNextTable(t *testing.T) 
 	if !staged {
 		t.Error("no seed kept the table apart from the catalog")
 	}
+}
+
+// The catalog cannot tell this from the test above, since a lost machine may have booted with a fast clock after its last heartbeat.
+func TestAShardThatIsGivenUpCostsTheNextTableOfItsNameNothing(t *testing.T) {
+	for seed := range uint64(6) {
+		if w := loseEveryReplica(t, seed, func(*world, *machine) {}); w != nil {
+			xfail.Known(t, "the ids that a lost shard may have taken", w.refusesRightIDs(5*time.Second))
+			return
+		}
+	}
+	t.Error("no seed kept the table apart from the catalog")
+}
+
+// To pass both this and the test above, the next table would have to know what only the lost disks did.
+func TestARetryFromLostMachinesThatWereAnHourFastDoesNotReachTheNextTable(t *testing.T) {
+	for seed := range uint64(6) {
+		var drawn time.Time
+		jumpClocks := func(w *world, by time.Duration) {
+			for _, m := range w.machines {
+				m.jumpClockBy(by)
+			}
+			w.sleep(4 * time.Second)
+		}
+		w := loseEveryReplica(t, seed, func(w *world, _ *machine) {
+			jumpClocks(w, time.Hour)
+			drawn = w.trueTime().Add(time.Hour)
+			if _, err := w.putOnce(drawn, 1, false); err != nil {
+				t.Fatal(err)
+			}
+			jumpClocks(w, -time.Hour)
+		})
+		if w == nil {
+			continue
+		}
+		jumpClocks(w, time.Hour) // As if the hour had passed.
+		var again error
+		if _, err := w.putOnce(drawn, 1, true); err == nil {
+			again = errors.New("the write took effect in the next table too")
+		}
+		xfail.Known(t, "the results of a shard that is given up whole are lost with it", again)
+		return
+	}
+	t.Error("no seed kept the table apart from the catalog")
 }
 
 // The table's machines are restored to before its first write. The catalog's are not. The table is then dropped and made again.

@@ -54,6 +54,8 @@ type leader struct {
 	trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
 	rescanAt time.Duration
+	// taken is nil until takenIDs has been worked out.
+	taken *wire.IdTimes
 
 	// Scratch, so that a write allocates little.
 	command  []byte
@@ -135,7 +137,8 @@ func (l *leader) Tick() {
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
 	if l.table.GetDropping() {
-		r.Base.TakenIds = l.takenIDs()
+		taken := l.takenIDs()
+		r.Base.TakenIds, r.Base.EarlyIds = taken.Spans, taken.EarlyIds
 	}
 	for _, s := range l.state.Scans {
 		unindexable := wire.Listed(s.Unindexable, len(l.table.GetRanges()))

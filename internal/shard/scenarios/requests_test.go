@@ -40,11 +40,12 @@ func (s *scenario) createAgain(key string) {
 	s.table.Dropping = true
 	s.Publish(s.table)
 	s.Run(tick)
-	taken := s.table.TakenIds
+	taken, early := s.table.TakenIds, s.table.EarlyIds
 	for _, r := range s.table.Ranges {
-		taken = idtime.Union(taken, s.Shard(r.Shard).Report().Base.TakenIds)
+		report := s.Shard(r.Shard).Report().Base
+		taken, early = idtime.Bound(idtime.Union(taken, report.TakenIds), append(early, report.EarlyIds...), idtime.MaxEarly)
 	}
-	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), TakenIds: taken}
+	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), TakenIds: taken, EarlyIds: early}
 	s.Publish(s.table)
 	s.Run(tick)
 }

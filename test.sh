@@ -31,9 +31,9 @@ check_fuzz() {
   done
 }
 
-# The race detector has nothing to find in one goroutine, and would slow it tenfold.
+# Every test of the simulation. The race detector has nothing to find in one goroutine, and would slow it tenfold.
 check_simulation() {
-  go test ./internal/lab/sim -timeout 0 -v -run 'Schedules|Replays' -schedules "${SCHEDULES:-500}"
+  go test ./internal/lab/sim -timeout 0 -v -schedules "${SCHEDULES:-500}" | grep -vE '^(=== RUN|=== PAUSE|=== CONT| +--- PASS)'
 }
 
 # Only when named, since it takes many minutes: shows that the simulation catches each planted bug.
@@ -41,9 +41,10 @@ check_planted() {
   go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
 }
 
-# Many tests start clusters of processes, so few packages run at once on a small machine.
+# Every package but the simulation. Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
-  go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))" ./...
+  go list ./... | grep -v '/internal/lab/sim$' |
+    xargs go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))"
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.

@@ -36,6 +36,7 @@ func (w *world) putOnce(drawn time.Time, nonce uint64, retry bool) (reply *wire.
 
 // One machine is four minutes fast, and runs a node and an application. Their table is dropped and made again.
 func TestOneFastMachineCostsTheNextTableOfItsNameNothing(t *testing.T) {
+	t.Parallel()
 	const fast = 4 * time.Minute
 	w := plainWorld(t, 1)
 	w.makeOneShard()
@@ -94,6 +95,7 @@ func loseEveryReplica(t *testing.T, seed uint64, prepare func(w *world, holder *
 }
 
 func TestARetryFromAFastMachineThatIsLostDoesNotReachTheNextTable(t *testing.T) {
+	t.Parallel()
 	const fast = 4 * time.Minute
 	staged := false
 	for seed := range uint64(6) {
@@ -122,6 +124,7 @@ func TestARetryFromAFastMachineThatIsLostDoesNotReachTheNextTable(t *testing.T) 
 
 // The table's machines are restored to before its first write. The catalog's are not. The table is then dropped and made again.
 func TestAVersionOfAnEmptiedTableDoesNotPassInTheNext(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(6) })
 		w.rest()

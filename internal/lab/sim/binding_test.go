@@ -10,6 +10,7 @@ import (
 // A node restarts after it has answered the canvass, and hears a machine of the lost history before it hears of the era.
 // If it took that view, its intact store would be set aside, or two nodes would stand against two.
 func TestARestartEndsNoBinding(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, _ := worldWithTables(t, seed, 3+int(seed%2))
 		backups, later := w.copyDisks(w.machines), w.newMachine()

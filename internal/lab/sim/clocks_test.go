@@ -18,6 +18,7 @@ import (
 // Some or all clocks are wrong by seconds, hours or years, and the callers go by them, while results expire, tries are
 // held up, and a table is dropped again and again. Then the clocks are put right, and every write must succeed.
 func TestWrongClockSchedules(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+min(*schedules/5, 40); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -112,6 +113,7 @@ func withClocks(t *testing.T, first, others, retention time.Duration) *workload 
 }
 
 func TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []time.Duration{time.Minute, schema.MaxMinorityLead - time.Second} {
 		if withClocks(t, 0, -slow, 0).writeByRightClock(orders, 0) > 1 {
 			t.Errorf("with most clocks %v slow, an id of the right time was refused", slow)
@@ -121,6 +123,7 @@ func TestARightCallersOwnIDIsTakenThoughMostNodesAreSlow(t *testing.T) {
 
 // To the nodes this is the same as the test above. The results must outlast the times in their ids.
 func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
+	t.Parallel()
 	const fast = 40 * time.Second
 	load := withClocks(t, fast, 0, time.Second)
 	for range 5 {
@@ -139,6 +142,7 @@ func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
 
 // No store of bounded size passes these: journal/bug-slow-nodes-refuse-own-ids.md.
 func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing.T) {
+	t.Parallel()
 	const bug = "wrong clocks have the ids of right callers refused"
 	refusal := func(load *workload) error {
 		if load.writeByRightClock(orders, load.stamps) > 1 {

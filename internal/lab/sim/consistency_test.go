@@ -11,6 +11,7 @@ import (
 
 // The first shards are due again long before a lane has been through all of them.
 func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
+	t.Parallel()
 	w := plainWorld(t, 1, func(s *settings) { s.checks.Interval = time.Second })
 	table := &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 120}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
@@ -23,6 +24,7 @@ func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
 
 // The stray key is a shard's last, so only a check that goes on through every span finds it. A leader that has it is rebuilt like any other.
 func TestACheckReachesTheLastSpan(t *testing.T) {
+	t.Parallel()
 	for _, leads := range []bool{false, true} {
 		w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
 		load := newWorkload(w)

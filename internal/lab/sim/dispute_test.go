@@ -53,6 +53,7 @@ func (d *smallDisk) servesUnaltered() {
 }
 
 func TestAShardInDisputeRefusesUntilItsThirdReplicaDecides(t *testing.T) {
+	t.Parallel()
 	d := disputed(t, true)
 	d.sleep(15 * time.Second)
 	d.small.boot()
@@ -60,6 +61,7 @@ func TestAShardInDisputeRefusesUntilItsThirdReplicaDecides(t *testing.T) {
 }
 
 func TestAShardInDisputeGoesOnFromTheReplicaThatIsTrusted(t *testing.T) {
+	t.Parallel()
 	for _, thirdIsDown := range []bool{false, true} {
 		d := disputed(t, thirdIsDown)
 		d.sleep(15 * time.Second)
@@ -79,6 +81,7 @@ func TestAShardInDisputeGoesOnFromTheReplicaThatIsTrusted(t *testing.T) {
 
 // The copy would make a majority with the leader, and the good replica would be rebuilt.
 func TestAStateInDisputeIsNotCopied(t *testing.T) {
+	t.Parallel()
 	d := disputed(t, true)
 	d.small.boot()
 	p := d.small.process
@@ -102,6 +105,7 @@ func (d *smallDisk) fallOffTheLog() {
 }
 
 func TestAStateThatWasCopiedBeforeACheckDoesNotOutvoteTheRightOne(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, math.MaxInt)
 	d.fallOffTheLog()
 	d.alterLeader()
@@ -130,6 +134,7 @@ func TestAStateThatWasCopiedBeforeACheckDoesNotOutvoteTheRightOne(t *testing.T) 
 }
 
 func TestAReplicaThatIsOffTheLogCannotBeTrusted(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, math.MaxInt)
 	d.fallOffTheLog()
 	d.alterLeader()
@@ -158,6 +163,7 @@ func (d *smallDisk) createIndex() {
 }
 
 func TestABackfillWaitsForADispute(t *testing.T) {
+	t.Parallel()
 	d := disputed(t, false)
 	d.createIndex()
 	for _, r := range d.reports() {
@@ -172,6 +178,7 @@ func TestABackfillWaitsForADispute(t *testing.T) {
 }
 
 func TestAFollowerReadsNothingInADispute(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, longLog, math.MaxInt)
 	d.createIndex()
 	d.write(api.WriteRequest_PUT, 0, 5)
@@ -194,6 +201,7 @@ func TestAFollowerReadsNothingInADispute(t *testing.T) {
 
 // The right replica is away for so long that it is demoted. A check of the other two then compares a state with its own copy.
 func TestACheckWithoutTheDemotedVoterMakesNoCopyAWitness(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, math.MaxInt)
 	d.fallOffTheLog()
 	d.alterLeader()
@@ -213,6 +221,7 @@ func TestACheckWithoutTheDemotedVoterMakesNoCopyAWitness(t *testing.T) {
 
 // The right replica's node is stopped, as for a copy of its directory. What is left is one state twice.
 func TestADisputeDoesNotEndBecauseTheOddReplicaIsAway(t *testing.T) {
+	t.Parallel()
 	for _, away := range []time.Duration{30 * time.Second, 3 * time.Minute} {
 		d := withSmallDisk(t, shortLog, math.MaxInt)
 		d.fallOffTheLog()

@@ -14,6 +14,7 @@ import (
 // A replica takes writes with the leader alone, and is then moved away without hearing of that from its shard. Its node hears it from the catalog.
 // The members are set back to before those writes, so the replica that was dropped has the last copy.
 func TestADroppedReplicaKeepsWhatTheMembersForget(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		w, load := worldWithTables(t, seed, 4)
 		id, _, followers := w.baseShardWith()
@@ -45,6 +46,7 @@ func TestADroppedReplicaKeepsWhatTheMembersForget(t *testing.T) {
 // One machine hears nothing of a unique index's drop. It follows in the index, and leads a base shard, which goes on vouching for its
 // records as the only ones. So the other base shards must take no duplicate until that one has heard.
 func TestNoDuplicateIsTakenWhileALookupCanStillPass(t *testing.T) {
+	t.Parallel()
 	staged := 0
 	for seed := range uint64(6) {
 		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })

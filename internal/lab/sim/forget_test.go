@@ -11,6 +11,7 @@ import (
 
 // Each replica in turn gives up its state under load, the leader's too. Some nodes crash before the snapshot comes.
 func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w := plainWorld(t, seed)
 		load := newWorkload(w)

@@ -12,6 +12,7 @@ import (
 // A majority is set back to before some others had a vote. Their nodes answer the catalog's canvass at once, but their replicas only much later.
 // They have all that the majority has forgotten, so it must wait for them.
 func TestAnOldMajorityAsksThoseWhoseVotesItHasForgotten(t *testing.T) {
+	t.Parallel()
 	for name, stage := range map[string]func(*world, api.ShardID) (backups map[*machine]*disk){
 		"one that was demoted": func(w *world, id api.ShardID) map[*machine]*disk {
 			holders := w.holders(id)

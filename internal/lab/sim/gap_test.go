@@ -12,6 +12,7 @@ import (
 // The others are set back to just after a drained node's removal, so they ask it what it had. It has deleted that, and its log has a gap.
 // Only a gap that came after the deletion leaves it unable to say so.
 func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
+	t.Parallel()
 	for _, mended := range []bool{true, false} {
 		w, load := worldWithTables(t, 1, 4)
 		load.startClients()
@@ -59,6 +60,7 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 
 // Every start finds a gap again until its segment is dropped. It must not make a mere restart wait for a dead partner.
 func TestAGapThatWasMadeGoodLeavesTheMarkerInForce(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	m := w.machines[0]
 	m.crash(false)
@@ -73,6 +75,7 @@ func TestAGapThatWasMadeGoodLeavesTheMarkerInForce(t *testing.T) {
 
 // Two logs lose their ends with the power, and the third never had those entries. Nobody may lead without them.
 func TestTwoLogsThatAreCutShortKnowIt(t *testing.T) {
+	t.Parallel()
 	for _, oneIsOld := range []bool{false, true} {
 		w, load := worldWithTables(t, 1, 3)
 		pair, third := w.machines[:2], w.machines[2]

@@ -38,6 +38,7 @@ func TestALeaderWithAnOlderViewDoesNotHandBack(t *testing.T) {
 
 // Each sync is just short of the time after which the node would pass for dead.
 func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
+	t.Parallel()
 	const syncTime = 2500 * time.Millisecond
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed)

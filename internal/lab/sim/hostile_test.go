@@ -30,6 +30,7 @@ var hostileSeeds = flag.Uint64("hostile", 8, "how many seeds of spoiled requests
 // A panic while a log is applied would stop every replica, and again at each start. So callers send requests that are nearly
 // right, to any shard, and the test then has the logs replayed, the replicas compared and the indexes held to their table.
 func TestNoRequestPanicsAReplica(t *testing.T) {
+	t.Parallel()
 	codes := map[string]int{}
 	for seed := *first; seed < *first+*hostileSeeds; seed++ {
 		w := plainWorld(t, seed, func(s *settings) {
@@ -359,6 +360,7 @@ func (v *vandal) spoilBytes(old []byte) []byte {
 }
 
 func TestACursorThatNoReplyGaveCondemnsNoReplica(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	load.startClients()
 	id, _, followers := w.baseShardWith()

@@ -40,6 +40,7 @@ func (w *world) groupOf(id api.ShardID) *wire.Group {
 
 // The new replica and the one that it relieves stand for the two in one zone.
 func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
+	t.Parallel()
 	for step := 1; step <= 5; step++ {
 		for _, leaderMoves := range []bool{false, true} {
 			w, load := worldWithTables(t, uint64(step), 3)
@@ -76,6 +77,7 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 // The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,
 // under which the leader must commit nothing.
 func TestAJointGroupGoesBackToItsOldVoters(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		w, load := worldWithTables(t, seed, 3)
 		id, leader, followers := w.baseShardWith()

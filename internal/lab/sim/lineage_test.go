@@ -48,6 +48,7 @@ func (w *world) abandonUntil(rounds int, inTurn bool, beforeRestore func()) (mon
 }
 
 func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	_, tuesday := w.abandon(10, false)
 	live, m := w.machines[0], w.machines[2]
@@ -64,6 +65,7 @@ func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
 
 // An abandoned disk empties an old one. The intact one must not take the emptied one's word against itself.
 func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	monday, tuesday := w.abandon(1, false)
 	intact, old, abandoned := w.machines[0], w.machines[1], w.machines[2]
@@ -88,6 +90,7 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 
 // If the emptied one refused the intact one, the operator would be told to give up the only good copy.
 func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	id, _, _ := w.baseShardWith()
 	monday, tuesday := w.abandon(1, false)
@@ -107,6 +110,7 @@ func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
 
 // The power fails again as a restored shard begins to serve, and one machine comes back on a disk of the abandoned history.
 func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
+	t.Parallel()
 	for _, served := range []time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
 		w, _ := worldWithTables(t, 1, 3)
 		id, _, _ := w.baseShardWith()
@@ -140,12 +144,14 @@ func TestTheFirstWritesAfterARestoreAreNotAbandoned(t *testing.T) {
 
 // The two old disks meet first. One is emptied, takes the other's crash vector, and passes it on.
 func TestAnEmptiedReplicaSupersedesNobody(t *testing.T) {
+	t.Parallel()
 	if err := relayAbandonedVector(t, 0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead(t *testing.T) {
+	t.Parallel()
 	xfail.Known(t, "an emptied replica passes on an abandoned crash vector of a time to come", relayAbandonedVector(t, time.Hour))
 }
 
@@ -178,6 +184,7 @@ func relayAbandonedVector(t *testing.T, setBack time.Duration) error {
 // A damaged replica asks every member for the entries that it has lost, and a disk of an abandoned history has others under the same terms.
 // The simulation compares all that replicas apply. Some seeds end in a wait, since one disk is damaged and another is old.
 func TestADamagedLogIsNotMendedFromAnAbandonedHistory(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		w, load := worldWithTables(t, seed, 3)
 		live, damaged, abandoned := w.machines[0], w.machines[1], w.machines[2]
@@ -213,6 +220,7 @@ func TestADamagedLogIsNotMendedFromAnAbandonedHistory(t *testing.T) {
 
 // An emptied replica holds others to the history that it was emptied for. Then that is abandoned in its turn.
 func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	id, _, _ := w.baseShardWith()
 	monday := w.copyDisks(w.machines)
@@ -241,6 +249,7 @@ func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
 
 // Nothing tells this from a restore that was meant. By the time that the intact disks are back, the others may have taken writes.
 func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	id, snapshots := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
 	load.startClients()
@@ -264,6 +273,7 @@ func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
 
 // Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
 func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 4)
 		m := w.machines[seed]
@@ -295,6 +305,7 @@ func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
 // Nothing is restored. Two machines lose power while the third is behind, and each loses other entries.
 // The one current replica has nothing to lend, and must not keep the two from mending each other.
 func TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		w, load := worldWithTables(t, seed, 3)
 		pair := w.machines[:2]

@@ -11,6 +11,7 @@ import (
 
 // A newcomer is to relieve some replicas, but it dies before it has any, and is drained. No other node is left for them.
 func TestAMoveWithNowhereToGoIsCalledOff(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed)
 		w.rest()
@@ -35,6 +36,7 @@ const noShard = 1 << 30
 
 // Only a newcomer has the newest view when the catalog goes down, and the others' views do not list it.
 func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed)
 		w.rest()
@@ -60,6 +62,7 @@ func TestANodeGetsTheNewestViewFromOneThatItHasNeverHeardOf(t *testing.T) {
 
 // No frame tells of a stranger here, so only asking around brings the view.
 func TestANodeGetsTheNewestViewFromOneThatItKnows(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed)
 		w.rest()
@@ -89,6 +92,7 @@ func TestANodeGetsTheNewestViewFromOneThatItKnows(t *testing.T) {
 
 // A leader that is to leave hands over as soon as its relief is promoted. Raft ignores that on a successor which has yet to apply the change.
 func TestAHandOverRightAfterAChangeOfTheGroupSucceeds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed)
 		var log strings.Builder

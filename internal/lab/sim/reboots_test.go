@@ -27,6 +27,7 @@ func worldWithTables(t *testing.T, seed uint64, machines int) (*world, *workload
 
 // A node that has just started has yet to find any peer down. If it promoted the absent voter, the next reboot would wait for that.
 func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w, _ := worldWithTables(t, seed, 3)
 		first := w.truths[api.CatalogShard].leader().machine
@@ -45,6 +46,7 @@ func TestALeaderThatHasJustStartedPromotesNoAbsentVoter(t *testing.T) {
 
 // A rolling restart stops the next node as soon as this one is ready.
 func TestANodeIsNotReadyWhileItsVotersAreBehind(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	m := w.machines[2]
 	m.crash(false)
@@ -73,6 +75,7 @@ func (w *world) serves(when string) {
 
 // The second reboots while the first has its target, and has yet to catch up.
 func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 3)
 		first, second := w.machines[0], w.machines[1]
@@ -94,6 +97,7 @@ func TestTwoRebootsInTurnBesideADeadNodeNeedNoOperator(t *testing.T) {
 }
 
 func TestAShardThatWasMadeBesideADeadNodeOutlivesAReboot(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
 		w.rest()
@@ -127,6 +131,7 @@ func (w *world) giveUp(machines ...*machine) {
 
 // The voter that is left was in every majority, so no index has lost a claim.
 func TestAGiveUpBesideADemotedVoterRebuildsNoIndex(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	builds := func() api.BuildID { return topology.IndexNamed(w.view.TableNamed(users), load.byEmail.Name).Build }
 	before := builds()
@@ -168,6 +173,7 @@ func (w *world) giveUpMachine(m *machine) {
 }
 
 func TestALastCopyThatHasMissedAMoveServes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		w, _ := worldWithTables(t, seed, 4)
 		id, _, followers := w.baseShardWith()
@@ -224,6 +230,7 @@ func (w *world) heartbeatOf(id api.ShardID, leader *machine, group *wire.Group) 
 }
 
 func TestOneOldDiskAfterARemovalLosesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 3)
 		_, leader, behind, old := w.removeBehindOnesBack(load)
@@ -238,6 +245,7 @@ func TestOneOldDiskAfterARemovalLosesNothing(t *testing.T) {
 }
 
 func TestAGiveUpAfterARemovalLosesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 3)
 		id, leader, behind, _ := w.removeBehindOnesBack(load)
@@ -254,6 +262,7 @@ func TestAGiveUpAfterARemovalLosesNothing(t *testing.T) {
 
 // Two voters are given up in the middle of a move, and the third is behind the learner.
 func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 3)
 		id, leader, followers := w.baseShardWith()
@@ -280,6 +289,7 @@ func TestALastVoterFetchesWhatOnlyALearnerHas(t *testing.T) {
 // Two of the catalog's processes restart just as its era begins, and then hear a node of the lost history before the third.
 // That may have taken writes by then, so the two must not go on without it, and make it give way.
 func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w, _ := worldWithTables(t, seed, 3)
 		backups, later := w.copyDisks(w.machines), w.newMachine()
@@ -308,6 +318,7 @@ func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
 
 // The first stale disk has emptied itself by the time that the second meets it, and must not pass that one's vector on.
 func TestAnEmptiedReplicaPassesNoAbandonedHistoryOn(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	live, first, second := w.machines[0], w.machines[1], w.machines[2]
 	monday := w.copyDisks(w.machines)
@@ -341,6 +352,7 @@ func TestAnEmptiedReplicaPassesNoAbandonedHistoryOn(t *testing.T) {
 
 // The replica is unlisted by the time that it is found stale. If it stayed, it would keep its successor out, whose answer the others need.
 func TestAStaleReplicaThatIsUnlistedMakesWayForItsSuccessor(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 4)
 	m := w.homes[w.view.Shard(api.CatalogShard).Members[0].Node]
 	old := m.copyDisk()
@@ -363,6 +375,7 @@ func TestAStaleReplicaThatIsUnlistedMakesWayForItsSuccessor(t *testing.T) {
 
 // The two were a majority, and the operator was wrong. One hears of the give-up, and the other only of what came of it.
 func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 5)
 	id, leader, followers := w.baseShardWith()
 	last, late := followers[0], followers[1]
@@ -388,6 +401,7 @@ func TestAMajorityThatWasGivenUpKeepsItsRecords(t *testing.T) {
 
 // It was no majority, but the other two were old copies.
 func TestAReplicaThatWasGivenUpBesideOldDisksKeepsItsRecords(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
 	backups := w.copyDisks(w.machines[:2])
@@ -419,6 +433,7 @@ func (m *machine) hasShelved(shard api.ShardID) bool {
 
 // All start once from old snapshots, by mistake, and then get their own disks back, one at a time.
 func TestAStaleReplicaKeepsWhatItGivesUp(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	id, snapshots := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
 	load.startClients()

@@ -79,6 +79,7 @@ func (m *machine) storedBytes() (total int) {
 }
 
 func TestARebuildOutlastsTheLog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, leader, _ := rebuilding(t, seed)
 		if w.settle("under writes") {
@@ -91,6 +92,7 @@ func TestARebuildOutlastsTheLog(t *testing.T) {
 }
 
 func TestARebuildGoesOnAfterAShortSilence(t *testing.T) {
+	t.Parallel()
 	w, leader, target := rebuilding(t, 1)
 	before := leader.storedBytes()
 	target.process.freeze(time.Second)
@@ -101,6 +103,7 @@ func TestARebuildGoesOnAfterAShortSilence(t *testing.T) {
 }
 
 func TestARebuildThatIsTooSlowDoesNotFillTheDisk(t *testing.T) {
+	t.Parallel()
 	w, leader, target := rebuilding(t, 1)
 	leader.links[target.number].slow++
 	for range 12 {
@@ -112,6 +115,7 @@ func TestARebuildThatIsTooSlowDoesNotFillTheDisk(t *testing.T) {
 
 // The leader may keep twice what the follower has taken, and how much that is when the link slows depends on the seed.
 func TestASlowRebuildKeepsAtMostTwiceWhatItHasSent(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		w, leader, target := rebuilding(t, seed)
 		leader.links[target.number].slow++
@@ -126,6 +130,7 @@ func TestASlowRebuildKeepsAtMostTwiceWhatItHasSent(t *testing.T) {
 
 // The writes go through the records in turn, so some of what the follower has is out of date by the time there is a new leader.
 func TestARebuildResumesAfterItsSenderHasCrashed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		w, leader, target := rebuilding(t, seed)
 		w.sleep(time.Second)

@@ -12,6 +12,7 @@ import (
 
 // The missing node may be all that is left of a write, if the other disks are old copies. That is so even if they have it as demoted.
 func TestFiveReplicasWaitAfterAPowerCutForANodeThatIsMissing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w, goneBefore := plainWorld(t, seed), seed < 3
 		for len(w.machines) < api.MaxReplicas {
@@ -53,6 +54,7 @@ func TestFiveReplicasWaitAfterAPowerCutForANodeThatIsMissing(t *testing.T) {
 
 // With four nodes, a shard of five can never let go of the member on a replaced store. Its copies must count as done all the same.
 func TestShardsThatLackANodeDoNotHoldUpTheRepairOfOthers(t *testing.T) {
+	t.Parallel()
 	w := plainWorld(t, 1)
 	for len(w.machines) < api.MaxReplicas {
 		w.addMachine()

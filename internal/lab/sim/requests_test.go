@@ -12,6 +12,7 @@ import (
 
 // A retry's refusal is logged, the value is freed, and then a try that is not marked as a retry gets that refusal.
 func TestALoggedRefusalDatesFromTheFirstRetry(t *testing.T) {
+	t.Parallel()
 	w := plainWorld(t, 1)
 	load := newWorkload(w)
 	load.createTables()
@@ -54,6 +55,7 @@ func TestALoggedRefusalDatesFromTheFirstRetry(t *testing.T) {
 
 // The result of an id from a fast clock must not expire before right clocks have passed its time.
 func TestAStalledLogExpiresNoTimeThatIsYetToCome(t *testing.T) {
+	t.Parallel()
 	w := plainWorld(t, 1, func(s *settings) { s.retention = time.Second })
 	load := newWorkload(w)
 	load.createTables()
@@ -84,6 +86,7 @@ func TestAStalledLogExpiresNoTimeThatIsYetToCome(t *testing.T) {
 
 // The old table took an id from a clock that was a little ahead. A new one would refuse the ids of right clocks until then, so it has to wait.
 func TestATableThatIsMadeAgainTakesTheIDsOfRightClocks(t *testing.T) {
+	t.Parallel()
 	w := plainWorld(t, 1)
 	r := &reuser{workload: newWorkload(w)}
 	write := func(lead time.Duration) {

@@ -13,6 +13,7 @@ import (
 // Raft's library elects a candidate by the others' votes alone, while its own term is still on its way to disk. If it then
 // restarted and its marker vouched for it, it could win the same term again, and write other entries under the same numbers.
 func TestNobodyLeadsATermThatItsDiskCouldForget(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w := plainWorld(t, seed)
 		w.settle("at the start")
@@ -41,6 +42,7 @@ func TestNobodyLeadsATermThatItsDiskCouldForget(t *testing.T) {
 
 // Plain Raft would serve, and the marker shows that the node has not held those replicas and forgotten them.
 func TestAProcessThatMissedATableServesItWithOnePartner(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w := plainWorld(t, seed)
 		w.rest()
@@ -62,6 +64,7 @@ func TestAProcessThatMissedATableServesItWithOnePartner(t *testing.T) {
 
 // The original holds no replica when it hangs, so nothing fences it. If it took the replicas of its copy for new, both would vote.
 func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w := plainWorld(t, seed)
 		w.rest()

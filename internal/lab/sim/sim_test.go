@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"regexp"
 	"runtime"
@@ -80,9 +81,13 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+*schedules/10; seed++ {
-		if a, b := Run(seed, Trace{}), Run(seed, Trace{}); a.Digest != b.Digest {
-			t.Errorf("seed %d went two ways: %+v and %+v", seed, a.Stats, b.Stats)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if a, b := Run(seed, Trace{}), Run(seed, Trace{}); a.Digest != b.Digest {
+				t.Errorf("seed %d went two ways: %+v and %+v", seed, a.Stats, b.Stats)
+			}
+		})
 	}
 }

@@ -105,6 +105,7 @@ func (d *smallDisk) heals() {
 }
 
 func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
+	t.Parallel()
 	for _, retainBytes := range []int64{shortLog, longLog} {
 		d := withSmallDisk(t, retainBytes, 200*recordBytes)
 		d.write(api.WriteRequest_PUT, 0, 400)
@@ -114,6 +115,7 @@ func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
 }
 
 func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, 600*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	d.small.crash(false)
@@ -123,6 +125,7 @@ func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
 }
 
 func TestAFullNodeKeepsAStateThatTheLogCanMend(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, longLog, 200*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	if d.sleep(time.Minute); d.discards() > 0 {
@@ -132,6 +135,7 @@ func TestAFullNodeKeepsAStateThatTheLogCanMend(t *testing.T) {
 
 // The second follower is lost at some moment before the full one asks, and the leader may not know yet.
 func TestAFullNodeKeepsItsStateWithoutAMajorityElsewhere(t *testing.T) {
+	t.Parallel()
 	for lead := 100 * time.Millisecond; lead < time.Second; lead += 200 * time.Millisecond {
 		d := withSmallDisk(t, shortLog, 1<<30)
 		d.write(api.WriteRequest_PUT, 0, 20)
@@ -147,6 +151,7 @@ func TestAFullNodeKeepsItsStateWithoutAMajorityElsewhere(t *testing.T) {
 
 // Two old disks must believe each other, unless the third knows better. It still does when it has discarded what it knew.
 func TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, 1<<30)
 	old := map[*machine]*disk{d.leader: d.leader.image(), d.other: d.other.image()}
 	d.write(api.WriteRequest_PUT, 0, 20)
@@ -186,6 +191,7 @@ func (d *smallDisk) enlarge() {
 }
 
 func TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	t.Parallel()
 	d := standStill(t, func(*smallDisk) {})
 	for _, id := range []int64{0, 399} {
 		if err := d.get(id); err != nil {
@@ -211,6 +217,7 @@ func (d *smallDisk) scan() (*wire.Reply, error) {
 
 // The leader dies before its follower has heard that the delete has committed.
 func TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged(t *testing.T) {
+	t.Parallel()
 	d := standStill(t, func(d *smallDisk) { d.write(api.WriteRequest_DELETE, 1, 2) })
 	if err := d.get(1); asRefusal(err).GetCode() != api.Error_UNAVAILABLE {
 		d.fail("a read of the deleted record is stale, or was not staged: %v", err)
@@ -229,6 +236,7 @@ func TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged(t *testing.T) {
 
 // While it is frozen the first leader returns, and goes on with the small replica, which has got room.
 func TestADeposedLeaderAtAStandstillAnswersNothing(t *testing.T) {
+	t.Parallel()
 	d := standStill(t, func(*smallDisk) {})
 	const frozen = 30 * time.Second
 	thawsAt, host := d.now+frozen, d.other.process.host
@@ -247,6 +255,7 @@ func TestADeposedLeaderAtAStandstillAnswersNothing(t *testing.T) {
 
 // It is the follower that dies. The leader logs what the catalog and an operator ask of it, which cannot commit, and then has to begin a new term.
 func TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit(t *testing.T) {
+	t.Parallel()
 	for _, last := range []func(*smallDisk){
 		func(d *smallDisk) { d.sleep(2 * d.awayAfter) },
 		func(d *smallDisk) { _, _ = d.ask(checkRequest(d.shard, nil)) },
@@ -266,6 +275,7 @@ func TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit(t *testing.T) {
 
 // A delete must be on two disks, and the small one takes no entry that does not follow its own.
 func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	t.Parallel()
 	d := standStill(t, func(*smallDisk) {})
 	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), 1).Bytes(), Op: api.WriteRequest_DELETE, Key: fields{"id": int64(0)}.Encode()}
 	var broken error
@@ -277,6 +287,7 @@ func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 
 // Every machine is set back and goes on. Then the small one gets its later disk again, whose replica it shelves.
 func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, shortLog, 600*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	earlier := d.copyDisks(d.machines)
@@ -306,6 +317,7 @@ func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
 
 // The replica had begun to be rebuilt, so all that it had is in the state that it has given up. The other two are old copies.
 func TestAReplicaThatIsGivenUpDuringARebuildKeepsItsFormerState(t *testing.T) {
+	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	id, intact := w.view.TableNamed(orders).Ranges[0].Shard, w.machines[2]
 	backups := w.copyDisks(w.machines[:2])

@@ -11,6 +11,7 @@ import (
 
 // An index shard's check goes to a leader that has been replaced without knowing it, and names a write of its successor.
 func TestADeposedLeaderDoesNotCallATokensWriteLost(t *testing.T) {
+	t.Parallel()
 	d := withSmallDisk(t, longLog, math.MaxInt)
 	d.write(api.WriteRequest_PUT, 0, 1)
 	deposed := d.leader.process

@@ -16,6 +16,7 @@ import (
 
 // A replica that was made after the backups cannot be made again until its forerunner has gone, so no restart names it.
 func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
@@ -52,6 +53,7 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 
 // Every replica moves twice. Each machine is then set back so that it has one that the catalog has dropped: one of the first group, and one of the second.
 func TestAnOldGroupDoesNotGoOnBesideALaterOne(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		w, load := worldWithTables(t, seed, 4)
 		load.running++
@@ -82,6 +84,7 @@ func TestAnOldGroupDoesNotGoOnBesideALaterOne(t *testing.T) {
 
 // The latest backup was made while its replica was a learner, and the catalog has dropped that replica since.
 func TestADroppedLearnersBackupIsFetchedFrom(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w, load := worldWithTables(t, seed, 3)
 		id, _, followers := w.baseShardWith()
@@ -116,6 +119,7 @@ func TestADroppedLearnersBackupIsFetchedFrom(t *testing.T) {
 // A machine takes replicas after the backups, and is drained while its process is down. So nobody waits for it after the restore.
 // Its disk is current, and its view is of the restored history, which another machine has kept.
 func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
@@ -176,6 +180,7 @@ func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 
 // The catalog moves to three newcomers, which are then set back to before they had it. The other nodes still have its latest copy.
 func TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews(t *testing.T) {
+	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	founders, backups := w.machines, map[*machine]*disk{}
 	for range founders {
@@ -202,6 +207,7 @@ func TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews(t *testing.T) {
 // The same where the catalog begins no era, since only one of its machines is restored. The returning machine's
 // view still lists its replica, and the catalog is slow to say otherwise.
 func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T) {
+	t.Parallel()
 	for seed, staged := uint64(0), 0; staged < 3; seed++ {
 		w, load := worldWithTables(t, seed, 8)
 		inCatalog := func(m *machine) bool { return slices.Contains(w.holders(api.CatalogShard), m) }
@@ -277,6 +283,7 @@ func (m *machine) lastTerm(id api.ShardID) api.Term {
 // Nothing is restored. A restart is logged in one term and committed two terms later, as in figure 8 of the Raft paper.
 // The leader of the term between lacks it, and has a later entry. It must still take the others' vector.
 func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		reboots := seed >= 2
 		w, _ := worldWithTables(t, seed, 3)

@@ -14,6 +14,7 @@ import (
 // In each of these a connected majority waits, since its disks look the same as in a history where going on would lose a write.
 // The wait is the expected failure. That the dead machine is named, and that its return loses nothing, is demanded as usual.
 func TestAConnectedMajorityDoesNotWait(t *testing.T) {
+	t.Parallel()
 	const long = shard.DefaultAbsentAfter + 2*time.Second
 	for name, c := range map[string]struct {
 		machines int

@@ -177,6 +177,7 @@ func (m *Node) CloneVT() *Node {
 	r.NewestFormat = m.NewestFormat
 	r.Incarnation = m.Incarnation
 	r.GivenUp = m.GivenUp
+	r.KnowsDrained = m.KnowsDrained
 	r.State = m.State
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -263,6 +264,11 @@ func (m *Table) CloneVT() *Table {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.TakenIds = tmpContainer
+	}
+	if rhs := m.EarlyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EarlyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -813,6 +819,9 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.GivenUp != that.GivenUp {
 		return false
 	}
+	if this.KnowsDrained != that.KnowsDrained {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -952,6 +961,15 @@ func (this *Table) EqualVT(that *Table) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.EarlyIds) != len(that.EarlyIds) {
+		return false
+	}
+	for i, vx := range this.EarlyIds {
+		vy := that.EarlyIds[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1759,6 +1777,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnowsDrained {
+		i--
+		if m.KnowsDrained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.GivenUp {
 		i--
 		if m.GivenUp {
@@ -1981,6 +2011,17 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlyIds) > 0 {
+		for iNdEx := len(m.EarlyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlyIds)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.TakenIds) > 0 {
 		for iNdEx := len(m.TakenIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -2953,6 +2994,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.GivenUp {
 		n += 3
 	}
+	if m.KnowsDrained {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3040,6 +3084,9 @@ func (m *Table) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.EarlyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlyIds)*8)) + len(m.EarlyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4636,6 +4683,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.GivenUp = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnowsDrained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KnowsDrained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5145,6 +5212,58 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.EarlyIds = append(m.EarlyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.EarlyIds) == 0 {
+					m.EarlyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.EarlyIds = append(m.EarlyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

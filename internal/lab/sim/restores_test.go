@@ -13,12 +13,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-var restores = flag.Uint64("restores", 1, "how many seeds of random restores to play, from -first on")
+var restores = flag.Uint64("restores", 16, "how many seeds of random restores to play, from -first on")
 
 // A schedule ends with one restore at most, of a shape that somebody has thought of. Here the machines are backed up again and again while
 // replicas move, and any of them are set back to any of those backups, several times over. Every shard must keep what some disk
 // still has (copies.go), and must serve again without an operator, unless that has an excuse (operator.go).
 func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+*restores; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -21,7 +21,8 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
-			refusal, hopeless := "", false
+			var refusal string
+			var hopeless bool
 			if w.rescue == nil {
 				refusal = w.playOperator(reports)
 			} else if refusal, hopeless = w.rescue(reports); hopeless {

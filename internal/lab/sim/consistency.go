@@ -89,6 +89,7 @@ func (w *world) compareReplicas(chosen func(*truth) bool) bool {
 	var check func(id api.ShardID, cursor []byte)
 	check = func(id api.ShardID, cursor []byte) {
 		c.call(id, checkRequest(id, cursor), func(_ history.Call, reply *wire.Reply, err error) {
+			w.tellf("the check of shard %d says %v, %v", id, reply.GetCheckReplicas(), err)
 			switch result := reply.GetCheckReplicas(); {
 			case w.view.Shard(id) == nil:
 				left--

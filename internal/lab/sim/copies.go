@@ -39,6 +39,13 @@ func (a *ancestry) has(p position) bool {
 	return p.commands == 0 || p.commands <= uint64(len(a.line)) && a.line[p.commands-1] == p
 }
 
+func (a *ancestry) descends(p, from position) bool {
+	for p.commands > from.commands {
+		p = a.parents[p]
+	}
+	return p == from
+}
+
 // follow takes the branch that leads to a position, and returns how many commands that shares with the one before.
 func (a *ancestry) follow(p position) (shared uint64) {
 	var branch []position
@@ -85,7 +92,7 @@ func (w *world) copiesOn(d *disk) (copies []storedCopy) {
 	return copies
 }
 
-// replay goes along the line as far as the entries after an index do. It passes over the commands that are not the machine's.
+// replay goes through the entries after an index, as far as they were committed. It passes over the commands that are not the machine's.
 func (a *ancestry) replay(p position, l *raftlog.Log, applied uint64) position {
 	for index := applied + 1; ; index++ {
 		entries, err := l.Entries(index, index+1, 1)
@@ -97,7 +104,7 @@ func (a *ancestry) replay(p position, l *raftlog.Log, applied uint64) position {
 			if data = data[n:]; len(command) == 0 || command[0] == 0 {
 				continue
 			}
-			if !a.has(p.after(command)) {
+			if _, committed := a.parents[p.after(command)]; !committed {
 				return p
 			}
 			p = p.after(command)

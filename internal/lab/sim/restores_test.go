@@ -32,12 +32,12 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 					t.Log(r.story)
 				}
 			}()
-			for left := between(r.schedule, 1, 3); left > 0 && r.err == nil && !r.emptied; left-- {
+			for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
 				r.liveAndBackUp()
-				r.restoreSome()
+				r.restoreSome(left > 1)
 			}
-			if r.err == nil && !r.emptied && r.chance(50) {
-				r.returnAbandonedBackup()
+			if !r.over() && r.chance(50) {
+				r.returnAbandonedBackups()
 			}
 		})
 	}
@@ -57,9 +57,9 @@ type restorer struct {
 	// emptied says that no disk has anything of some shard, which then waits for good.
 	emptied bool
 	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
-	damaged  *machine
-	accepted *wire.Lost
-	healedAt time.Duration
+	damaged, dark *machine
+	accepted      *wire.Lost
+	healedAt      time.Duration
 	// story is the short form of the trace.
 	story string
 }
@@ -180,28 +180,42 @@ func (r *restorer) replaceOne() {
 	}
 }
 
-// liveAndBackUp makes some rounds of backups. A round is made at one instant, or machine by machine, and often just as a group changes.
+// liveAndBackUp makes backups while the cluster changes: a few, or in some seeds one at nearly every step of some group.
 func (r *restorer) liveAndBackUp() {
 	r.startClient()
-	for range between(r.schedule, 1, 3) {
-		r.play(r.changes, 2)
-		if r.chance(40) {
-			steps := between(r.schedule, 1, 12)
-			r.onChange = func(api.ShardID, *machine, *wire.GroupChange) { steps-- }
-			r.wait(time.Second, func() bool { return steps <= 0 })
-			r.onChange = nil
-		}
-		round, gap := map[*machine]*disk{}, oneOf(r.schedule, 0, 0, 300*time.Millisecond)
-		r.say("backup %d", len(r.backups))
-		for _, m := range r.othersThan(nil) {
-			if r.sleep(r.upTo(gap)); m.disk.hasLog {
-				round[m] = m.copyDisk()
+	if r.chance(50) {
+		aimedAt := oneOf(r.schedule, r.view.Shards()...).Id
+		r.onChange = func(id api.ShardID, _ *machine, _ *wire.GroupChange) {
+			if id == aimedAt && r.chance(70) {
+				r.after(r.upTo(4*(r.networkDelay+r.diskDelay)), func() {
+					if r.onChange != nil {
+						r.backUp(0)
+					}
+				})
 			}
 		}
-		r.backups = append(r.backups, round)
-		r.sleep(r.upTo(time.Second))
 	}
-	r.play(r.changes, 2)
+	for range between(r.schedule, 1, 3) {
+		r.backUp(oneOf(r.schedule, 0, 0, 300*time.Millisecond))
+		r.sleep(r.upTo(time.Second))
+		r.play(r.changes, 3)
+	}
+	r.onChange = nil
+}
+
+// backUp copies the disks at one instant, or with gaps between them.
+func (r *restorer) backUp(gap time.Duration) {
+	round := map[*machine]*disk{}
+	r.note("backup %d", len(r.backups))
+	r.backups = append(r.backups, round)
+	for _, m := range r.othersThan(nil) {
+		if gap > 0 {
+			r.sleep(r.upTo(gap))
+		}
+		if m.disk.hasLog {
+			round[m] = m.image()
+		}
+	}
 }
 
 // copyOf leaves a backup as it is, to be used again.
@@ -210,71 +224,106 @@ func (r *restorer) copyOf(backup *disk) *disk {
 }
 
 // restoreSome sets some machines back. Often another's disk is damaged too, or its machine stays dark.
-func (r *restorer) restoreSome() {
+func (r *restorer) restoreSome(again bool) {
 	if !r.await("the catalog", func() bool {
 		return r.altering == 0 && !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.joining })
 	}) {
 		return
 	}
-	chosen, round, uneven, which := map[*machine]*disk{}, r.rand.IntN(len(r.backups)), r.chance(60), ""
-	oldest := round
-	for _, m := range r.othersThan(nil)[:between(r.schedule, 2, len(r.machines))] {
-		if uneven {
-			round = r.rand.IntN(len(r.backups))
-		}
-		if backup := r.backups[round][m]; backup != nil && backup.store == m.disk.store {
-			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
-			which += fmt.Sprintf(" %s=%d", m, round)
-		}
-	}
+	chosen := r.chooseBackups()
 	if len(chosen) == 0 {
 		r.recovers()
 		return
 	}
-	r.say("restore%s", which)
-	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
 	r.switchOff(chosen)
 	r.putBack(chosen)
-
-	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(5) {
+	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(6) {
 	case 0:
-		r.damageSuspect()
+		r.damage(r.suspect)
 	case 1:
-		r.darkenSuspect()
+		r.darken(r.suspect)
 	}
-	// Nobody waits for a node that it does not know, or that is drained. So such a one must be heard in time.
-	hasty := r.someoneIsNotAwaited()
-	if hasty {
-		r.heal()
-		r.healed, r.undos = false, nil
-	}
-	for _, m := range r.othersThan(nil) {
-		if m.boot(); !hasty && r.chance(30) {
-			r.sleep(r.upTo(2 * time.Second))
-		}
-	}
-	if !hasty {
-		r.sleep(r.upTo(3 * time.Second))
-		r.play(r.faults, 3)
+	r.startAmidFaults()
+	if again && r.damaged == nil && r.dark == nil && r.chance(30) {
+		return // The next backups are of a cluster that has yet to recover.
 	}
 	r.sleep(3 * time.Second)
 	r.recovers()
-	if r.gaveUp {
-		r.abandoned, r.backups = append(r.abandoned, r.backups...), nil
+	r.mend()
+}
+
+// chooseBackups takes a backup for some machines, or for all: of one round, or each of its own.
+func (r *restorer) chooseBackups() map[*machine]*disk {
+	chosen, round, uneven, which := map[*machine]*disk{}, r.rand.IntN(len(r.backups)), r.chance(70), ""
+	oldest := len(r.backups) - 1
+	for _, m := range r.othersThan(nil)[:min(between(r.schedule, 2, len(r.machines)+2), len(r.machines))] {
+		if uneven {
+			round = oneOf(r.schedule, 0, r.rand.IntN(len(r.backups)), r.rand.IntN(len(r.backups)))
+		}
+		backup := r.backups[round][m]
+		for later := round; backup == nil && later < len(r.backups); later++ { // It has joined since.
+			backup = r.backups[later][m]
+		}
+		if backup != nil && backup.store == m.disk.store {
+			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
+			which += fmt.Sprintf(" %s=%d", m, round)
+		}
 	}
-	if m := r.damaged; m != nil && m.held == 0 { // A process that has started beside a gap speaks of it for as long as it runs.
+	r.say("restore%s of %d", which, len(r.backups))
+	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
+	return chosen
+}
+
+// startAmidFaults spares any node that some view does not know, or has drained. Nobody waits for such a one, so it must be heard in time.
+func (r *restorer) startAmidFaults() {
+	awaited := r.othersThan(nil)
+	for _, by := range r.machines {
+		view := new(topology.View).Apply(by.disk.view)
+		awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return !isAwaited(view, m.disk.node) })
+	}
+	faults := r.faults
+	if len(awaited) < len(r.machines) {
+		r.heal()
+		r.healed, r.undos = false, nil
+		faults = []action{{"crash", func() {
+			if len(awaited) > 0 {
+				oneOf(r.schedule, awaited...).keepDown(r.upTo(longest), r.chance(50))
+			}
+		}}}
+	}
+	for _, m := range awaited {
+		if m.process == nil && r.chance(30) {
+			m.keepDown(oneOf(r.schedule, r.upTo(longest), longest), true)
+		}
+	}
+	for _, m := range r.machines {
+		m.boot()
+	}
+	r.sleep(r.upTo(3 * time.Second))
+	r.play(faults, 3)
+}
+
+// mend brings back a machine that the others have gone on without.
+func (r *restorer) mend() {
+	if m := r.damaged; m != nil && m != r.dark && !r.over() { // A process that has started beside a gap speaks of it for as long as it runs.
 		m.crash(false)
 		m.boot()
 		r.recovers()
 	}
-	r.gaveUp, r.damaged, r.accepted, r.rebooted = false, nil, nil, nil
-	if dark := r.suspect; dark.held > 0 && r.err == nil && !r.emptied {
+	if r.gaveUp {
+		r.abandoned, r.backups = append(r.abandoned, r.backups...), nil
+	}
+	dark := r.dark
+	r.gaveUp, r.damaged, r.dark, r.accepted, r.rebooted = false, nil, nil, nil, nil
+	if dark != nil && !r.over() {
 		r.say("%s returns", dark)
 		dark.held--
 		r.startClient()
 		r.bringBack(dark)
 	}
 }
+
+func (r *restorer) over() bool { return r.err != nil || r.emptied }
 
 // switchOff waits for the last frames of some machines to arrive. A restore takes longer than that, and one of them may have a removed replica deleted.
 func (r *restorer) switchOff(machines map[*machine]*disk) {
@@ -288,17 +337,9 @@ func (r *restorer) switchOff(machines map[*machine]*disk) {
 	r.sleep(time.Second / 4)
 }
 
-func (r *restorer) someoneIsNotAwaited() bool {
-	return slices.ContainsFunc(r.machines, func(by *machine) bool {
-		view := new(topology.View).Apply(by.disk.view)
-		return slices.ContainsFunc(r.machines, func(m *machine) bool { return !isAwaited(view, m.disk.node) })
-	})
-}
-
-// damageSuspect excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
-func (r *restorer) damageSuspect() {
-	m := r.suspect
-	r.damaged = m
+// damage excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
+func (r *restorer) damage(m *machine) {
+	r.suspect, r.damaged = m, m
 	m.crash(r.chance(50))
 	m.disk.used = map[api.ReplicaID]bool{}
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
@@ -306,9 +347,9 @@ func (r *restorer) damageSuspect() {
 	harm.do()
 }
 
-// darkenSuspect keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.
-func (r *restorer) darkenSuspect() {
-	m := r.suspect
+// darken keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.
+func (r *restorer) darken(m *machine) {
+	r.dark = m
 	m.crash(r.chance(50))
 	m.held++
 	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
@@ -321,35 +362,70 @@ func (r *restorer) darkenSuspect() {
 	}
 }
 
-// bringBack starts a machine whose disk may be of a history that the others have left.
-func (r *restorer) bringBack(m *machine) {
-	m.astray, m.replaying = new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History()), true
-	faults := r.faults
-	if m.astray { // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
-		faults = faults[:len(faults)-2]
+// bringBack starts machines whose disks may be of a history that the others have left. They must keep the writes that only they have.
+func (r *restorer) bringBack(machines ...*machine) {
+	faults, had := r.faults, map[*machine][]storedCopy{}
+	for _, m := range machines {
+		m.astray, m.replaying = new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History()), true
+		if m.astray { // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
+			faults = r.faults[:len(r.faults)-2]
+		}
+		had[m] = r.copiesOn(m.image())
+		m.boot()
 	}
-	m.boot()
 	r.play(faults, 2)
 	r.sleep(5 * time.Second)
 	r.recovers()
-	m.replaying = false
+	for _, m := range machines {
+		if m.replaying = false; !r.over() && m != r.damaged {
+			r.checkShelved(m, had[m])
+		}
+	}
+	r.mend()
 }
 
-func (r *restorer) returnAbandonedBackup() {
+func (r *restorer) checkShelved(m *machine, had []storedCopy) {
+	has := r.copiesOn(m.image())
+	for _, c := range had {
+		t := r.truths[c.Shard]
+		keeps := func(now storedCopy) bool { return now.Shard == c.Shard && t.descends(now.reach, c.reach) }
+		written := slices.Contains([]string{users, orders}, r.view.Table(r.view.Shard(c.Shard).GetTable()).GetName())
+		if c.Kind == api.Shard_BASE && written && c.node == m.disk.node && !t.has(c.reach) && !slices.ContainsFunc(has, keeps) {
+			r.fail("%s has deleted replica %d of shard %d, which had commands that the shard has gone on without", m, c.replica, c.Shard)
+		}
+	}
+}
+
+// returnAbandonedBackups gives fewer than half of the machines backups from after those that the cluster has gone on from. Another's disk may be damaged.
+func (r *restorer) returnAbandonedBackups() {
 	if len(r.abandoned) == 0 {
 		return
 	}
-	round, m := r.rand.IntN(len(r.abandoned)), oneOf(r.schedule, r.machines...)
-	backup := r.abandoned[round][m]
 	r.startClient()
-	r.play(r.changes, 2)
-	if !r.calmDown() || backup == nil || backup.store != m.disk.store {
+	if r.play(r.changes, 2); !r.calmDown() {
 		return
 	}
-	r.say("%s gets abandoned backup %d", m, round)
-	m.crash(true)
-	m.disk = r.copyOf(backup)
-	r.bringBack(m)
+	var machines []*machine
+	chosen, others := map[*machine]*disk{}, r.othersThan(nil)
+	for _, m := range others[:between(r.schedule, 1, (len(r.view.Holders())-1)/2)] {
+		round := r.rand.IntN(len(r.abandoned))
+		if backup := r.abandoned[round][m]; backup != nil && backup.store == m.disk.store {
+			r.say("%s gets abandoned backup %d", m, round)
+			chosen[m], machines = r.copyOf(backup), append(machines, m)
+		}
+	}
+	if len(chosen) == 0 {
+		return
+	}
+	r.switchOff(chosen)
+	for _, m := range machines {
+		m.astray = true
+	}
+	if r.putBack(chosen); r.chance(25) {
+		r.damage(others[len(others)-1])
+		r.damaged.boot()
+	}
+	r.bringBack(machines...)
 }
 
 // recovers demands a whole cluster, unless every copy of some shard is gone.
@@ -397,12 +473,21 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
 		}
 	}
+	for _, s := range r.view.Shards() {
+		silent := slices.DeleteFunc(slices.Clone(s.Members), func(m *api.Member) bool { return m.GivenUp || r.runs(m) })
+		for _, m := range silent {
+			if 2*len(silent) >= len(s.Members)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
+				lost.Nodes = append(lost.Nodes, m.Node)
+			}
+		}
+	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
 	case stop && r.now > r.healedAt+3*patience:
 		r.say("%s is stopped", r.damaged)
 		r.damaged.crash(false)
 		r.damaged.held++
+		r.dark = r.damaged
 	case len(lost.Nodes)+len(lost.Replicas) > 0:
 		if !lost.EqualVT(r.accepted) {
 			r.say("give up %v", lost)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -31,6 +32,8 @@ func (p position) after(command []byte) position {
 // ancestry is all that any replica of a shard has applied. That is a tree, which branches wherever something was lost.
 type ancestry struct {
 	parents map[position]position
+	// committed holds the entries, by index and digest.
+	committed map[[2]uint64]bool
 	// line is the branch that the shard is on, from its first command.
 	line []position
 }
@@ -65,9 +68,9 @@ type storedCopy struct {
 	node    api.NodeID
 	replica api.ReplicaID
 	// reach is the last committed command that it has, and that it can get to without help.
-	reach    position
-	hasState bool
-	group    *wire.Group
+	reach position
+	votes bool
+	group *wire.Group
 }
 
 // copiesOn reads a disk that no process has open.
@@ -80,11 +83,12 @@ func (w *world) copiesOn(d *disk) (copies []storedCopy) {
 		}
 		wire.MustDecode(c.ReplicaMeta, l.Meta())
 		t, applied := w.truths[c.Shard], states[c.Space]
-		c.group = applied.GetGroup()
+		c.group = cmp.Or(applied.GetGroup(), c.Founders)
 		if state := applied.GetState(); state != nil {
 			c.reach = position{binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])}
 		}
-		if c.hasState = applied.GetGroup().GetIndex() > 0 || c.Founders != nil; t != nil && c.hasState {
+		c.votes = membership.Find(c.group.GetVoters(), c.replica) != nil
+		if t != nil && c.group.GetIndex() > 0 {
 			c.reach = t.replay(c.reach, l, max(applied.GetIndex(), 1))
 		}
 		copies = append(copies, c)
@@ -96,21 +100,19 @@ func (w *world) copiesOn(d *disk) (copies []storedCopy) {
 func (a *ancestry) replay(p position, l *raftlog.Log, applied uint64) position {
 	for index := applied + 1; ; index++ {
 		entries, err := l.Entries(index, index+1, 1)
-		if err != nil {
+		if err != nil || !a.committed[[2]uint64{index, digestOf(entries[0])}] {
 			return p
 		}
 		for data := entries[0].Data; len(data) > 0 && entries[0].GetType() == raftpb.EntryNormal; {
 			command, n := protowire.ConsumeBytes(data)
-			if data = data[n:]; len(command) == 0 || command[0] == 0 {
-				continue
+			if data = data[n:]; len(command) > 0 && command[0] != 0 {
+				p = p.after(command)
 			}
-			if _, committed := a.parents[p.after(command)]; !committed {
-				return p
-			}
-			p = p.after(command)
 		}
 	}
 }
+
+func digestOf(e *raftpb.Entry) uint64 { return xxhash.Sum64(e.Data)*31 + e.GetTerm() }
 
 // survey is what some disks have between them.
 type survey struct {
@@ -118,7 +120,7 @@ type survey struct {
 	view *topology.View
 	// commands is the most that any has of each shard.
 	commands map[api.ShardID]uint64
-	// held holds the shards of which any has a state.
+	// held holds the shards of which any has a voter.
 	held map[api.ShardID]bool
 	// givenUp holds the replicas that any knows to be given up.
 	givenUp map[api.ReplicaID]bool
@@ -157,7 +159,7 @@ func (w *world) survey(lost *wire.Lost) survey {
 			w.tellf("node %d has replica %d, with %d commands; given up %v, shelved %v; group %v", c.node, c.replica, c.reach.commands, s.givenUp[c.replica], c.Shelved, c.group)
 		}
 		if t := w.truths[c.Shard]; t != nil && t.has(c.reach) && !c.Shelved && !s.givenUp[c.replica] {
-			s.commands[c.Shard], s.held[c.Shard] = max(s.commands[c.Shard], c.reach.commands), s.held[c.Shard] || c.hasState
+			s.commands[c.Shard], s.held[c.Shard] = max(s.commands[c.Shard], c.reach.commands), s.held[c.Shard] || c.votes
 		}
 	}
 	return s

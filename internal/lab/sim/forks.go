@@ -210,8 +210,11 @@ func (w *world) putBack(backups map[*machine]*disk) {
 	maps.DeleteFunc(w.writtenOff, func(replica api.ReplicaID, _ uint64) bool { return !left.givenUp[replica] })
 	w.forgetShards(func(id api.ShardID) bool {
 		s := before.Shard(id)
-		if s == nil { // One that has been dropped since comes back with a backup that lists it.
-			return slices.ContainsFunc(machines, func(m *machine) bool { return new(topology.View).Apply(m.disk.view).Shard(id) != nil })
+		if s == nil { // One that has been dropped comes back with a backup that lists it, or whose log is about to.
+			return slices.ContainsFunc(machines, func(m *machine) bool {
+				listed := m.disk.view.GetShards()
+				return slices.ContainsFunc(listed, func(s *api.Shard) bool { return s.Id == id }) || !slices.ContainsFunc(listed, func(s *api.Shard) bool { return s.Id > id })
+			})
 		}
 		return id != w.spared && (w.mayLoseWrites(s, machines) || w.mayLoseWrites(left.view.Shard(id), machines) || s.Version > oldest(backups))
 	})

@@ -81,7 +81,10 @@ func newRestorer(t *testing.T, seed uint64) *restorer {
 		{"drain", w.drainOne}, {"drain", w.drainOne}, {"rotate", r.rotate}, {"join", w.addMachine}, {"replicas", w.changeReplicas},
 		{"index", w.addIndex}, {"table", r.createOrDropTable}, {"give up", r.giveUpOne}, {"replace", r.replaceOne}, {"fill", r.fillOne},
 	}
-	for range between(w.schedule, 2, 6) {
+	if w.chance(50) {
+		r.changes = []action{{"rotate", r.rotate}, {"drain", w.drainOne}}
+	}
+	for range between(w.schedule, 1, 4) {
 		r.changes = append(r.changes, oneOf(w.schedule, all...))
 	}
 	r.faults = []action{
@@ -112,7 +115,7 @@ func (r *restorer) play(actions []action, most int) {
 }
 
 func (r *restorer) startClient() {
-	r.healed, r.undos, r.stopped = false, nil, false
+	r.healed, r.stopped = false, false
 	r.running++
 	r.loop(r.newClient("c"))
 }
@@ -159,7 +162,7 @@ func (r *restorer) fillOne() {
 func (r *restorer) calmDown() bool {
 	r.heal()
 	r.rest()
-	r.healed, r.undos = false, nil
+	r.healed = false
 	return r.err == nil
 }
 
@@ -236,6 +239,9 @@ func (r *restorer) restoreSome(again bool) {
 		return
 	}
 	r.switchOff(chosen)
+	if len(r.rebooted) > 0 { // Those may have yet to get back what an earlier restore took.
+		r.forgetTruths(func(*api.Shard) bool { return true })
+	}
 	r.putBack(chosen)
 	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(6) {
 	case 0:
@@ -284,7 +290,7 @@ func (r *restorer) startAmidFaults() {
 	faults := r.faults
 	if len(awaited) < len(r.machines) {
 		r.heal()
-		r.healed, r.undos = false, nil
+		r.healed = false
 		faults = []action{{"crash", func() {
 			if len(awaited) > 0 {
 				oneOf(r.schedule, awaited...).keepDown(r.upTo(longest), r.chance(50))
@@ -342,6 +348,7 @@ func (r *restorer) damage(m *machine) {
 	r.suspect, r.damaged = m, m
 	m.crash(r.chance(50))
 	m.disk.used = map[api.ReplicaID]bool{}
+	r.rebooted = append(r.rebooted, m.disk.node) // A marker may not vouch for what is left.
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
 	harm.do()
@@ -377,7 +384,7 @@ func (r *restorer) bringBack(machines ...*machine) {
 	r.sleep(5 * time.Second)
 	r.recovers()
 	for _, m := range machines {
-		if m.replaying = false; !r.over() && m != r.damaged {
+		if m.replaying = false; !r.over() && m != r.dark {
 			r.checkShelved(m, had[m])
 		}
 	}
@@ -483,11 +490,14 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
-	case stop && r.now > r.healedAt+3*patience:
-		r.say("%s is stopped", r.damaged)
-		r.damaged.crash(false)
-		r.damaged.held++
+	case stop && r.now > r.healedAt+3*patience && r.dark == nil:
 		r.dark = r.damaged
+		if at := slices.IndexFunc(r.machines, func(m *machine) bool { return m.astray }); at >= 0 {
+			r.dark = r.machines[at] // A fork comes first.
+		}
+		r.say("%s is stopped", r.dark)
+		r.dark.crash(false)
+		r.dark.held++
 	case len(lost.Nodes)+len(lost.Replicas) > 0:
 		if !lost.EqualVT(r.accepted) {
 			r.say("give up %v", lost)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -54,7 +53,7 @@ type truth struct {
 }
 
 func newTruth() *truth {
-	return &truth{ancestry: &ancestry{parents: map[position]position{}}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -108,10 +107,11 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 		return
 	}
 	p.machine.disk.used[replica], p.replicas[id].replica = true, replica
+	p.truths[id].committed[[2]uint64{e.GetIndex(), digestOf(e)}] = true
 	if !p.replicas[id].counts() {
 		return
 	}
-	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
+	entries, digest := p.truths[id].entries, digestOf(e)
 	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
 	}

@@ -6,13 +6,15 @@
 
 **The fix.** They are taken only from a replica with the same crash vector, and so of the same history.
 
-That was not enough, as its test showed in a later CI run, and then in 5 seeds of 100. The hole can swallow the very restart by which the other disk is stale, and the vectors then became equal.
-So a disk that may be old lends only once all voters have answered, and none is whole and current. And a damaged replica that is current refuses a disk whose restart names another copy of it. 300 seeds then passed.
+That was not enough. The hole can swallow the very restart by which the other disk is stale, and the vectors then became equal. So a damaged replica that is current refuses a disk whose restart names another copy of it.
+A second rule let a disk that may be old lend only if no better lender had answered. It kept two rebooted logs from mending each other at first, and it left two ways open where the abandoned history has no restart of its own. A directed test showed each at its first run:
+- The third machine has rebooted too, and the abandoned disk lends before that one finds it stale. The replicas differed.
+- Both other disks are abandoned. Their logs are the longer, so they passed for having all that the damaged one had lost, and the shard went on without its writes.
 
-That rule at first kept two rebooted logs from mending each other beside a current replica that was behind, in 11 staged seeds of 40. A log that ends before the hole now counts as no lender (`TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind`).
+That rule is gone. A replica stores the crash vector under which it last logged entries, and its summaries repeat that. A disk that may be old lends, borrows, or makes up for a loss only if it has lived through its own incarnation there (`rejoin.MayMend`).
+A log that is in doubt may have lost that vector too, and exchanges entries only with a disk that is current.
 
-**What is left,** by reading: every other disk has rebooted, the abandoned one has no restart that names the damaged replica, and it lends in the moment before it is found stale.
+**The tests.** `TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk` and `TestAnAbandonedLogDoesNotMakeUpForAHoleThatSwallowedTheRestart`, each with a planted bug; `TestWhichDisksMayMendEachOther`, `TestARestartThatNamesAnotherCopyIsNoticed`,
+`TestADamagedLogIsNotMendedFromAnAbandonedHistory` and `TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind`. The models have no damaged disks.
 
-**The test.** `TestARestartThatNamesAnotherCopyIsNoticed` and `TestADamagedLogIsNotMendedFromAnAbandonedHistory`.
-
-**The cost.** A hole is mended a round trip later.
+**The cost.** A second vector in each replica's meta, and two fields of a message, in format 3. A backup from before its machine's last reboot mends nothing, so if no other log has the entries the shard waits for an operator.

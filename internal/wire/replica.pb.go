@@ -941,7 +941,9 @@ type ReplicaMeta struct {
 	// The space into which it last began to receive a snapshot. That may have been deleted since.
 	PartialSpace uint64 `protobuf:"varint,30,opt,name=partial_space,json=partialSpace,proto3" json:"partial_space,omitempty"`
 	// Only a lost change of the catalog made it. It is kept closed, also beside a later replica of its shard.
-	Shelved       bool `protobuf:"varint,31,opt,name=shelved,proto3" json:"shelved,omitempty"`
+	Shelved bool `protobuf:"varint,31,opt,name=shelved,proto3" json:"shelved,omitempty"`
+	// Its crash vector when Raft last gave it entries. That tells which history they are of, also once damage has taken a restart among them.
+	LoggedUnder   []*Incarnation `protobuf:"bytes,60,rep,name=logged_under,json=loggedUnder,proto3" json:"logged_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,6 +1111,13 @@ func (x *ReplicaMeta) GetShelved() bool {
 	return false
 }
 
+func (x *ReplicaMeta) GetLoggedUnder() []*Incarnation {
+	if x != nil {
+		return x.LoggedUnder
+	}
+	return nil
+}
+
 type LogEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          api.Term               `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1266,7 +1275,10 @@ type Mend struct {
 	Anchor  *LogEnd      `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	Entries []*RaftEntry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// They answer a fetch, and come from the log of this replica, which is the more up to date.
-	Lender        api.ReplicaID `protobuf:"varint,5,opt,name=lender,proto3" json:"lender,omitempty"`
+	Lender api.ReplicaID `protobuf:"varint,5,opt,name=lender,proto3" json:"lender,omitempty"`
+	// The sender's ReplicaMeta has this, and `unsure` says that damage may have taken a later one.
+	LoggedUnder   []*Incarnation `protobuf:"bytes,6,rep,name=logged_under,json=loggedUnder,proto3" json:"logged_under,omitempty"`
+	Unsure        bool           `protobuf:"varint,7,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1346,20 @@ func (x *Mend) GetLender() api.ReplicaID {
 		return x.Lender
 	}
 	return 0
+}
+
+func (x *Mend) GetLoggedUnder() []*Incarnation {
+	if x != nil {
+		return x.LoggedUnder
+	}
+	return nil
+}
+
+func (x *Mend) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // NodeMeta is stored in the Raft log too, so that no copy has one without the other.
@@ -2356,7 +2382,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"copiedFrom\x12\x1f\n" +
 	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
-	"copyCursor\"\xe8\x05\n" +
+	"copyCursor\"\xa9\x06\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2378,7 +2404,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06target\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12\x1b\n" +
 	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12#\n" +
 	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\x12\x18\n" +
-	"\ashelved\x18\x1f \x01(\bR\ashelved\"<\n" +
+	"\ashelved\x18\x1f \x01(\bR\ashelved\x12?\n" +
+	"\flogged_under\x18< \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc4\x01\n" +
@@ -2389,13 +2416,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\basked_at\x18\x04 \x01(\x03R\aaskedAt\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x12\n" +
 	"\x04rows\x18\x06 \x01(\x04R\x04rows\x12\x1c\n" +
-	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\xbe\x01\n" +
+	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\x97\x02\n" +
 	"\x04Mend\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12/\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x17.ledgerline.wire.LogEndR\x06anchor\x124\n" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
-	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\"\xc6\x01\n" +
+	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
+	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc6\x01\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2547,31 +2576,33 @@ var file_internal_wire_replica_proto_depIdxs = []int32{
 	11, // 16: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
 	26, // 17: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
 	11, // 18: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	11, // 19: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 20: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	15, // 21: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	26, // 22: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	7,  // 23: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	15, // 24: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 25: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	11, // 26: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
-	7,  // 27: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	26, // 28: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	15, // 29: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 30: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	8,  // 31: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	11, // 32: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 33: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	11, // 34: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	11, // 35: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	7,  // 36: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	20, // 37: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	27, // 38: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	15, // 19: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
+	11, // 20: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 21: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	15, // 22: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
+	15, // 23: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	26, // 24: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	7,  // 25: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	15, // 26: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	11, // 27: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	11, // 28: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	7,  // 29: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	26, // 30: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	15, // 31: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 32: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	8,  // 33: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	11, // 34: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	26, // 35: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	11, // 36: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	11, // 37: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	7,  // 38: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	20, // 39: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	27, // 40: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }

@@ -387,6 +387,13 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 			r.PlanAtGiveUp = proto.Clone(rhs).(*api.Shard)
 		}
 	}
+	if rhs := m.LoggedUnder; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LoggedUnder = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,12 +455,20 @@ func (m *Mend) CloneVT() *Mend {
 	r.Last = m.Last
 	r.Anchor = m.Anchor.CloneVT()
 	r.Lender = m.Lender
+	r.Unsure = m.Unsure
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Entries = tmpContainer
+	}
+	if rhs := m.LoggedUnder; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LoggedUnder = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1343,6 +1358,23 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 			}
 		}
 	}
+	if len(this.LoggedUnder) != len(that.LoggedUnder) {
+		return false
+	}
+	for i, vx := range this.LoggedUnder {
+		vy := that.LoggedUnder[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1445,6 +1477,26 @@ func (this *Mend) EqualVT(that *Mend) bool {
 		}
 	}
 	if this.Lender != that.Lender {
+		return false
+	}
+	if len(this.LoggedUnder) != len(that.LoggedUnder) {
+		return false
+	}
+	for i, vx := range this.LoggedUnder {
+		vy := that.LoggedUnder[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.Unsure != that.Unsure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2822,6 +2874,20 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LoggedUnder) > 0 {
+		for iNdEx := len(m.LoggedUnder) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoggedUnder[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Restarts) > 0 {
 		for iNdEx := len(m.Restarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3145,6 +3211,28 @@ func (m *Mend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsure {
+		i--
+		if m.Unsure {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.LoggedUnder) > 0 {
+		for iNdEx := len(m.LoggedUnder) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoggedUnder[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.Lender != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lender))
@@ -4548,6 +4636,12 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.LoggedUnder) > 0 {
+		for _, e := range m.LoggedUnder {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4623,6 +4717,15 @@ func (m *Mend) SizeVT() (n int) {
 	}
 	if m.Lender != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lender))
+	}
+	if len(m.LoggedUnder) > 0 {
+		for _, e := range m.LoggedUnder {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Unsure {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7647,6 +7750,40 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedUnder", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedUnder = append(m.LoggedUnder, &Incarnation{})
+			if err := m.LoggedUnder[len(m.LoggedUnder)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8089,6 +8226,60 @@ func (m *Mend) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedUnder", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoggedUnder = append(m.LoggedUnder, &Incarnation{})
+			if err := m.LoggedUnder[len(m.LoggedUnder)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsure = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,6 +67,19 @@ func NamesAnotherCopy(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	return then != nil && then.Number != givenUp && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
+// MayMend reports whether a replica may heed another's question or answer about lost entries. A hole may have swallowed the restart by which
+// one of the two would be found stale. But a shard goes on from old copies only under a vector that names them, so a disk that may be old
+// must have lived through its incarnation in the vector under which the other's entries were logged. Each of the two judges its own disk.
+func MayMend(replica api.ReplicaID, disk Disk, nonces []uint64, m *wire.Mend) bool {
+	return disk.Current || !m.Unsure && LivedThrough(replica, nonces, m.LoggedUnder)
+}
+
+// LivedThrough reports whether a replica's disk has lived through its incarnation in a vector.
+func LivedThrough(replica api.ReplicaID, nonces []uint64, stored []*wire.Incarnation) bool {
+	then := vector(stored).of(replica)
+	return then == nil || slices.Contains(nonces, then.Nonce)
+}
+
 // Passed reports whether a log has gone past one of another's restarts without it, as no log of that history can have: it has committed
 // something else there, or is as up to date. That shows a stale disk which no restart names, as that of a replica which was made again later.
 func Passed(logged []*wire.Restart, commit, last Position, other *wire.Lineage) bool {

@@ -85,3 +85,22 @@ func TestARestartThatNamesAnotherCopyIsNoticed(t *testing.T) {
 		t.Error("it names the wrong disks")
 	}
 }
+
+func TestWhichDisksMayMendEachOther(t *testing.T) {
+	under := []*wire.Incarnation{{Replica: 1, Number: 1, Nonce: 7}}
+	for name, c := range map[string]struct {
+		replica              api.ReplicaID
+		nonce                uint64
+		current, unsure, may bool
+	}{
+		"one that the other went on with":       {1, 7, false, false, true},
+		"another copy of it":                    {1, 8, false, false, false},
+		"one that had never had to recover":     {2, 8, false, false, true},
+		"beside a log that has lost its vector": {1, 7, false, true, false},
+		"one that is current":                   {1, 8, true, true, true},
+	} {
+		if MayMend(c.replica, Disk{Current: c.current}, []uint64{c.nonce}, &wire.Mend{LoggedUnder: under, Unsure: c.unsure}) != c.may {
+			t.Errorf("%s: it is not %v", name, c.may)
+		}
+	}
+}

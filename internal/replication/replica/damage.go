@@ -122,7 +122,7 @@ func (r *replica) tickMend(now time.Duration) {
 func (r *replica) askForHole(node api.NodeID) {
 	if h, ok := r.log.Hole(); ok {
 		query := &wire.Mend{First: h.First, Last: h.Last, Anchor: &wire.LogEnd{Term: api.Term(h.AnchorTerm), Index: h.Anchor}}
-		r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: query}})
+		r.sendMend(node, query)
 	}
 }
 
@@ -130,12 +130,28 @@ func (r *replica) askForHole(node api.NodeID) {
 func (r *replica) askForTail(node api.NodeID, end *wire.LogEnd) {
 	if last := r.lastEntry(); last.Index < end.Index {
 		query := &wire.Mend{First: last.Index + 1, Last: end.Index, Anchor: &wire.LogEnd{Term: last.Term, Index: last.Index}}
-		r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: query}})
+		r.sendMend(node, query)
+	}
+}
+
+func (r *replica) sendMend(node api.NodeID, m *wire.Mend) {
+	m.LoggedUnder, m.Unsure = r.meta.LoggedUnder, r.meta.Damaged && r.meta.FormerEnd == nil
+	r.send(node, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: m}})
+}
+
+// noteLoggedUnder is called before entries are logged. The summaries repeat it, so it outlasts the damage that they account for.
+func (r *replica) noteLoggedUnder() {
+	if vector := r.rejoin.Vector(); !slices.Equal(vector, r.meta.LoggedUnder) {
+		r.meta.LoggedUnder = vector
+		r.log.SetMeta(wire.Encode(r.meta))
 	}
 }
 
 // receiveMend needs no term and no phase. An index and a term name the same entries in every log of one history.
 func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
+	if m.Lender == 0 && !rejoin.MayMend(r.id, r.disk(), r.meta.Nonces, m) {
+		return
+	}
 	hole := raftlog.Hole{First: m.First, Last: m.Last, Anchor: m.Anchor.GetIndex(), AnchorTerm: uint64(m.Anchor.GetTerm())}
 	if len(m.Entries) == 0 {
 		r.lend(from, m, hole)
@@ -143,7 +159,7 @@ func (r *replica) receiveMend(from api.NodeID, m *wire.Mend) {
 	}
 	r.flush() // If Raft has taken other entries, the hole is gone.
 	current, holed := r.log.Hole()
-	fillsHole := holed && current == hole && r.meta.Damaged && r.rejoin.MayMendFrom(r.facts(), from, hole.First)
+	fillsHole := holed && current == hole && r.meta.Damaged
 	isTail := !holed && r.rejoin.Phase() == rejoin.Recovering && r.lastEntry() == rejoin.Position{Term: m.Anchor.GetTerm(), Index: m.First - 1} && hole.Anchor < m.First
 	if !fillsHole && !isTail && m.Lender == 0 {
 		return
@@ -186,7 +202,7 @@ func (r *replica) lend(to api.NodeID, query *wire.Mend, hole raftlog.Hole) {
 		answer.Entries = append(answer.Entries, &wire.RaftEntry{Term: api.Term(e.GetTerm()), Type: uint32(e.GetType()), Data: e.Data})
 	}
 	if len(answer.Entries) > 0 {
-		r.send(to, &wire.Envelope{Body: &wire.Envelope_Mend{Mend: answer}})
+		r.sendMend(to, answer)
 	}
 }
 

@@ -52,7 +52,7 @@ func (r *replica) empty(keep bool) {
 	default:
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
-	meta.Space, meta.Founders = s.newSpace(), nil
+	meta.Space, meta.Founders, meta.LoggedUnder = s.newSpace(), nil, nil
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)

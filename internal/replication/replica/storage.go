@@ -29,6 +29,7 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	}
 	if len(m.Entries) > 0 {
 		invariant.Check(m.Entries[0].GetIndex() > r.applied.Index, "an applied entry is never overwritten")
+		r.noteLoggedUnder()
 		r.log.Append(m.Entries)
 	}
 	if r.rejoin.Phase() == rejoin.CatchingUp {

@@ -1374,10 +1374,12 @@ type NodeMeta struct {
 	// Since the incarnation began, the saved view has been found to list no revoked API key.
 	KeysConfirmed bool `protobuf:"varint,40,opt,name=keys_confirmed,json=keysConfirmed,proto3" json:"keys_confirmed,omitempty"`
 	// The nodes that a canvass last bound this one to heed, and the version of its view then.
-	BoundTo       []api.NodeID `protobuf:"varint,50,rep,packed,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
-	BoundAt       uint64       `protobuf:"varint,51,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BoundTo []api.NodeID `protobuf:"varint,50,rep,packed,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
+	BoundAt uint64       `protobuf:"varint,51,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
+	// A gap may have taken the whole log of any replica up to this one. It is the highest id until a view has been confirmed since.
+	MissingThrough api.ReplicaID `protobuf:"varint,60,opt,name=missing_through,json=missingThrough,proto3" json:"missing_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeMeta) Reset() {
@@ -1448,6 +1450,13 @@ func (x *NodeMeta) GetBoundTo() []api.NodeID {
 func (x *NodeMeta) GetBoundAt() uint64 {
 	if x != nil {
 		return x.BoundAt
+	}
+	return 0
+}
+
+func (x *NodeMeta) GetMissingThrough() api.ReplicaID {
+	if x != nil {
+		return x.MissingThrough
 	}
 	return 0
 }
@@ -2424,7 +2433,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc6\x01\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xfe\x01\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2433,7 +2442,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x0ekeys_confirmed\x18( \x01(\bR\rkeysConfirmed\x12%\n" +
 	"\bbound_to\x182 \x03(\x04B\n" +
 	"\xca\xf3\x18\x06NodeIDR\aboundTo\x12\x19\n" +
-	"\bbound_at\x183 \x01(\x04R\aboundAt\"~\n" +
+	"\bbound_at\x183 \x01(\x04R\aboundAt\x126\n" +
+	"\x0fmissing_through\x18< \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0emissingThrough\"~\n" +
 	"\vIncarnation\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +

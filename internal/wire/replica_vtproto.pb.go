@@ -491,6 +491,7 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 	r.SavedView = m.SavedView
 	r.KeysConfirmed = m.KeysConfirmed
 	r.BoundAt = m.BoundAt
+	r.MissingThrough = m.MissingThrough
 	if rhs := m.BoundTo; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1537,6 +1538,9 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 		}
 	}
 	if this.BoundAt != that.BoundAt {
+		return false
+	}
+	if this.MissingThrough != that.MissingThrough {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3304,6 +3308,13 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingThrough))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.BoundAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundAt))
 		i--
@@ -4758,6 +4769,9 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.BoundAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BoundAt))
+	}
+	if m.MissingThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8481,6 +8495,25 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BoundAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingThrough", wireType)
+			}
+			m.MissingThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingThrough |= api.ReplicaID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

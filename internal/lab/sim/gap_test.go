@@ -10,7 +10,7 @@ import (
 )
 
 // The others are set back to just after a drained node's removal, so they ask it what it had. It has deleted that, and its log has a gap.
-// Only a gap that came after the deletion leaves it unable to say so.
+// Only a gap that came after the deletion leaves it unable to say so, also once no start finds that gap any more.
 func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 	t.Parallel()
 	for _, mended := range []bool{true, false} {
@@ -46,11 +46,22 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 		w.putBack(backups)
 		w.bootAll(backups)
 		w.sleep(10 * time.Second)
-		waits := slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, drained.disk.node) })
-		if waits == mended {
-			w.fail("the gap was mended: %v; the shard waits for its node: %v", mended, waits)
+		waits := func() bool {
+			return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, drained.disk.node) })
+		}
+		if waits() == mended {
+			w.fail("the gap was mended: %v; the shard waits for its node: %v", mended, waits())
 		}
 		if !mended {
+			load.stopped = true
+			if w.sleep(time.Minute); len(w.openLogs(drained.image()).Damage()) > 0 {
+				t.Fatal("the damaged segment has not been dropped")
+			}
+			drained.crash(false)
+			drained.boot()
+			if w.sleep(5 * time.Second); !waits() {
+				w.fail("the wait has ended, since %s has restarted and no longer finds its gap", drained)
+			}
 			drained.crash(false) // A node that goes on reporting is not held to be lost.
 			w.giveUp(drained)
 		}

@@ -165,7 +165,7 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	switch {
 	case s.neverHeld(sh, m):
 		meta.NormalIn = s.Incarnation
-	case s.LogsMissing:
+	case m.Replica <= s.MissingThrough:
 		meta.Damaged = true
 		s.mustBeRepairable(sh.Id)
 	}

@@ -1,4 +1,4 @@
-# Bug 52: with one node full and one dead, reads and deletes stopped (reads by key and logins are fixed)
+# Bug 52: with one node full and one dead, reads and deletes stopped (reads are fixed)
 
 **How it showed.** One disk is too small for its shards, and its replicas are off the Raft log. Then a second node dies. The shards that it led elect the third, which cannot commit its first entry, and so served nothing (`full_disk_and_dead_node_stop_reads`).
 
@@ -11,9 +11,12 @@ It refuses a record whose change is still hidden, and everything if those entrie
 **The tests.** `TestReadsGoOnWithOneDiskTooSmallAndOneNodeDead`, `TestAStandstillShowsNoRecordThatItsLastWritesMayHaveChanged`, `TestADeposedLeaderAtAStandstillAnswersNothing`, `TestWhatALeaderAtAStandstillReads`, two planted bugs, and `model/standstill.pml`.
 On real processes under eight writers, 191 of 200 gets and logins were answered after the kill, all rightly. The other nine were `unavailable` until the disk had room.
 
+An index shard at a standstill answers too (`query/standstill.go`). It fetches nothing, so it checks every row at its base shard, its `lag_ms` is null, and a token beyond its stored checkpoint gets `not_current`.
+It denies a login unless an undecided claim or change bears on that value. `TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead`, the four scenarios of `scenarios/standstill_test.go` and two more planted bugs hold that.
+
 **The cost.** None outside a standstill. Nothing new is stored or sent.
 
-**What is left.** Deletes and drops still wait, and so do the pages, and the denials of a login, of an index shard that is itself at a standstill. `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead` is an expected failure.
+**What is left.** Deletes and drops still wait. `TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead` is an expected failure.
 
 | Option for those | Why not |
 |---|---|

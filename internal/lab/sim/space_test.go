@@ -30,8 +30,8 @@ type smallDisk struct {
 	capacity             int
 }
 
-func withSmallDisk(t *testing.T, retainBytes int64, capacity int) *smallDisk {
-	w := plainWorld(t, 1, func(s *settings) { s.retainBytes, s.snapshotChunkBytes, s.patchBytes = retainBytes, 4<<10, 1<<20 })
+func withSmallDisk(t *testing.T, retainBytes int64, capacity int, adjust ...func(*settings)) *smallDisk {
+	w := plainWorld(t, 1, append(adjust, func(s *settings) { s.retainBytes, s.snapshotChunkBytes, s.patchBytes = retainBytes, 4<<10, 1<<20 })...)
 	table := &api.CreateTable{Name: orders, Key: []string{"id"}, Shards: 1}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
 	w.rest()

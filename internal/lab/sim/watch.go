@@ -162,7 +162,7 @@ func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 	for i, command := range undecided {
 		undecided[i] = bytes.TrimSuffix(command, nextField)
 	}
-	return machine.ReadBeside(term, undecided)
+	return machine.ReadBeside(watchedTerm{term, w}, undecided)
 }
 
 func (w *watched) Apply(command []byte) any {

@@ -27,7 +27,7 @@ const (
 func (t *term) tickStandstill(now time.Duration) {
 	r := t.r
 	machine, can := r.machine.(shard.Standstill)
-	if can && now >= max(t.beganAt, t.standstillTriedAt)+standstillAfter && t.standstill == nil {
+	if can && now >= max(t.beganAt, t.standstillTriedAt)+standstillAfter && t.standstill == nil && r.applied.Index >= r.raft.BasicStatus().GetCommit() {
 		t.standstillTriedAt = now
 		if undecided, ok := r.undecided(); ok {
 			t.standstill = machine.ReadBeside(t, undecided)

@@ -81,5 +81,10 @@ func (m *machine) Read(env shard.Replica) shard.Reader {
 	return query.NewFollower(m.replicated.State, env, m.options.forQueries())
 }
 
+// ReadBeside makes an index shard a shard.Standstill.
+func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
+	return query.NewStandstill(m.replicated.State, term, undecided, m.options.forQueries())
+}
+
 // MarkIncomplete makes an index shard a shard.Derived.
 func (m *machine) MarkIncomplete() { m.replicated.MarkIncomplete() }

@@ -41,6 +41,7 @@ type Shard struct {
 	stage    *Stage
 	kind     api.Shard_Kind
 	log      []func(shard.Machine) any
+	commands map[int][]byte // those of the log's entries that are commands, by position
 	terms    api.Term
 	vector   []*wire.Incarnation // stands for that of all the replicas
 	leader   *term               // nil between a crash and an election
@@ -56,10 +57,12 @@ type replica struct {
 }
 
 // restore makes a replica from the log, by way of its saved state as after a restart.
-func (sh *Shard) restore() *replica {
+func (sh *Shard) restore() *replica { return sh.replay(len(sh.log)) }
+
+func (sh *Shard) replay(entries int) *replica {
 	space := memkv.New().Space(1)
 	m := sh.stage.open(sh.ID, sh.kind, space, nil)
-	for _, apply := range sh.log {
+	for _, apply := range sh.log[:entries] {
 		apply(m)
 	}
 	return &replica{sh.stage.open(sh.ID, sh.kind, space, m.State()), space}
@@ -110,6 +113,44 @@ func (sh *Shard) Depose() *Shard {
 	old := &Shard{ID: sh.ID, stage: sh.stage, leader: sh.leader}
 	sh.Elect()
 	return old
+}
+
+// StandStillAfter returns a function that replaces the leader by one that cannot commit, and has applied only what is logged now.
+// That in turn returns one by which it applies the rest.
+func (sh *Shard) StandStillAfter() (standStill func() (goOn func())) {
+	applied := len(sh.log)
+	return func() func() {
+		sh.Crash()
+		sh.terms++
+		t := &term{env: env{Shard: sh, node: api.NodeID(sh.terms)}, number: sh.terms, replica: sh.replay(applied)}
+		var undecided [][]byte
+		for i := applied; i < len(sh.log); i++ {
+			if command := sh.commands[i]; command != nil {
+				undecided = append(undecided, command)
+			}
+		}
+		sh.leader, t.Leader = t, standstill{term: t, reader: t.Machine.(shard.Standstill).ReadBeside(t, undecided)}
+		return func() {
+			for _, apply := range sh.log[applied:] {
+				apply(t.replica)
+			}
+		}
+	}
+}
+
+// standstill passes on what its reader takes, as a replica does. It does not tick.
+type standstill struct {
+	shard.Leader
+	term   *term
+	reader shard.StandstillReader
+}
+
+func (s standstill) Serve(req *shard.Request) {
+	if s.reader == nil || !s.reader.Takes(req) {
+		req.Fail(api.Errorf(api.Error_NOT_LEADER, "the leader has yet to commit"))
+		return
+	}
+	s.term.Barrier(req, func() { s.reader.Answer(req) })
 }
 
 // Crash kills the leader. What it proposed and has not committed is lost.
@@ -372,6 +413,10 @@ func (t *term) tick() {
 func (t *term) Propose(command []byte, done func(any)) {
 	command = bytes.Clone(command)
 	t.queueIfLeading(&Step{Kind: Commit, Command: command, take: func() {
+		if t.commands == nil {
+			t.commands = map[int][]byte{}
+		}
+		t.commands[len(t.log)] = command
 		result := t.append(func(m shard.Machine) any { return m.Apply(command) })
 		if done != nil && t.leader == t {
 			done(result)

@@ -40,6 +40,10 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 				req.Fail(err)
 				return
 			}
+			if s.undecided[string(p.Value)] {
+				req.Fail(cannotDecide(s.state.ID))
+				return
+			}
 			if s.state.InDoubt(s.env) {
 				s.outwaitDoubt(req, p)
 				return

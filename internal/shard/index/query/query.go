@@ -13,6 +13,7 @@
 //	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
 //	coalesce.go  one answer for identical queries, and relays
+//	standstill.go  queries at a leader that cannot commit
 //	page.go      a page, and its forms on the wire
 package query
 
@@ -85,6 +86,8 @@ type Server struct {
 	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
 	watching  []*scan
 	spareRows []state.Entry // see recycle
+	// undecided has the unique values whose holders are not known, at a standstill.
+	undecided map[string]bool
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// withIndexes has two indexes of one shard each, and the small disk's replicas of both are off the log. Order 1000 is open, and has an email.
+func withIndexes(t *testing.T) (d *smallDisk, token string) {
+	d = withSmallDisk(t, shortLog, 1<<30, func(s *settings) { s.aim = aimAt(3) })
+	for _, x := range []*api.CreateIndex{
+		{Name: &api.IndexName{Table: orders, Index: "status"}, Definition: &api.IndexDefinition{Partition: []string{"status"}, Shards: 1}},
+		{Name: &api.IndexName{Table: orders, Index: "email"}, Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true, Shards: 1}},
+	} {
+		d.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: x}}, nil)
+		d.sleep(3 * time.Second)
+	}
+	d.capacity, d.small.shortOfSpace = 0, 1
+	d.sleep(2 * time.Second)
+	token = d.put(fields{"id": int64(1000), "status": "open", "email": "ada"})
+	d.sleep(time.Second)
+	d.write(api.WriteRequest_PUT, 0, 100)
+	d.sleep(15 * time.Second)
+	return d, token
+}
+
+func (d *smallDisk) put(record fields) (token string) {
+	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), d.rand.Uint64()).Bytes(), Fields: record.Encode()}
+	reply, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}})
+	if err != nil {
+		d.fail("a write gets %v", err)
+	}
+	return reply.GetWrite().GetToken()
+}
+
+func (d *smallDisk) indexShard(name string) api.ShardID {
+	return topology.IndexNamed(d.view.TableNamed(orders), name).Ranges[0].Shard
+}
+
+// query asks the index that has the name of its field.
+func (d *smallDisk) query(field, value string, tokens ...string) (answer *api.QueryReply, err error) {
+	c, done := d.newClient("client"), false
+	c.timeout = 2 * time.Second
+	q := &api.QueryRequest{Table: orders, Index: field, Match: fields{field: value}.Encode(), Tokens: tokens}
+	c.call(d.indexShard(field), &wire.Request{Op: &wire.Request_Query{Query: q}}, func(_ history.Call, r *wire.Reply, e error) { answer, err, done = r.GetQuery(), e, true })
+	d.await("an answer", func() bool { return done })
+	return answer, err
+}
+
+// stopAll leaves every shard at a standstill, whoever led it.
+func (d *smallDisk) stopAll() {
+	d.leader.crash(false)
+	d.other.crash(false)
+	d.other.boot()
+	d.sleep(10 * time.Second)
+}
+
+func TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
+	d, token := withIndexes(t)
+	d.stopAll()
+	for _, tokens := range [][]string{nil, {token}} {
+		if page, err := d.query("status", "open", tokens...); err != nil || len(page.GetRecords()) != 1 || page.LagMs != nil {
+			d.fail("a page gets %v, %v", page, err)
+		}
+	}
+	if owner, err := d.query("email", "ada"); len(owner.GetRecords()) != 1 {
+		d.fail("a login gets %v, %v", owner, err)
+	}
+	if owner, err := d.query("email", "bob"); err != nil || len(owner.GetRecords()) > 0 {
+		d.fail("a login of nobody gets %v, %v", owner, err)
+	}
+}

@@ -1,0 +1,100 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A leader that cannot commit (replica/standstill.go) fetches nothing, so it has no lease and knows no lag. It answers from the stored entries
+// as any leader does whose sources have yet to answer: every row is checked, and a token beyond a checkpoint gets not_current.
+// It denies a unique value only if no undecided command bears on that, since it then knows all of its holders.
+
+type standstill struct{ server *Server }
+
+// NewStandstill returns nil if the undecided commands may change more than entries, claims and spreads.
+func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options Options) shard.StandstillReader {
+	if !s.Defined() || !s.Validated() || term.MajorityGivenUp() {
+		return nil
+	}
+	values := map[string]bool{}
+	for _, command := range undecided {
+		var c wire.IndexCommand
+		wire.MustDecode(&c, command)
+		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.Era) bool { return e.After >= s.Checkpoint(int(c.Source)) })
+		switch {
+		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.Vouched) == 0:
+			return nil
+		case c.Intent != nil:
+			values[string(c.Intent.Key[:c.Intent.RecordAt])] = true
+		case s.Unique():
+			for _, change := range c.Feed.GetMutations() {
+				values[string(change.Key[:change.RecordAt])] = true
+			}
+		}
+	}
+	server := NewLeader(s, term, &storedEntries{s, term, s.Changes()}, noHotspots{}, options)
+	server.undecided = values
+	return standstill{server}
+}
+
+func (s standstill) Takes(req *shard.Request) bool { return queryOf(req) != nil }
+
+func (s standstill) Answer(req *shard.Request) { s.server.Serve(req, queryOf(req)) }
+
+func queryOf(req *shard.Request) *api.QueryRequest {
+	return cmp.Or(req.GetQuery(), req.GetRelay().GetQuery(), req.GetBucket().GetQuery())
+}
+
+func cannotDecide(id api.ShardID) *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "shard %d cannot decide its last entries until another of its replicas is up to date: see `ledgerline status`", id)
+}
+
+type noHotspots struct{}
+
+func (noHotspots) NoteReads([]byte, int) {}
+func (noHotspots) Relays([]byte) uint32  { return 0 }
+
+// storedEntries are the Entries at a standstill.
+type storedEntries struct {
+	*state.State
+	term    shard.Term
+	changes uint64 // when it began
+}
+
+func (v *storedEntries) Await(req *shard.Request, positions []token.Position, read func()) {
+	ahead := func(at token.Position) bool {
+		source, _ := v.Source(at.Shard)
+		return at.LSN > v.Checkpoint(source)
+	}
+	if slices.ContainsFunc(positions, ahead) || !v.FitsEras(positions) {
+		req.Fail(freshness.NotCurrent(v.Index.Name, freshness.Unknown, v.term.Rand()))
+		return
+	}
+	read()
+}
+
+// Confirm refuses a page if the shard has gone on meanwhile, since nobody has told its scan what moved (see NoteVisible).
+func (v *storedEntries) Confirm(req *shard.Request, reply func()) {
+	if v.Changes() != v.changes {
+		req.Fail(cannotDecide(v.ID))
+		return
+	}
+	v.term.Barrier(req, reply)
+}
+
+func (v *storedEntries) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry, bool) bool) {
+	v.State.Scan(lo, hi, p.Descending, func(e state.Entry) bool { return visit(e, false) })
+}
+
+func (*storedEntries) Trusts(state.Entry) bool { return false }
+func (*storedEntries) Lag() freshness.Lag      { return freshness.Unknown }
+func (*storedEntries) LacksLeases() bool       { return false }
+func (*storedEntries) Expensive() bool         { return false }

@@ -93,7 +93,7 @@ func (h History) Compare(other History) Order {
 	return Forked
 }
 
-// YieldsTo decides between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
+// YieldsTo breaks a tie between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
 // Decided is false for any other fork, where eras do not tell the cluster from the stray disk.
 func (h History) YieldsTo(other History) (yields, decided bool) {
 	mine, theirs := h.part(other)
@@ -164,4 +164,23 @@ func (v *View) Holders() map[api.NodeID]bool {
 		}
 	}
 	return holders
+}
+
+// Drained reports whether a node is draining, and holds nothing any more.
+func (v *View) Drained(node api.NodeID) bool {
+	if v.Node(node).GetState() != api.Node_DRAINING {
+		return false
+	}
+	for _, s := range v.shards {
+		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == node }) {
+			return false
+		}
+	}
+	return true
+}
+
+// OutOfUse reports whether a revocation may pass a node over if that is silent. To be drained is not enough:
+// one that was off meanwhile takes itself for a member. It must know, or an operator must have said that it will not return.
+func (v *View) OutOfUse(node api.NodeID) bool {
+	return v.Drained(node) && (v.Node(node).KnowsDrained || v.Node(node).GivenUp)
 }

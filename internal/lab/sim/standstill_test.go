@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -75,4 +77,55 @@ func TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 	if owner, err := d.query("email", "bob"); err != nil || len(owner.GetRecords()) > 0 {
 		d.fail("a login of nobody gets %v, %v", owner, err)
 	}
+}
+
+func (w *world) problems() string {
+	heard := map[api.NodeID]catalog.Heard{}
+	for _, p := range w.processes() {
+		reports, replicas := p.host.Reports()
+		heard[p.node] = catalog.Heard{Reports: reports, Replicas: replicas, Disk: p.machine.space(), Damage: p.host.Damage()}
+	}
+	return strings.Join(catalog.Status(w.view, true, heard).Problems, "\n")
+}
+
+// The disk has room for a while between two tries at a snapshot.
+func TestStatusAdvisesNoGiveUpThatWouldNotEndAStandstill(t *testing.T) {
+	const advice, cause = "ledgerline give-up", "no room to catch up"
+	d := standStill(t, func(*smallDisk) {})
+	named := false
+	for range 300 {
+		d.sleep(100 * time.Millisecond)
+		said := d.problems()
+		if named = named || strings.Contains(said, cause); strings.Contains(said, advice) {
+			t.Fatal(said)
+		}
+	}
+	if !named {
+		t.Fatal("the cause is never named")
+	}
+
+	// After a reboot it takes both: room, and then the give-up.
+	d.capacity = 0
+	d.small.reboot()
+	if d.sleep(5 * time.Second); strings.Contains(d.problems(), advice) || !strings.Contains(d.problems(), cause) {
+		t.Fatal(d.problems())
+	}
+	if d.enlarge(); !strings.Contains(d.problems(), advice) {
+		t.Fatal(d.problems())
+	}
+	d.giveUp(d.leader)
+	d.serves("after the give-up")
+	d.put(fields{"id": int64(0)})
+}
+
+// That is the guide's way out if the one is lost and the other cannot be enlarged. The replica that is left has every write.
+func TestAStandstillEndsIfTheFullNodeIsGivenUpWithTheDeadOne(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	d.small.crash(false)
+	d.giveUp(d.leader, d.small)
+	d.serves("after the give-up")
+	if err := d.get(398); err != nil {
+		d.fail("a read gets %v", err)
+	}
+	d.put(fields{"id": int64(0)})
 }

@@ -12,3 +12,13 @@ A successor that is bidden again within 30 s gets 0.5 s, and twice that at each 
 **Tests.** `TestALeaderIsElectedThoughEveryDiskIsVerySlow`, `TestLeadershipsGoBackThoughEveryDiskIsSlow`.
 
 **Cost.** If a repeated hand-over loses its messages and no node is missed, the shard is without a leader for up to 3 s. Votes that are lost again and again while pre-votes pass are asked for less often.
+
+**What is left is no bug.** An attack saw elections of 26 to 44 s with syncs of 2.9 s. They are slow only while every majority needs such a disk, and then each write takes seconds too.
+A candidate cannot tell a slow voter from a lost message, and its wait grows only by half at each try, so an election takes about eight syncs. A healthy majority is not held up (`TestOneVerySlowDiskDelaysNoElectionOfAHealthyMajority`).
+These are simulated times from the leader's crash to the next leader, as the median and the most of 24 seeds:
+
+| A sync takes | 0.4 s | 1 s | 2 s | 2.8 s |
+|---|---|---|---|---|
+| Both survivors of three are slow | 2.6, 6 s | 8, 18 s | 16, 35 s | 26, 122 s |
+| One of the two is | 2.4, 4.6 s | 7, 11 s | 16, 28 s | 23, 97 s |
+| One of four survivors of five is | 0, 0.4 s | 0, 0.5 s | 0, 0.3 s | 0, 0.5 s |

@@ -116,3 +116,23 @@ func TestALeaderIsElectedThoughEveryDiskIsVerySlow(t *testing.T) {
 		w.await("a new leader", func() bool { return catalog.term > term })
 	}
 }
+
+// Elections take many syncs where every majority needs a very slow disk. One such disk beside a healthy majority must not slow them.
+func TestOneVerySlowDiskDelaysNoElectionOfAHealthyMajority(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		w.rest()
+		catalog := w.truths[api.CatalogShard]
+		restarted := catalog.leader().machine
+		w.syncOnlyEvery(2800*time.Millisecond, w.othersThan(restarted)[:1])
+		w.sleep(w.upTo(6 * time.Second))
+		term := catalog.term
+		restarted.crash(false)
+		w.sleep(w.upTo(20 * time.Second))
+		restarted.boot()
+		if !w.wait(2*time.Second, func() bool { return catalog.term > term }) {
+			w.fail("two healthy replicas have elected nobody")
+		}
+	}
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,11 +12,17 @@ import (
 // rebootBesideLost follows an act that has lost a machine for good. Once that has been absent for long,
 // any others may reboot in turn, and need no operator. If they reboot together, the operator may act only for a shard of which they are a majority.
 func (w *world) rebootBesideLost() bool {
-	pace := time.Duration(100) // Leaders time an absence by their own clocks, and one may be slow.
-	for _, p := range w.processes() {
-		pace = min(pace, 100+p.drift)
+	absentAfter, pace := cmp.Or(w.absentAfter, shard.DefaultAbsentAfter), time.Duration(100)
+	w.sleep(absentAfter)
+	for _, s := range w.view.Shards() { // A leader that has yet to demote it goes by its own clock, which may be slow.
+		lost := func(v *api.Member) bool { return !w.runs(v) }
+		if leader := w.truths[s.Id].leader(); leader != nil && leader.alive() {
+			if _, group, _ := leader.stored(s.Id); slices.ContainsFunc(group.Voting(), lost) {
+				pace = min(pace, 100+leader.drift)
+			}
+		}
 	}
-	w.sleep(cmp.Or(w.absentAfter, shard.DefaultAbsentAfter) * 100 / pace)
+	w.sleep(absentAfter*100/pace - absentAfter)
 	w.rest()
 	w.stats.RebootsBesideLost++
 	together := w.chance(30)

@@ -15,7 +15,6 @@ import (
 type contest struct {
 	*workload
 	emails int
-	paused bool
 }
 
 // contestIDs is the first id of its accounts, beyond those of the workload.
@@ -47,7 +46,6 @@ func (c *contest) step(by *client) {
 		return
 	}
 	switch recent := max(0, c.emails-1-c.rand.IntN(12)); {
-	case c.paused:
 	case c.losses == 0:
 		c.signUp(by, c.emails, 0)
 		c.emails++

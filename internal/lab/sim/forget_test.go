@@ -46,6 +46,17 @@ func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
 
 // plainWorld is a cluster with no faults but those that the test makes.
 func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
+	w := newPlainWorld(seed, adjust...)
+	t.Cleanup(func() {
+		if w.err != nil {
+			t.Errorf("seed %d: %v", seed, w.err)
+		}
+	})
+	return w
+}
+
+// newPlainWorld is for long searches, since a test keeps its cleanups until all its fellows have ended.
+func newPlainWorld(seed uint64, adjust ...func(*settings)) *world {
 	w := &world{schedule: newSchedule(seed, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
@@ -56,11 +67,6 @@ func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
 	for _, f := range adjust {
 		f(&w.settings)
 	}
-	t.Cleanup(func() {
-		if w.err != nil {
-			t.Errorf("seed %d: %v", seed, w.err)
-		}
-	})
 	w.found()
 	return w
 }

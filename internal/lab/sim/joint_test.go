@@ -61,6 +61,7 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 					t.Fatalf("two seconds after its zone was lost at step %d, shard %d has no leader", step, s.Id)
 				}
 			}
+			w.allCommit(time.Second/2, "without the zone")
 			committed := len(w.truths[id].entries)
 			w.restartLeader(id)
 			if w.sleep(3 * time.Second); len(w.truths[id].entries) == committed {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -71,6 +72,32 @@ func (w *world) serves(when string) {
 			return !slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 })
 		})
 	})
+	w.allCommit(settleTimeout, when)
+}
+
+// allCommit has every shard log a check of its replicas, since a leader that has lost its majority reports like any other.
+func (w *world) allCommit(within time.Duration, when string) {
+	c, had := w.newClient("prover"), map[api.ShardID]int{}
+	c.timeout = time.Second
+	idle := func(s *api.Shard) bool {
+		return len(w.truths[s.Id].committed) == had[s.Id] && w.view.Shard(s.Id) != nil
+	}
+	shards, deadline := w.view.Shards(), w.now+within
+	var ask func(s *api.Shard)
+	ask = func(s *api.Shard) {
+		if idle(s) && w.now < deadline {
+			c.call(s.Id, checkRequest(s.Id, nil), func(history.Call, *wire.Reply, error) { w.after(pollInterval, func() { ask(s) }) })
+		}
+	}
+	for _, s := range shards {
+		if w.err == nil {
+			had[s.Id] = len(w.truths[s.Id].committed)
+			ask(s)
+		}
+	}
+	if w.err == nil && !w.wait(within, func() bool { return !slices.ContainsFunc(shards, idle) }) && w.err == nil {
+		w.fail("shard %d commits nothing %s", shards[slices.IndexFunc(shards, idle)].Id, when)
+	}
 }
 
 // The second reboots while the first has its target, and has yet to catch up.

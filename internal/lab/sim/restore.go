@@ -271,9 +271,9 @@ func (w *world) forgetPromotion(c *contest) {
 	backups := map[*machine]*disk{leader: leader.copyDisk(), third: third.copyDisk()}
 	returner.boot()
 	w.sleep(time.Second)
-	c.paused = true // A cluster rests only at an instant without a claim, and sign-ups on a slow network overlap without end.
+	w.claiming = &c.running // Sign-ups on a slow network overlap without end, so no instant is without a claim.
 	w.rest()
-	c.paused = false
+	w.claiming = nil
 	third.parted = s.Id
 	defer func() { third.parted, w.spared = 0, 0 }()
 	w.sleep(2 * time.Second)

@@ -23,13 +23,13 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 	for seed := *first; seed < *first+*restores; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRestorer(t, seed)
+			r := newRestorer(seed)
 			defer func() {
 				if cause := recover(); cause != nil {
 					r.fail("panic: %v\n%s", cause, debug.Stack())
 				}
 				if r.err != nil {
-					t.Log(r.story)
+					t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
 				}
 			}()
 			for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
@@ -64,8 +64,8 @@ type restorer struct {
 	story string
 }
 
-func newRestorer(t *testing.T, seed uint64) *restorer {
-	w := plainWorld(t, seed, func(s *settings) {
+func newRestorer(seed uint64) *restorer {
+	w := newPlainWorld(seed, func(s *settings) {
 		s.aim = aimAt([]int{3, 4, 4, 5, 5, 6, 7}[seed%7])
 		draw := newSchedule(^seed, Trace{})
 		s.absentAfter = oneOf(draw, 0, 300*time.Millisecond, time.Second)
@@ -243,14 +243,16 @@ func (r *restorer) restoreSome(again bool) {
 		r.forgetTruths(func(*api.Shard) bool { return true })
 	}
 	r.putBack(chosen)
-	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(6) {
+	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(8) {
+	case 2:
+		r.empty(r.suspect)
 	case 0:
 		r.damage(r.suspect)
 	case 1:
 		r.darken(r.suspect)
 	}
 	r.startAmidFaults()
-	if again && r.damaged == nil && r.dark == nil && r.chance(30) {
+	if again && r.damaged == nil && r.dark == nil && r.suspect.disk.node != 0 && r.chance(30) {
 		return // The next backups are of a cluster that has yet to recover.
 	}
 	r.sleep(3 * time.Second)
@@ -284,8 +286,10 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 func (r *restorer) startAmidFaults() {
 	awaited := r.othersThan(nil)
 	for _, by := range r.machines {
-		view := new(topology.View).Apply(by.disk.view)
-		awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return !isAwaited(view, m.disk.node) })
+		if by.disk.view != nil {
+			view := new(topology.View).Apply(by.disk.view)
+			awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return m.disk.node != 0 && !isAwaited(view, m.disk.node) })
+		}
 	}
 	faults := r.faults
 	if len(awaited) < len(r.machines) {
@@ -352,6 +356,14 @@ func (r *restorer) damage(m *machine) {
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
 	harm.do()
+}
+
+// empty gives a machine a new disk. The operator gives the old one up if need be.
+func (r *restorer) empty(m *machine) {
+	r.say("%s is emptied", m)
+	m.crash(true)
+	r.acceptLoss(&wire.Lost{Nodes: []api.NodeID{m.disk.node}})
+	m.replaceDisk()
 }
 
 // darken keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.

@@ -137,7 +137,7 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 		return "does not call off its move"
 	case w.truths[s.Id].leaders[leader.Term].node != s.PreferredLeader && w.processOf(s.PreferredLeader) != nil:
 		return "does not hand over to its preferred leader"
-	case leader.Index.GetIntents() > 0:
+	case leader.Index.GetIntents() > uint64(*cmp.Or(w.claiming, new(0))):
 		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
 	}
 	return ""

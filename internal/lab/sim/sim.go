@@ -163,6 +163,8 @@ type world struct {
 	trusting bool
 	// rescue, unless nil, plays the operator. It returns why it refuses, if it does, and whether it is in vain to wait.
 	rescue func(reports []*wire.Report) (refusal string, hopeless bool)
+	// claiming, unless nil, counts the writes under way. A cluster may then rest with as many intents.
+	claiming *int
 	// splitting says that the nodes may be split between two histories so that only an operator can choose.
 	splitting bool
 	// writtenOff holds the replicas that were given up, with how many commands the catalog had by then. Nobody asks them for what the others lose.

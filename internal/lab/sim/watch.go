@@ -31,6 +31,8 @@ type truth struct {
 	leaders map[api.Term]*process // by term
 	term    api.Term              // the latest that had a leader
 	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
+	// written holds the last write of each key.
+	written map[string]*lastWrite
 	// altered says that a fault has made a replica differ.
 	altered bool
 	// replaced holds the nodes on which a running replica has ever taken another state.
@@ -52,8 +54,14 @@ type truth struct {
 	leases
 }
 
+type lastWrite struct {
+	// version is the least that the record has had since.
+	version api.LSN
+	deleted bool
+}
+
 func newTruth() *truth {
-	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -206,8 +214,24 @@ func (w *watched) Apply(command []byte) any {
 		for _, m := range commit.Mutations {
 			t.reached = max(t.reached, m.Version)
 		}
+		t.noteWrite(commit)
 	}
 	return result
+}
+
+// noteWrite learns a version only from a commit that changes an index.
+func (t *truth) noteWrite(c *wire.Commit) {
+	if c.Op == wire.Commit_ABORT {
+		return
+	}
+	write := &lastWrite{deleted: c.Op == wire.Commit_DELETE}
+	if earlier := t.written[string(c.Key)]; earlier != nil {
+		write.version = earlier.version + 1
+	}
+	for _, m := range c.Mutations {
+		write.version = m.Version
+	}
+	t.written[string(c.Key)] = write
 }
 
 func (w *watched) apply(command []byte) any {
@@ -283,8 +307,12 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 	var reached api.LSN
 	var term api.Term
 	var terms map[api.LeaderID]api.Term
+	keys, written := req.GetRead().GetKeys(), map[string]*lastWrite{}
 	if t := w.process.truths[to]; t != nil && !t.forked {
 		reached, term, terms = t.reached, t.term, t.terms
+		for _, key := range keys {
+			written[string(key)] = t.written[string(key)]
+		}
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
 	losses := w.process.losses
@@ -295,7 +323,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			return t != nil && t.lastLoss > losses
 		}
 		if lostSince(to) {
-			reached, term = 0, 0
+			reached, term, written = 0, 0, nil
 		}
 		for i, id := range req.GetAggregate().GetShards() {
 			if lostSince(id) {
@@ -306,6 +334,13 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			w.process.stats.ReadsChecked++
 			if read.Lsn < reached {
 				w.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was committed", w.id, to, read.Lsn, reached)
+			}
+			// At a standstill that LSN is only a bound, so each record is judged too.
+			for i, version := range read.Versions {
+				last := written[string(keys[i])]
+				if last != nil && version < last.version && (version != 0 || !last.deleted && last == w.process.truths[to].written[string(keys[i])]) {
+					w.process.fail("shard %d took a stale read of shard %d: version %d of a record, after %d was committed", w.id, to, version, last.version)
+				}
 			}
 		}
 		if feed := reply.GetFeed(); feed.GetCurrent() && feed.Through < reached {

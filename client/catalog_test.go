@@ -76,6 +76,7 @@ func TestOnlyAShardsFinalWordReplacesTheCatalogs(t *testing.T) {
 }
 
 func TestWhileTheCatalogIsDown(t *testing.T) {
+	t.Parallel()
 	f := newFake(t)
 	f.catalog.Tables[0].Indexes[1].State = api.Index_BUILDING
 	f.catalogDown = true
@@ -83,12 +84,34 @@ func TestWhileTheCatalogIsDown(t *testing.T) {
 	var calls sync.WaitGroup
 	for index, want := range map[string]error{"u": nil, "x": ErrUnavailable, "y": ErrUnavailable} {
 		calls.Go(func() {
-			if _, err := c.Query(t.Context(), query(index)); !errors.Is(err, want) {
+			if _, err := c.Query(within(t, 5*time.Second), query(index)); !errors.Is(err, want) {
 				t.Errorf("index %s: got %v, want %v", index, err, want)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// The catalog is away for longer than one read of it may take.
+func TestACallWaitsItsWholeTimeToHearOfATable(t *testing.T) {
+	t.Parallel()
+	f := newFake(t)
+	c := f.dial(patient)
+	f.alter(func(d *api.Delta) { d.Tables[0].Name = "new" })
+	f.with(func() { f.catalogDown = true })
+	defer time.AfterFunc(2*time.Second, func() { f.with(func() { f.catalogDown = false }) }).Stop()
+	_, err := c.Get(within(t, time.Minute), &api.GetRequest{Table: "new", Key: key(1)})
+	wantError(t, err, nil)
+}
+
+func TestClosingAClientEndsAWaitForTheCatalog(t *testing.T) {
+	f := newFake(t)
+	f.catalogDown = true
+	c, ctx := f.dial(patient), within(t, time.Minute)
+	time.AfterFunc(50*time.Millisecond, func() { _ = c.Close() })
+	_, err := c.Get(ctx, &api.GetRequest{Table: "new", Key: key(1)})
+	wantError(t, err, ErrUnavailable)
+	wantError(t, ctx.Err(), nil)
 }
 
 func TestRefreshesAreShared(t *testing.T) {

@@ -153,15 +153,9 @@ func TestAClientLivesThroughTwoRestoresFromTheSameBackup(t *testing.T) {
 		})
 		for id := range 20 {
 			want, got := account{ID: id, Note: fmt.Sprint("of life ", life)}, account{}
-			eventually(t, func() error {
-				_, err := table.Get(t.Context(), client.Fields{"id": id}, &got)
-				if life+id == 0 && errors.Is(err, client.ErrUnavailable) {
-					return err // A client waits only briefly to hear of a table that it does not know.
-				} else if !errors.Is(err, client.ErrNotFound) {
-					t.Fatalf("in life %d a new table has %v (%v)", life, got, err)
-				}
-				return nil
-			})
+			if _, err := table.Get(t.Context(), client.Fields{"id": id}, &got); !errors.Is(err, client.ErrNotFound) {
+				t.Fatalf("in life %d a new table has %v (%v)", life, got, err)
+			}
 			_, err := table.Put(t.Context(), want)
 			must(t, err)
 			if _, err := fresh.Get(t.Context(), client.Fields{"id": id}, &got); err != nil || got != want {

@@ -150,7 +150,8 @@ func (d *Dispatcher) runRefreshes() {
 // resolve calls find with the copy. A refusal might only show that the copy is
 // behind, so it counts when find repeats it after a refresh, or when a shard
 // confirms it (unfinished.go). If the catalog is down the copy still decides,
-// except that it cannot prove something absent, or an index not ready.
+// except that it cannot prove something absent, or an index not ready. Such a
+// call waits for the catalog as it would for any shard, until its deadline.
 func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(*topology.View) error) *api.Error {
 	err := find(d.View())
 	if err == nil {
@@ -159,21 +160,26 @@ func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(
 	if u, ok := errors.AsType[*unfinished](err); ok && d.confirm(ctx, deadline, u) {
 		return asError(err)
 	}
-	stale := d.awaitRefresh(ctx, deadline)
-	err = find(d.View())
-	if err == nil {
-		return nil
+	for {
+		stale := d.awaitRefresh(ctx, deadline)
+		err = find(d.View())
+		if err == nil {
+			return nil
+		}
+		refusal := asError(err)
+		if stale == nil {
+			return refusal
+		}
+		cause := asError(stale)
+		code := refusal.Code
+		if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY {
+			code = cause.Code
+			if code == api.Error_UNAVAILABLE && ctx.Err() == nil && d.crew.Life.Err() == nil && time.Now().Before(deadline) {
+				continue
+			}
+		}
+		return api.Errorf(code, "%s, as far as is known without the catalog: %s", refusal.Message, cause.Message)
 	}
-	refusal := asError(err)
-	if stale == nil {
-		return refusal
-	}
-	cause := asError(stale)
-	code := refusal.Code
-	if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY {
-		code = cause.Code
-	}
-	return api.Errorf(code, "%s, as far as is known without the catalog: %s", refusal.Message, cause.Message)
 }
 
 func tableNamed(view *topology.View, name string) (*api.Table, error) {

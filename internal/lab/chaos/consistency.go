@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/shard/verify"
 )
 
 // checkInterval is short, so that consistency checks meet the faults.
@@ -25,7 +27,7 @@ func (n *nemesis) alterState() (string, func()) {
 	}
 	i := nodes[n.aim.IntN(len(nodes))]
 	n.damaged, n.doubts.lost = time.Now(), []string{name(i)}
-	n.checkSpan(shard) // A recent copy then counts as a witness, so that the shard must mend itself unaided.
+	isCopy := n.watchCopies(shard)
 	n.ExpectDifference(shard)
 	n.Arm(fmt.Sprintf("intact-state@%d skip", shard), i)
 	// The first answer may be that of a check which began earlier.
@@ -39,9 +41,44 @@ func (n *nemesis) alterState() (string, func()) {
 	}
 	return fmt.Sprintf("altered the replica of shard %d on %s (found at once: %t)", shard, name(i), first.Differs() || second.Differs()), func() {
 		n.chores.Go(func() {
-			n.complain(n.CompareReplicas(context.Background(), shard))
+			n.complain(n.CompareReplicas(context.Background(), isCopy, shard))
 		})
 	}
+}
+
+// watchCopies has the whole shard checked, after which every replica counts as a witness, so that the shard must mend itself unaided.
+// It returns whether a node's log shows a snapshot of the shard since then. If other faults kept the check from passing, any snapshot counts.
+func (n *nemesis) watchCopies(shard api.ShardID) (isCopy func(api.NodeID) bool) {
+	installs := func(node local.Node) int {
+		log, _ := os.ReadFile(node.Log)
+		return bytes.Count(log, fmt.Appendf(nil, "msg=\"installed a snapshot\" shard=%d\n", shard))
+	}
+	checked := map[string]int{}
+	for _, node := range n.Cluster.Nodes() {
+		checked[node.Name] = installs(node)
+	}
+	if !n.allAlike(shard) {
+		clear(checked)
+	}
+	return func(id api.NodeID) bool {
+		status, _ := n.Admin().Status(context.Background(), &api.StatusRequest{})
+		return slices.ContainsFunc(n.Cluster.Nodes(), func(node local.Node) bool {
+			return installs(node) > checked[node.Name] &&
+				slices.ContainsFunc(status.GetNodes(), func(s *api.NodeStatus) bool { return s.Node.Id == id && s.Node.Name == node.Name })
+		})
+	}
+}
+
+// allAlike reports whether every member of a shard has taken part in a check of all of it, which found no difference.
+func (n *nemesis) allAlike(shard api.ShardID) (alike bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = verify.Replicas(ctx, n.Admin().CheckReplicas, []api.ShardID{shard}, func(_ api.ShardID, sum *api.CheckReplicasReply) {
+		catalog, err := n.Admin().Catalog(ctx)
+		alike = err == nil && !sum.Differs() && len(sum.Absent) == 0 &&
+			slices.ContainsFunc(catalog.Shards, func(s *api.Shard) bool { return s.Id == shard && len(s.Members) == len(sum.Compared) })
+	})
+	return alike
 }
 
 // checkSpan returns nil if other faults keep the shard from answering.

@@ -124,6 +124,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	r.unsaved = false
 	r.dismissAll() // Their reader goes with the old state.
 	r.load()
+	r.logger.Info("installed a snapshot")
 	r.set.Counters.SnapshotsInstalled.Add(1)
 	failpoint.Hit("snapshot-installed")
 }

@@ -21,7 +21,8 @@ func (w *Workload) ExpectsDifference(shard api.ShardID) bool {
 }
 
 // CompareReplicas returns once all voters of the shards have been found alike, after any repair.
-func (w *Workload) CompareReplicas(ctx context.Context, shards ...api.ShardID) error {
+// It ends a dispute only for a replica that isCopy vouches for, since a verdict's word is not enough to make one a copy.
+func (w *Workload) CompareReplicas(ctx context.Context, isCopy func(api.NodeID) bool, shards ...api.ShardID) error {
 	var unexpected []error
 	err := Await(ctx, func(ctx context.Context) error {
 		var doubts []error
@@ -30,9 +31,9 @@ func (w *Workload) CompareReplicas(ctx context.Context, shards ...api.ShardID) e
 			case sum.Differs() && !w.ExpectsDifference(shard):
 				unexpected = append(unexpected, fmt.Errorf("the replicas of shard %d differ: %v", shard, sum))
 			case sum.Differs() || len(sum.Absent) > 0:
-				if len(sum.Copies) > 0 && len(sum.Absent) == 0 {
+				if i := slices.IndexFunc(sum.Copies, isCopy); i >= 0 && len(sum.Absent) == 0 {
 					// Only an operator can tell whether the copy or the odd one is right. No client sees the difference, so either will do.
-					_, err := w.Admin().CheckReplicas(ctx, &api.CheckReplicasRequest{Shard: shard, Trust: sum.Copies[0]})
+					_, err := w.Admin().CheckReplicas(ctx, &api.CheckReplicasRequest{Shard: shard, Trust: sum.Copies[i]})
 					doubts = append(doubts, err)
 				}
 				doubts = append(doubts, fmt.Errorf("the replicas of shard %d are not known to be alike: %v", shard, sum))
@@ -58,5 +59,5 @@ func (w *Workload) auditReplicas(ctx context.Context) error {
 			err = errors.Join(err, fmt.Errorf("the replicas of shard %d have differed: %v", s.Shard.Id, s.Consistency))
 		}
 	}
-	return errors.Join(err, w.CompareReplicas(ctx, shards...))
+	return errors.Join(err, w.CompareReplicas(ctx, func(api.NodeID) bool { return false }, shards...))
 }

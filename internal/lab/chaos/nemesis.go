@@ -94,8 +94,13 @@ func (n *nemesis) run(ctx context.Context, duration time.Duration) (count int) {
 	// Faults are dealt from a shuffled deck, so that a short run too has many kinds.
 	var deck []fault
 	for n.pause(ctx, 500, 2500) {
+		before := n.status
+		whole := n.whole(ctx) == nil
+		if n.status != before {
+			n.doubts.noteRejoined(n.status)
+		}
 		// The status may take a few heartbeats to show what a damaged disk lacks.
-		if n.whole(ctx) == nil && time.Since(n.damaged) > 5*time.Second {
+		if whole && time.Since(n.damaged) > 5*time.Second {
 			n.damaged, n.doubts = time.Time{}, doubts{}
 		}
 		n.began = time.Now()

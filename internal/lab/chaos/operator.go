@@ -22,8 +22,22 @@ type doubts struct {
 	emptied bool
 	// The disks of the rebooted may be old copies.
 	rebooted []int
+	// rejoined says how many of those came before a shard was last seen whole. They did not reboot together with the later ones.
+	rejoined map[api.ShardID]int
 	// demoted says that some faults have lasted long enough for a voter to be demoted.
 	demoted bool
+}
+
+// noteRejoined takes a fresh status, from a time when no fault is in force.
+func (d *doubts) noteRejoined(status *api.StatusReply) {
+	if d.rejoined == nil {
+		d.rejoined = map[api.ShardID]int{}
+	}
+	for _, s := range status.Shards {
+		if s.Leader != 0 && int(s.HealthyReplicas) == len(s.Shard.Members) {
+			d.rejoined[s.Shard.Id] = len(d.rebooted)
+		}
+	}
 }
 
 // playOperator runs once every node runs again.
@@ -62,9 +76,10 @@ func (d doubts) explain(status *api.StatusReply) (waits bool) {
 		names[n.Node.Id] = n.Node.Name
 	}
 	lost := func(node api.NodeID) bool { return slices.Contains(d.lost, names[node]) }
-	mayBeOld := func(m *api.Member) bool {
-		return !lost(m.Node) && slices.ContainsFunc(d.rebooted, func(i int) bool { return name(i) == names[m.Node] })
+	among := func(rebooted []int, m *api.Member) bool {
+		return !lost(m.Node) && slices.ContainsFunc(rebooted, func(i int) bool { return name(i) == names[m.Node] })
 	}
+	mayBeOld := func(m *api.Member) bool { return among(d.rebooted, m) }
 	for _, s := range status.Shards {
 		if !slices.ContainsFunc(s.WaitingFor, lost) {
 			continue
@@ -72,8 +87,9 @@ func (d doubts) explain(status *api.StatusReply) (waits bool) {
 		// Two disks are a majority only of three voters. In a move, count the fewest that there may be.
 		members := s.Shard.Members
 		staying := len(slices.DeleteFunc(slices.Clone(members), (*api.Member).GetLeaving)) - len(s.Shard.Joining)
-		// Once most of a shard has rebooted, every member must answer, and for the catalog every listed node. An emptied disk never will.
-		rebooted := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !mayBeOld(m) }))
+		// Once most of a shard has rebooted together, every member must answer, and for the catalog every listed node. An emptied disk never will.
+		together := d.rebooted[d.rejoined[s.Shard.Id]:]
+		rebooted := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !among(together, m) }))
 		// And if the lost disks and those that may be old are most of it, some write may be on no other.
 		lostHere := len(slices.DeleteFunc(slices.Clone(members), func(m *api.Member) bool { return !lost(m.Node) }))
 		if d.emptied && rebooted > staying/2 || lostHere > 0 && lostHere+rebooted > staying/2 {

@@ -56,8 +56,10 @@ func TestAPeerThatWasCutOffLetsNoOldDiskIn(t *testing.T) {
 // The two partners are away in turn, and the node commits with each. So neither can speak for it alone.
 func TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone(t *testing.T) {
 	onThreeNodes(t, func(s *stage) {
+		// It must be back before it is demoted, so its links are broken at once, and not left to time out.
 		s.lab.Cluster.Freeze(third)
-		awaitBrokenLinks()
+		s.lab.Network.Reset(third)
+		time.Sleep(time.Second)
 		s.lab.Kill(forgetful)
 		restore := s.copyDisk()
 		s.lab.Revive(forgetful)

@@ -118,10 +118,19 @@ func (l *ledger) acknowledged() []int {
 // write adds accounts, all of which must be acknowledged.
 func (l *ledger) write(count int) {
 	l.t.Helper()
+	l.writeEachWithin(waitTimeout, count)
+}
+
+func (l *ledger) writeEachWithin(limit time.Duration, count int) {
+	l.t.Helper()
 	var g errgroup.Group
 	g.SetLimit(16)
 	for range count {
-		g.Go(func() error { return l.put(l.t.Context()) })
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(l.t.Context(), limit)
+			defer cancel()
+			return l.put(ctx)
+		})
 	}
 	must(l.t, g.Wait())
 }

@@ -83,6 +83,23 @@ Leaders that reached a follower, but not their callers, went on leading. That le
 **Adding machines.** 18 joined 6 at 6,000 a second, and had their share of replicas and leaders after 18 s. 0.05% of requests were refused. The p99 of `list` was 150 to 390 ms before, 800 in the worst second, and about 50 afterwards.
 The highest rate with under 1% errors rose from 8,000 to 33,000. The 6 had collapsed under overload, to 2,700 of 50,000; that was before the present admission. An earlier try, from 6 two-core machines to 12, had raised nothing.
 
+## Slow links on one machine
+
+The failures after that healing were staged again, with nodes' [detours](broken-links.md), behind the proxies of `chaos`. A third of the nodes, one of each copyset, were cut off for 17 s.
+Then their links to their copysets returned at once, and those to all other nodes and to the clients as below. There were about 450 calls a second, each with a timeout of 2 s. Each row is one run, and no answer was wrong.
+
+| Nodes | The other links | Calls that failed | Slowest after the healing |
+|--:|---|--:|--:|
+| 18 | Each is made 4 s after it is first tried | 0 | 77 ms |
+| 18 | Dead for 15 s more | 0 | 123 ms |
+| 18 | Dead for 5 s from when leaderships return | 0 | 555 ms |
+| 30 | The same | 0 | 702 ms |
+| 18 | The same, without detours | 58, over 4 s | |
+| 30 | The same, without detours | 62, over 5 s | |
+
+In the first two, leaderships stayed away until the links were there, since a node that needs a detour gets none back.
+One more run of 30 shared its eight CPUs with a package of tests, and **failed** about 170 calls, beginning before the healing. That was not traced. Its twin without detours failed 65, all after leaderships had returned.
+
 ## Twelve machines
 
 The checker passed through power loss (one, two zones, all), three kinds of partition, packet loss, slow disks, clocks that jumped by an

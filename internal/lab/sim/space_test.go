@@ -285,9 +285,8 @@ func TestDeletesGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 	xfail.Known(t, "bug 52", broken)
 }
 
-// Every machine is set back and goes on. Then the small one gets its later disk again, whose replica it shelves.
-func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
-	t.Parallel()
+// overHalfFullAndStale sets every machine back, and they go on. Then the small one gets its later disk again, whose replica it shelves.
+func overHalfFullAndStale(t *testing.T) *smallDisk {
 	d := withSmallDisk(t, shortLog, 600*recordBytes)
 	d.write(api.WriteRequest_PUT, 0, 400)
 	earlier := d.copyDisks(d.machines)
@@ -303,6 +302,26 @@ func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
 	if !d.small.hasShelved(d.shard) {
 		d.fail("the only copy of a write was not kept")
 	}
+	return d
+}
+
+func TestAStaleDiskOverHalfFullCanBeDrainedAndKeepsItsShelf(t *testing.T) {
+	t.Parallel()
+	d := overHalfFullAndStale(t)
+	d.write(api.WriteRequest_PUT, 0, 1)
+	d.small.replaying = false
+	d.drain(d.small, time.Hour)
+	d.await("three healthy replicas", func() bool {
+		return !d.holds(d.small) && slices.ContainsFunc(d.reports(), func(r *wire.Report) bool { return r.Shard == d.shard && r.HealthyReplicas == 3 })
+	})
+	if d.sleep(5 * time.Second); !d.small.hasShelved(d.shard) || d.small.storedBytes() < 400*recordBytes {
+		d.fail("the drain has deleted what was shelved")
+	}
+}
+
+func TestAStaleDiskOverHalfFullIsRebuiltUnaided(t *testing.T) {
+	t.Parallel()
+	d := overHalfFullAndStale(t)
 	var broken error
 	if d.small.process.host.Rejoining() > 0 {
 		broken = errors.New("its replica has no room beside the shelved one")

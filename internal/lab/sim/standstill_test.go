@@ -129,3 +129,27 @@ func TestAStandstillEndsIfTheFullNodeIsGivenUpWithTheDeadOne(t *testing.T) {
 	}
 	d.put(fields{"id": int64(0)})
 }
+
+// Whatever lets a standstill take deletes must keep this: the node that died comes back, and the one that led is lost instead.
+func TestAStandstillAcknowledgesNothingThatOneLostDiskWouldTake(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	deleted := d.delete(0) == nil
+	d.other.crash(true)
+	d.leader.boot()
+	d.sleep(10 * time.Second)
+	if err := d.get(1); err != nil {
+		d.fail("a read from the other two gets %v", err)
+	}
+	d.enlarge()
+	d.giveUp(d.other)
+	d.serves("after the give-up")
+	if err := d.get(0); deleted && asRefusal(err).GetCode() != api.Error_NOT_FOUND {
+		d.fail("an acknowledged delete is lost: a read gets %v", err)
+	}
+}
+
+func (d *smallDisk) delete(id int64) error {
+	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), d.rand.Uint64()).Bytes(), Op: api.WriteRequest_DELETE, Key: fields{"id": id}.Encode()}
+	_, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}})
+	return err
+}

@@ -38,7 +38,7 @@ func shelfProblems(status *api.StatusReply) []string {
 		}
 	}
 	return note(nil, "Shelved replicas take room that the others on %s may need to be rebuilt. They may have the last copy of some writes, so nothing deletes them. "+
-		"Enlarge the disk. Or stop the node, save them with `ledgerline extract --shelved`, and start it on an empty directory.", "node", cramped)
+		"Enlarge the disk, or drain the node. Or stop the node, save them with `ledgerline extract --shelved`, and start it on an empty directory.", "node", cramped)
 }
 
 // asideNotes tell of what may be the only copy of acknowledged writes. The cluster is healthy without it.

@@ -24,8 +24,11 @@ and `status` names the real cause (`TestStatusAdvisesNoGiveUpThatWouldNotEndASta
 | Option for those | Why not |
 |---|---|
 | The full replica acknowledges positions only, as a witness | A write would be acknowledged with one copy. |
-| It keeps a log without a state, from the leader's commit index on | Each entry would have two copies, so this could be safe. It was not built. That replica can neither lead nor apply, yet may alone have entries beside a dead leader. So elections, the restart rule, lending and give-ups would each need a new case, and a mistake in any loses writes. Its log would also grow on the very disk that is full. |
+| It keeps a log without a state, from the leader's applied entry on | Tried, in 30 lines: it took the leader's position for a snapshot, acknowledged and kept entries, and neither applied them nor campaigned. The delete then succeeded. But when the leader was lost and the dead node came back, the shard had no leader for good, even after a give-up: the only log with the delete could not lead, and refused its vote to the other. Today those two serve reads at once. Nor was that replica ever filled once it had room, while `status` counted it as healthy, so puts were acknowledged with one state. To mend both takes lending to a voter that is not recovering, and a snapshot that is installed under a log without dropping it. Those are new cases in elections, the restart rule and give-ups, where a mistake loses writes, so it was left out. `TestAStandstillAcknowledgesNothingThatOneLostDiskWouldTake` holds a later attempt to the first. |
 | Refusing writes before the follower leaves the log | That was the first design, and made [one full disk worse than a dead node](full-disks.md). |
 
 An attack found that reads stopped again if the follower had died, and the leader had logged a learner or a check that could not commit. Neither changes a majority, so a standstill now reads beside them
 (`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`). Reads still stop if the full node restarts, or either machine reboots.
+
+After a reboot of either survivor the wait is right. If the leader's machine has rebooted, its disk may be an old copy, and only the dead node has the later writes. If the full one has, it may have forgotten a vote by which the dead node led a later term, or entries that the two committed.
+Elsewhere a demotion ends that wait, but a standstill cannot commit one. `TestReadsAtAStandstillOutlastAReboot` is an expected failure.

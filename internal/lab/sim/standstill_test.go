@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -152,4 +153,17 @@ func (d *smallDisk) delete(id int64) error {
 	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), d.rand.Uint64()).Bytes(), Op: api.WriteRequest_DELETE, Key: fields{"id": id}.Encode()}
 	_, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}})
 	return err
+}
+
+func TestReadsAtAStandstillOutlastAReboot(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	d.other.reboot()
+	d.sleep(10 * time.Second)
+	xfail.Known(t, "bug 52: a reboot ends the reads", d.get(0))
+
+	d.leader.boot()
+	d.sleep(5 * time.Second)
+	if err := d.get(399); err != nil {
+		d.fail("with the dead node back a read gets %v", err)
+	}
 }

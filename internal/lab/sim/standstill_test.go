@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -74,5 +77,93 @@ func TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 	}
 	if owner, err := d.query("email", "bob"); err != nil || len(owner.GetRecords()) > 0 {
 		d.fail("a login of nobody gets %v, %v", owner, err)
+	}
+}
+
+func (w *world) problems() string {
+	heard := map[api.NodeID]catalog.Heard{}
+	for _, p := range w.processes() {
+		reports, replicas := p.host.Reports()
+		heard[p.node] = catalog.Heard{Reports: reports, Replicas: replicas, Disk: p.machine.space(), Damage: p.host.Damage()}
+	}
+	return strings.Join(catalog.Status(w.view, true, heard).Problems, "\n")
+}
+
+// The disk has room for a while between two tries at a snapshot.
+func TestStatusAdvisesNoGiveUpThatWouldNotEndAStandstill(t *testing.T) {
+	const advice, cause = "ledgerline give-up", "no room to catch up"
+	d := standStill(t, func(*smallDisk) {})
+	named := false
+	for range 300 {
+		d.sleep(100 * time.Millisecond)
+		said := d.problems()
+		if named = named || strings.Contains(said, cause); strings.Contains(said, advice) {
+			t.Fatal(said)
+		}
+	}
+	if !named {
+		t.Fatal("the cause is never named")
+	}
+
+	// After a reboot it takes both: room, and then the give-up.
+	d.capacity = 0
+	d.small.reboot()
+	if d.sleep(5 * time.Second); strings.Contains(d.problems(), advice) || !strings.Contains(d.problems(), cause) {
+		t.Fatal(d.problems())
+	}
+	if d.enlarge(); !strings.Contains(d.problems(), advice) {
+		t.Fatal(d.problems())
+	}
+	d.giveUp(d.leader)
+	d.serves("after the give-up")
+	d.put(fields{"id": int64(0)})
+}
+
+// That is the guide's way out if the one is lost and the other cannot be enlarged. The replica that is left has every write.
+func TestAStandstillEndsIfTheFullNodeIsGivenUpWithTheDeadOne(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	d.small.crash(false)
+	d.giveUp(d.leader, d.small)
+	d.serves("after the give-up")
+	if err := d.get(398); err != nil {
+		d.fail("a read gets %v", err)
+	}
+	d.put(fields{"id": int64(0)})
+}
+
+// Whatever lets a standstill take deletes must keep this: the node that died comes back, and the one that led is lost instead.
+func TestAStandstillAcknowledgesNothingThatOneLostDiskWouldTake(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	deleted := d.delete(0) == nil
+	d.other.crash(true)
+	d.leader.boot()
+	d.sleep(10 * time.Second)
+	if err := d.get(1); err != nil {
+		d.fail("a read from the other two gets %v", err)
+	}
+	d.enlarge()
+	d.giveUp(d.other)
+	d.serves("after the give-up")
+	if err := d.get(0); deleted && asRefusal(err).GetCode() != api.Error_NOT_FOUND {
+		d.fail("an acknowledged delete is lost: a read gets %v", err)
+	}
+}
+
+func (d *smallDisk) delete(id int64) error {
+	req := &api.WriteRequest{Table: orders, RequestId: schema.NewRequestID(d.other.process.Wall(), d.rand.Uint64()).Bytes(), Op: api.WriteRequest_DELETE, Key: fields{"id": id}.Encode()}
+	_, err := d.ask(&wire.Request{Op: &wire.Request_Write{Write: req}})
+	return err
+}
+
+func TestReadsAtAStandstillOutlastAReboot(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	d.other.reboot()
+	d.sleep(10 * time.Second)
+	xfail.Known(t, "bug 52: a reboot ends the reads", d.get(0))
+
+	d.leader.boot()
+	d.sleep(5 * time.Second)
+	if err := d.get(399); err != nil {
+		d.fail("with the dead node back a read gets %v", err)
 	}
 }

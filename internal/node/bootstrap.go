@@ -104,7 +104,7 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 // checkPlace refuses to serve a store that was put among another cluster's nodes, or that is being served elsewhere.
 func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
 	original := make(chan string, 1)
-	go func() { original <- n.findOriginal(ctx, view) }()
+	go func() { original <- n.findOriginal(ctx, n.dataDir.Node, view) }()
 	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
 	if address := <-original; address != "" {
 		return n.copyOf(address)

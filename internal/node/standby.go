@@ -24,7 +24,7 @@ const (
 
 // findOriginal returns the address at which another process serves this store, or "". Whichever starts later supersedes the other,
 // and this one may be a backup. So it looks where its own view has the node, at its peers and the catalog's nodes, and where those have it.
-func (n *node) findOriginal(ctx context.Context, view *topology.View) (found string) {
+func (n *node) findOriginal(ctx context.Context, id api.NodeID, view *topology.View) (found string) {
 	self := n.transport.Identity()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -40,7 +40,7 @@ func (n *node) findOriginal(ctx context.Context, view *topology.View) (found str
 			defer cancel()
 			var reply *wire.DiscoverReply
 			_ = n.dialer.Ask(address, func(peer wire.PeerClient) (err error) { // One that does not answer is down, or hung and will be fenced.
-				reply, err = peer.Discover(ctx, &wire.DiscoverRequest{Wanted: []api.NodeID{self.Node.Id}})
+				reply, err = peer.Discover(ctx, &wire.DiscoverRequest{Wanted: []api.NodeID{id}})
 				return err
 			})
 			mu.Lock()
@@ -54,7 +54,7 @@ func (n *node) findOriginal(ctx context.Context, view *topology.View) (found str
 		})
 	}
 	mu.Lock()
-	ask(view.Node(self.Node.Id).GetAddress(), originalLook)
+	ask(view.Node(id).GetAddress(), originalLook)
 	for _, address := range n.Peers {
 		ask(address, firstLook)
 	}

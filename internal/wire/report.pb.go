@@ -60,8 +60,10 @@ type Report struct {
 	CopiedTooSlowly []api.NodeID `protobuf:"varint,53,rep,packed,name=copied_too_slowly,json=copiedTooSlowly,proto3" json:"copied_too_slowly,omitempty"`
 	// The replica holds nothing, and knows of no leader that could fill it.
 	Empty bool `protobuf:"varint,25,opt,name=empty,proto3" json:"empty,omitempty"`
-	// With `removed`: the last replica that the log has removed.
-	LastRemoved   api.ReplicaID `protobuf:"varint,26,opt,name=last_removed,json=lastRemoved,proto3" json:"last_removed,omitempty"`
+	// With `removed`: the version of the shard by which the log has done that.
+	RemovedBy uint64 `protobuf:"varint,26,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	// With `in_doubt`, for the catalog: the nodes whose answers it goes by.
+	Answered      []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,11 +224,18 @@ func (x *Report) GetEmpty() bool {
 	return false
 }
 
-func (x *Report) GetLastRemoved() api.ReplicaID {
+func (x *Report) GetRemovedBy() uint64 {
 	if x != nil {
-		return x.LastRemoved
+		return x.RemovedBy
 	}
 	return 0
+}
+
+func (x *Report) GetAnswered() []api.NodeID {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
 }
 
 type BaseReport struct {
@@ -505,7 +514,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xb3\x06\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc8\x06\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -529,8 +538,11 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +
 	"\x11copied_too_slowly\x185 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowly\x12\x14\n" +
-	"\x05empty\x18\x19 \x01(\bR\x05empty\x120\n" +
-	"\flast_removed\x18\x1a \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\vlastRemovedB\a\n" +
+	"\x05empty\x18\x19 \x01(\bR\x05empty\x12\x1d\n" +
+	"\n" +
+	"removed_by\x18\x1a \x01(\x04R\tremovedBy\x12&\n" +
+	"\banswered\x18\x1b \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\bansweredB\a\n" +
 	"\x05_load\"\x99\x02\n" +
 	"\n" +
 	"BaseReport\x12#\n" +

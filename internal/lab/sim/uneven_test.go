@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -116,7 +114,7 @@ func TestADroppedLearnersBackupIsFetchedFrom(t *testing.T) {
 	}
 }
 
-// A machine takes replicas after the backups, and is drained while its process is down. So nobody waits for it after the restore.
+// A machine takes replicas after the backups, and is drained while its process is down. It is given up after the restore.
 // Its disk is current, and its view is of the restored history, which another machine has kept.
 func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 	t.Parallel()
@@ -160,6 +158,9 @@ func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 		}
 		w.bootAll(monday)
 		w.sleep(10 * time.Second)
+		w.mustWaitFor(id, late)
+		w.giveUp(late)
+		w.serves("after the give-up")
 		load.startClients()
 		w.sleep(3 * time.Second)
 		late.replaying = true
@@ -178,30 +179,98 @@ func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 	}
 }
 
-// The catalog moves to three newcomers, which are then set back to before they had it. The other nodes still have its latest copy.
-func TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews(t *testing.T) {
-	t.Parallel()
-	w, _ := worldWithTables(t, 1, 3)
-	founders, backups := w.machines, map[*machine]*disk{}
-	for range founders {
+// mustWaitFor demands that a shard, or the catalog that it needs, has no leader and names a machine.
+func (w *world) mustWaitFor(id api.ShardID, m *machine) {
+	reports := w.reports()
+	leads := slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 })
+	names := slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, m.disk.node) })
+	if leads || !names {
+		w.fail("shard %d has a leader: %v; it waits for %s: %v", id, leads, m, names)
+	}
+}
+
+// joinMachines adds machines to the cluster, and copies their disks before they have a replica.
+func (w *world) joinMachines(n int) (joined []*machine, blank map[*machine]*disk) {
+	blank = map[*machine]*disk{}
+	for range n {
 		m := w.newMachine()
 		m.boot()
 		w.await("the newcomer to join", func() bool { return m.process != nil })
-		backups[m] = m.copyDisk()
+		joined, blank[m] = append(joined, m), m.copyDisk()
 	}
-	for _, m := range founders {
-		w.drain(m, time.Hour)
+	return joined, blank
+}
+
+func (w *world) drainAll(machines []*machine, d time.Duration) {
+	for _, m := range machines {
+		w.drain(m, d)
 		w.await("the drain", func() bool { return !w.view.Holders()[m.disk.node] })
 	}
-	w.sleep(5 * time.Second)
-	w.putBack(backups)
-	w.bootAll(backups)
-	w.sleep(30 * time.Second)
-	var stopped error
-	if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Term != 0 }) {
-		stopped = errors.New("the catalog has no leader")
+	w.sleep(3 * time.Second)
+}
+
+// Every replica moves to three newcomers and back. All six are restored, the newcomers to when they had the replicas, and those start late.
+// A seventh machine has kept the view by which they are drained.
+func TestAGroupOnDrainedMachinesIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		founders, monday := w.machines, w.copyDisks(w.machines)
+		later, _ := w.joinMachines(4)
+		w.drain(later[3], time.Hour)
+		later = later[:3]
+		w.drainAll(founders, 20*time.Second)
+		load.startClients()
+		w.sleep(time.Second)
+		load.stopped = true
+		w.await("the clients to finish", func() bool { return load.running == 0 })
+		backups := w.copyDisks(later)
+		w.sleep(20 * time.Second)
+		w.drainAll(later, time.Hour)
+		maps.Copy(backups, monday)
+		w.putBack(backups)
+		w.bootAll(monday)
+		w.sleep(1800*time.Millisecond + w.upTo(4*time.Second))
+		for _, m := range later {
+			w.mustWaitFor(api.CatalogShard, m)
+			m.boot()
+			w.sleep(w.upTo(time.Second) + time.Second/2)
+		}
+		w.settle("after the restore")
 	}
-	xfail.Known(t, "a catalog whose replicas are all empty does not go on", stopped)
+}
+
+// Everything moves to three newcomers, which are then set back to before they had it. The other nodes still have the latest view.
+func TestShardsWhoseReplicasAreAllEmpty(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _ := worldWithTables(t, seed, 3)
+		founders := w.machines
+		_, backups := w.joinMachines(3)
+		w.drainAll(founders, time.Hour)
+		before := w.view
+		founders[0].crash(false)
+		w.putBack(backups)
+		w.bootAll(backups)
+		w.sleep(10 * time.Second)
+		w.mustWaitFor(api.CatalogShard, founders[0])
+		founders[0].boot()
+
+		leads := func(s *api.Shard) bool {
+			return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 && r.HealthyReplicas == 3 })
+		}
+		w.await("the catalog and the indexes to begin anew", func() bool {
+			return !slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool { return s.Kind != api.Shard_BASE && !leads(s) })
+		})
+		if w.view.History().Era() == before.History().Era() || len(w.view.Tables()) != len(before.Tables()) {
+			w.fail("the catalog has begun no era, or has lost a table")
+		}
+		// A later disk may yet turn up, so a table waits until it is dropped.
+		if w.sleep(10 * time.Second); slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool { return s.Kind == api.Shard_BASE && leads(s) }) {
+			w.fail("a table has begun anew")
+		}
+		w.dropOrders()
+	}
 }
 
 // The same where the catalog begins no era, since only one of its machines is restored. The returning machine's
@@ -234,7 +303,8 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		}
 		late.crash(false)
 		keeper := moveOff(late)
-		if inCatalog(first[0]) || inCatalog(first[1]) || slices.Contains(first, late) {
+		intact := slices.ContainsFunc(w.holders(id), func(m *machine) bool { return inCatalog(m) && m != keeper })
+		if inCatalog(first[0]) || inCatalog(first[1]) || slices.Contains(first, late) || intact {
 			continue // Placement has gone another way.
 		}
 		staged++
@@ -247,6 +317,9 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		}
 		w.bootAll(monday)
 		w.sleep(10 * time.Second)
+		w.mustWaitFor(id, late)
+		w.giveUp(late)
+		w.serves("after the give-up")
 		load.startClients()
 		w.sleep(3 * time.Second)
 		for _, m := range catalog {

@@ -22,7 +22,7 @@ func (s *State) inDoubt(f Facts) bool {
 }
 
 // LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.
-func (s *State) LacksOnlyPlan(f Facts) bool { return s.hasAnswers(f) && s.inDoubt(f) }
+func (s *State) LacksOnlyPlan(f Facts) bool { return s.hasAnswers(f) && s.inDoubt(f) || s.MayFound(f) }
 
 // mayBeOld reports whether a replica's disk may have forgotten something that no log makes up for. It has not once some log reaches its recovery target.
 func (s *State) mayBeOld(replica api.ReplicaID, f Facts) bool {
@@ -80,33 +80,53 @@ func (s *State) maybeAhead(f Facts) []*api.Member {
 	return slices.DeleteFunc(ahead, func(m *api.Member) bool { return f.Lost(m.Node) })
 }
 
-// AnyOn stands for whatever replica of the shard a node has. No replica has such an id.
-func AnyOn(node api.NodeID) api.ReplicaID { return 1<<61 | api.ReplicaID(node) }
+// standIn marks an id that stands for whatever replica of the shard a node has. No replica has such an id.
+const standIn api.ReplicaID = 1 << 61
 
-// maybeHandedTo returns the nodes that a group in doubt asks for whatever they have, if the catalog shows it to be out of date. The shard may have
-// been through several groups since. One of those may be all that is left of its later writes, and neither this group nor the plan names it.
-// A node that is drained is asked, but not awaited.
-func (s *State) maybeHandedTo(f Facts, awaited bool) (asked []*api.Member) {
-	group := s.NewestGroup(f)
-	outdated := slices.ContainsFunc(slices.Concat(group.GetVoters(), group.GetLearners()), func(v *api.Member) bool { return dropped(f.Plan, v, group.PlacementVersion) })
-	outdated = outdated || f.Plan.GetLastRemoved() != 0 && group.GetIndex() > 0 && !slices.Contains(group.Former, f.Plan.LastRemoved)
-	if s.phase != Recovering || !outdated || !s.inDoubt(f) {
+// IsStandIn reports whether a question is for whatever replica the node has.
+func IsStandIn(id api.ReplicaID) bool { return id&standIn != 0 }
+
+// maybeHandedTo returns the nodes that a replica in doubt asks for whatever they have: those that have lost a member since the newest group known.
+// The shard may have been through several groups since. One of those may be all that is left of its later writes, and neither this group nor the plan names it.
+// A node that is drained is awaited too. Otherwise its group could start a moment later, and go on beside this one.
+func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
+	if s.phase != Recovering || !s.inDoubt(f) {
 		return nil
 	}
-	for _, n := range f.Nodes {
-		if n.Id != f.Node && !f.Lost(n.Id) && (!awaited || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY) {
-			asked = append(asked, &api.Member{Replica: AnyOn(n.Id), Node: n.Id})
+	group := s.NewestGroup(f)
+	for _, r := range f.Plan.GetRemovals() {
+		known := group.GetPlacementVersion() >= r.Version && !contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica)
+		if !known && r.Node != f.Node && !f.Lost(r.Node) {
+			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}
 	}
 	return asked
 }
 
-// heardLearners returns the learners that have answered a replica in doubt. One that the plan has dropped may be the latest copy all the same.
+// heardLearners returns the replicas without a vote that have answered one in doubt. One that the plan has dropped may be the latest copy all the same.
 func (s *State) heardLearners(f Facts) []*api.Member {
 	if !s.inDoubt(f) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(s.NewestGroup(f).GetLearners()), func(m *api.Member) bool { return s.recovery.answers[m.Replica] == nil })
+	return slices.DeleteFunc(slices.Clone(s.recovery.met), func(m *api.Member) bool { return s.recovery.answers[m.Replica].GetUnled() == nil })
+}
+
+// FindsNoCopy reports whether all have answered, and none has anything of the shard. The replica then does not go on, for it would pass for current.
+func (s *State) FindsNoCopy(f Facts) bool { return s.heardAll(f) && s.NewestGroup(f).GetIndex() == 0 }
+
+// MayFound reports whether this is the one replica that may begin such a shard anew, as from a backup of its first state.
+func (s *State) MayFound(f Facts) bool {
+	return f.Derived && s.FindsNoCopy(f) && !slices.ContainsFunc(f.Plan.GetMembers(), func(m *api.Member) bool { return m.Replica < s.self && !s.IsGivenUp(m.Replica) })
+}
+
+// Answerers returns the nodes whose answers a recovering replica goes by.
+func (s *State) Answerers(f Facts) (nodes []api.NodeID) {
+	for _, v := range s.voters(f) {
+		if s.recovery.answers[v.Replica] != nil {
+			nodes = append(nodes, v.Node)
+		}
+	}
+	return nodes
 }
 
 // unlistedVoters returns the other voters that the catalog has dropped.
@@ -204,9 +224,9 @@ func (s *State) ToFetchFrom(f Facts) (lender api.ReplicaID) {
 	return lender
 }
 
-// Asked notes a question. Its sender is asked in turn while this replica is in doubt, since it may be of a group that no other disk remembers.
-func (s *State) Asked(by *api.Member) {
-	if s.recovery != nil {
-		s.recovery.askers = s.union(s.recovery.askers, by)
+// Met notes who has sent a question or an answer. It is asked while this replica is in doubt, since it may be of a group that no other disk remembers.
+func (s *State) Met(other *api.Member) {
+	if s.recovery != nil && !IsStandIn(other.Replica) {
+		s.recovery.met = s.union(s.recovery.met, other)
 	}
 }

@@ -186,11 +186,9 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			}
 		case "confirmed":
 			p.PlanMayBeOld = value == "false"
-		case "last-removed":
-			p.Plan.LastRemoved = replica(value)
-		case "nodes":
+		case "removals":
 			for _, m := range members(value) {
-				p.Nodes = append(p.Nodes, &api.Node{Id: m.Node, State: api.Node_ACTIVE})
+				p.Plan.Removals = append(p.Plan.Removals, &api.Removal{Replica: m.Replica, Node: m.Node, Version: version})
 			}
 		case "hearsay":
 			p.PlanIsHearsay = true
@@ -207,7 +205,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 
 func (p *process) answer(asker *process) *wire.RejoinAnswer {
 	p.Merge(asker.self, asker.Vector())
-	p.Asked(&api.Member{Replica: asker.self, Node: asker.Node})
+	p.Met(&api.Member{Replica: asker.self, Node: asker.Node})
 	a := &wire.RejoinAnswer{
 		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.FormerEnd(p.start.Disk),
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed, Target: p.start.Target,
@@ -247,6 +245,7 @@ func (p *process) deliver(at int) {
 	p.late = slices.Delete(p.late, at, at+1)
 	p.heard[a.From] = a
 	p.Merge(a.From, a.Vector)
+	p.Met(&api.Member{Replica: a.From, Node: api.NodeID(a.From)})
 	if p.Answered(a, p.Facts) {
 		p.Recover(p.start)
 	}

@@ -40,10 +40,9 @@ func (s *Set) Follow(saved *topology.View) {
 	s.fill()
 }
 
-// dispensable reports whether a replica holds nothing, has been written off, or knows for itself that it is no member.
-// One that has only just been removed may alone know that this is committed, and the others may yet need its vote.
+// dispensable reports whether a replica holds nothing, or has been written off. Its own removal is not enough, since the others may have been set back to before that.
 func (r *replica) dispensable() bool {
-	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp || r.normal() && doesWithout(r.applied.Group, r.id)
+	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp
 }
 
 func doesWithout(g *wire.Group, id api.ReplicaID) bool {
@@ -131,7 +130,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 
 // leftBehind removes an unlisted replica if an answer shows that the shard has gone on from it.
 func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
-	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && doesWithout(a.Group, r.id)
+	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && doesWithout(a.Group, r.id) && !rejoin.LogEnd(a).Before(r.lastEntry())
 	if left {
 		r.merge(a.From, a.Vector, a.Plan) // It may have been given up.
 		r.removeSoon()

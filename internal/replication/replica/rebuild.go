@@ -62,6 +62,24 @@ func (r *replica) empty(keep bool) {
 	s.Counters.Rebuilds.Add(1)
 }
 
+// foundAnew begins a shard of which no node has anything, with this replica as its only voter. The others join it as new members do.
+// That is a restore of the shard's first state, so the replica then recovers as any old copy does.
+func (r *replica) foundAnew() {
+	if facts := r.facts(); !r.rejoin.MayFound(facts) || facts.PlanMayBeOld {
+		return
+	}
+	r.logger.Error("every replica of this shard is empty, and no other node has one, so it begins anew")
+	r.close()
+	r.markWhole()
+	r.meta.Founders = &wire.Group{Voters: []*api.Member{{Replica: r.id, Node: r.set.Self}}, Index: 1}
+	r.meta.Restarts, r.meta.NormalIn = nil, 0
+	term, vote, _ := r.log.HardState()
+	r.log.SetMeta(wire.Encode(r.meta))
+	r.log.Reset(1, 1)
+	r.log.SetHardState(max(term, 1), vote, 1)
+	r.set.reopen(r)
+}
+
 // reopen puts a new replica, which must recover, in the place of a closed one.
 func (s *Set) reopen(closed *replica) *replica {
 	r := open(s, closed.log, closed.meta)

@@ -192,9 +192,11 @@ func TestThePlanNamesTheLastReplicaThatWasRemoved(t *testing.T) {
 	leaver := s.Members[0]
 	w.tamper = func(of *api.Shard, report *wire.Report) {
 		if of.Id == s.Id {
-			report.LastRemoved = leaver.Replica
+			report.RemovedBy = 7
 		}
 	}
 	w.do(w.drain(w.view().Node(leaver.Node).Name))
-	w.until("the note of the removal", func() bool { return w.view().Shard(s.Id).LastRemoved == leaver.Replica })
+	w.until("the note of the removal", func() bool {
+		return slices.ContainsFunc(w.view().Shard(s.Id).Removals, (&api.Removal{Replica: leaver.Replica, Node: leaver.Node, Version: 7}).EqualVT)
+	})
 }

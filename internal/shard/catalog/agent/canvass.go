@@ -41,6 +41,8 @@ type standing struct {
 	excused map[api.NodeID]bool
 	// canvass is nil unless this node's replica of the catalog is in doubt.
 	canvass *canvass
+	// needed are the nodes by whose answers that replica goes on. They are awaited even if drained, since a binding would shut them out.
+	needed []api.NodeID
 	// heeded is nil unless the node is bound.
 	heeded     map[api.NodeID]bool
 	boundUntil time.Duration
@@ -63,8 +65,12 @@ func (a *agent) tickStanding() {
 		a.heeded, a.inherited = nil, false
 	}
 	reports, _ := a.env.Reports()
-	switch inDoubt := slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.InDoubt }); {
-	case !inDoubt:
+	at := slices.IndexFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.InDoubt })
+	if at >= 0 {
+		a.needed = reports[at].Answered
+	}
+	switch {
+	case at < 0:
 		a.canvass = nil
 	case a.canvass == nil:
 		a.doubt()
@@ -140,7 +146,7 @@ func (a *agent) unheard() (nodes []api.NodeID) {
 	}
 	holders := view.Holders()
 	for _, n := range view.Nodes() {
-		if awaited := holders[n.Id] || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY; awaited && !c.answered[n.Id] && !a.excused[n.Id] {
+		if awaited := holders[n.Id] || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY || slices.Contains(a.needed, n.Id); awaited && !c.answered[n.Id] && !a.excused[n.Id] {
 			nodes = append(nodes, n.Id)
 		}
 	}

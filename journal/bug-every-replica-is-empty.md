@@ -1,9 +1,14 @@
-# A shard whose replicas are all empty waits for an operator (open)
+# A shard whose replicas were all empty waited for good
 
-**How it shows.** A shard has moved, and its new nodes are all restored to before they had it. Its old nodes have deleted it. It then has no leader, and `status` says that every replica is empty. In a fuzz of such restores, about 3 runs of 1,000 ended so.
+**How it showed.** A shard had moved, and its new nodes were all restored to before they had it. Its old nodes had deleted it. It then had no leader, in about 3 runs of 1,000 of a fuzz of such restores.
+An index could be dropped only by giving up healthy nodes, and of a catalog only `export` was left.
 
-**The cause.** No disk has the shard. For a table's shard only a later disk helps. An index could be rebuilt, and the catalog could go on from the nodes' views.
+**The cause.** Nothing could tell that no node has the shard, so nothing could begin it anew.
 
-**Why not yet.** Replicas that the catalog has dropped may be about to elect a leader and fill the empty ones, and may be serving. A rule that gives the shard up unaided must first know that no node has one. None has been built.
+**The fix.** [Every node that has ever held it](bug-later-group-on-drained-nodes.md) now answers. If none has anything, the first member founds the shard again as its only voter, and the others join.
+That is a restore of the shard's first state, which the rule already covers: the catalog goes on from the nodes' views in a new era, and an index is rebuilt.
+A table's shard has records to lose, so it waits for a later disk, and begins anew only to be dropped.
 
-**The test.** `TestACatalogWhoseReplicasAreAllEmptyGoesOnFromTheViews` is expected to fail.
+**The test.** `TestShardsWhoseReplicasAreAllEmpty`.
+
+**The cost.** The shard has one voter until the others have been copied to.

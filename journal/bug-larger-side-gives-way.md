@@ -7,6 +7,8 @@ At the heal all three live nodes set their stores aside: 30 of 30 writes were de
 
 **The fix.** The nodes are counted in every fork. Give-ups only break a tie, and none under credentials that the node knows to be revoked does.
 
+At first the winner of a tie never stopped. But the other side may count a dead node more, and both then served. It now stops like any other, if the rivals stay.
+
 **The test.** `TestGiveUpsBreakOnlyATie`.
 
 **The cost.** A side now hears from all of the other before it gives way, which takes a few seconds more.

@@ -11,4 +11,4 @@ A learner that answers now counts, and the plan names the last replica that was 
 
 **The test.** `TestAnOldGroupDoesNotGoOnBesideALaterOne`, `TestADroppedLearnersBackupIsFetchedFrom`, `TestThePlanNamesTheLastReplicaThatWasRemoved`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
 
-**The cost.** Such a shard waits for every listed node that is not drained, as the catalog does. A field in a shard's plan, in format 3.
+**The cost.** Such a shard waits for every listed node that is not drained, as the catalog does. A field in a shard's plan, in format 3. [The rule has since been made exact](bug-later-group-on-drained-nodes.md).

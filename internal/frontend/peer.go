@@ -25,8 +25,13 @@ func (p peer) Discover(_ context.Context, req *wire.DiscoverRequest) (*wire.Disc
 	if b := p.backend.Load(); b != nil && (req.From == nil || p.Transport.Learn(req.From)) {
 		view := b.Host.View()
 		for _, id := range req.Wanted[:min(len(req.Wanted), view.Size())] {
-			if view.Node(id) != nil {
-				reply.Found = append(reply.Found, p.Transport.Locate(id))
+			listed := view.Node(id)
+			if listed == nil {
+				continue
+			}
+			seen := p.Transport.Locate(id)
+			if reply.Found = append(reply.Found, seen); seen.GetAddress() != listed.Address {
+				reply.Found = append(reply.Found, listed) // What was seen may be a copy of it.
 			}
 		}
 	}

@@ -103,11 +103,11 @@ func (n *node) join(ctx context.Context, member string) (place *wire.CatalogRepl
 
 // checkPlace refuses to serve a store that was put among another cluster's nodes, or that is being served elsewhere.
 func (n *node) checkPlace(ctx context.Context, view *topology.View) error {
-	original := make(chan string, 1)
-	go func() { original <- n.findOriginal(ctx, n.dataDir.Node, view) }()
+	original := make(chan error, 1)
+	go func() { original <- n.refuseCopy(ctx, n.dataDir.Node, view) }()
 	peers := n.identifyPeers(ctx, firstLook, func(bootstrap.Answer) bool { return false })
-	if address := <-original; address != "" {
-		return n.copyOf(address)
+	if err := <-original; err != nil {
+		return err
 	}
 	if bootstrap.Misplaced(n.transport.Identity(), view, peers) {
 		return fmt.Errorf("data directory %s is from another cluster (%s) than --peers; check --dir and --peers", n.Dir, api.ClusterName(view.Cluster))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,8 @@ const (
 )
 
 // findOriginal returns the address at which another process serves this store, or "". Whichever starts later supersedes the other,
-// and this one may be a backup. So it looks where its own view has the node, at its peers and the catalog's nodes, and where those have it.
-func (n *node) findOriginal(ctx context.Context, id api.NodeID, view *topology.View) (found string) {
+// and this one may be a backup. So it looks where its own view has the node, at some peers, and where those have it.
+func (n *node) findOriginal(ctx context.Context, id api.NodeID, view *topology.View, peers ...string) (found string) {
 	self := n.transport.Identity()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -48,39 +49,51 @@ func (n *node) findOriginal(ctx context.Context, id api.NodeID, view *topology.V
 			if other := reply.GetIdentity(); other.GetNode().GetStore() == self.Node.Store && other.GetRun() != self.Run {
 				found = address
 			}
-			if len(reply.GetFound()) > 0 && reply.Found[0].GetStore() == self.Node.Store {
-				ask(reply.Found[0].Address, originalLook)
+			for _, seen := range reply.GetFound() {
+				if seen.GetStore() == self.Node.Store {
+					ask(seen.Address, originalLook)
+				}
 			}
 		})
 	}
 	mu.Lock()
 	ask(view.Node(id).GetAddress(), originalLook)
-	for _, address := range n.Peers {
+	for _, address := range peers {
 		ask(address, firstLook)
-	}
-	for _, m := range view.Shard(api.CatalogShard).GetMembers() {
-		ask(view.Node(m.Node).GetAddress(), firstLook)
 	}
 	mu.Unlock()
 	wg.Wait()
 	return found
 }
 
-// lookAgain returns a check for each new link of a node that has moved. Its original may have been out of reach at the start, as the peers were.
-// That ends when the catalog lists the new address. Until then a link waits for as long as the former address is silent, up to originalLook.
-func (n *node) lookAgain(view func() *topology.View, end func(error)) func(context.Context) error {
-	self := n.transport.Identity()
-	former := view().Node(self.Node.Id).GetAddress()
-	return func(ctx context.Context) error {
-		if former == self.Node.Address || former != view().Node(self.Node.Id).GetAddress() || !otherRuns(ctx, n.dialer, self, former, originalLook) {
+// refuseCopy fails if the original answers at the start.
+func (n *node) refuseCopy(ctx context.Context, id api.NodeID, view *topology.View) error {
+	peers := slices.Clone(n.Peers)
+	for _, m := range view.Shard(api.CatalogShard).GetMembers() {
+		peers = append(peers, view.Node(m.Node).GetAddress())
+	}
+	return n.copyOf(n.findOriginal(ctx, id, view, peers...))
+}
+
+// lookAgain returns a check for each new link, until the catalog has first answered. The original may have been out of reach
+// at the start, as the peers were. A link waits for as long as a former address of this node is silent, up to originalLook.
+func (n *node) lookAgain(view *topology.View, end func(error)) func(context.Context, *api.Node) error {
+	return func(ctx context.Context, peer *api.Node) error {
+		if n.catalogHasAnswered.Load() {
 			return nil
 		}
-		end(n.copyOf(former))
-		return n.copyOf(former)
+		err := n.copyOf(n.findOriginal(ctx, n.dataDir.Node, view, peer.Address))
+		if err != nil {
+			end(err)
+		}
+		return err
 	}
 }
 
 func (n *node) copyOf(address string) error {
+	if address == "" {
+		return nil
+	}
 	return fmt.Errorf("data directory %s is a copy of the one that the node at %s is serving, and would take its place; "+
 		"stop that node first, or rehearse a restore on a network of its own", n.Dir, address)
 }
@@ -104,7 +117,7 @@ func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 		if !sleep(ctx, time.Second) {
 			return false
 		}
-		if otherRuns(ctx, s.dialer, s.self, s.address, identifyTimeout) {
+		if s.otherRuns(ctx) {
 			misses = -1
 		}
 	}
@@ -112,14 +125,13 @@ func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 	return true
 }
 
-// otherRuns reports whether another process answers for this store at an address.
-func otherRuns(ctx context.Context, dialer *transport.Dialer, self *wire.Identity, address string, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (s superseded) otherRuns(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	var found *wire.Identity
-	err := dialer.Ask(address, func(peer wire.PeerClient) (err error) {
+	err := s.dialer.Ask(s.address, func(peer wire.PeerClient) (err error) {
 		found, err = peer.Identify(ctx, &emptypb.Empty{})
 		return err
 	})
-	return err == nil && found.GetNode().GetStore() == self.Node.Store && found.GetRun() != self.Run
+	return err == nil && found.GetNode().GetStore() == s.self.Node.Store
 }

@@ -3,6 +3,7 @@ package durability
 import (
 	"bufio"
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -10,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // Two that took their originals' places would be a majority of old disks, and go on without the later writes.
@@ -64,6 +67,9 @@ func TestABackupDoesNotGoOnOnceItReachesItsOriginal(t *testing.T) {
 		must(t, err)
 		defer release()
 		argv := append(slices.Clone(l.Nodes()[node].Argv), "--listen", addresses[0], "--http", addresses[1], "--dir", dir)
+		if node == b { // It has its original's settings.
+			argv = append(argv, "--advertise", l.Nodes()[b].GRPC)
+		}
 		process := exec.CommandContext(ctx, argv[0], argv[1:]...)
 		log, err := process.StderrPipe()
 		must(t, err)
@@ -114,5 +120,36 @@ func TestABackupFindsAnOriginalThatHasMovedOrHasItsAddress(t *testing.T) {
 		if said, _ := exec.CommandContext(ctx, argv[0], slices.Concat(argv[1:], more)...).CombinedOutput(); !strings.Contains(string(said), "is a copy of the one that the node at "+addresses[0]) {
 			t.Fatalf("with %q the copy says:\n%s", more, said)
 		}
+	}
+}
+
+// The machine was imaged while it waited to join, when its store had an id already.
+func TestACopyOfABlankDirectoryDoesNotJoinBesideItsOriginal(t *testing.T) {
+	l := newLab(t, 3, 100)
+	own, image := t.TempDir(), t.TempDir()
+	blank, err := datadir.Open(own, "n4")
+	must(t, err)
+	blank.Close()
+	must(t, os.CopyFS(image, os.DirFS(own)))
+	addresses, release, err := local.FreeAddresses(4)
+	must(t, err)
+	defer release()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	node := func(dir string, addresses []string) *exec.Cmd {
+		argv := slices.Concat(l.Nodes()[a].Argv, []string{"--name", "n4", "--listen", addresses[0], "--http", addresses[1], "--dir", dir})
+		return exec.CommandContext(ctx, argv[0], argv[1:]...)
+	}
+	original := node(own, addresses)
+	must(t, original.Start())
+	t.Cleanup(func() { _ = original.Wait() }) // It is killed.
+	l.awaitStatus(func(s *api.StatusReply) error {
+		if len(s.Nodes) < 4 {
+			return errors.New("the original has not joined")
+		}
+		return healthy(s)
+	})
+	if said, _ := node(image, addresses[2:]).CombinedOutput(); !strings.Contains(string(said), "is a copy of the one that the node at "+addresses[0]) {
+		t.Fatalf("the copy says:\n%s", said)
 	}
 }

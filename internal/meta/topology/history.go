@@ -94,13 +94,13 @@ func (h History) Compare(other History) Order {
 }
 
 // YieldsTo breaks a tie between two sides of a partition that were each given up on the other. The side that gave up more replicas yields.
-// Decided is false for any other fork, where eras do not tell the cluster from the stray disk.
-func (h History) YieldsTo(other History) (yields, decided bool) {
+// In any other fork neither does, since eras do not tell the cluster from the stray disk.
+func (h History) YieldsTo(other History) bool {
 	mine, theirs := h.part(other)
 	if !mine.gaveUp || !theirs.gaveUp {
-		return false, false
+		return false
 	}
-	return cmp.Or(cmp.Compare(mine.next.GetFirst()>>givenUpBits, theirs.next.GetFirst()>>givenUpBits), cmp.Compare(mine.next.GetId(), theirs.next.GetId())) > 0, true
+	return cmp.Or(cmp.Compare(mine.next.GetFirst()>>givenUpBits, theirs.next.GetFirst()>>givenUpBits), cmp.Compare(mine.next.GetId(), theirs.next.GetId())) > 0
 }
 
 // branch is what a history has done since the last era that it shares with another.

@@ -57,13 +57,13 @@ func TestWhichHistoriesFork(t *testing.T) {
 
 func TestOfTwoSidesThatGaveEachOtherUpTheOneThatGaveUpMoreYields(t *testing.T) {
 	fewer, more := at(10).then(9, givenUp), at(10).then(8, 2*givenUp)
-	if yields, decided := more.YieldsTo(fewer); !yields || !decided {
+	if !more.YieldsTo(fewer) {
 		t.Error("the smaller side goes on")
 	}
-	if yields, _ := fewer.YieldsTo(more); yields {
+	if fewer.YieldsTo(more) {
 		t.Error("the larger side yields")
 	}
-	if _, decided := at(10).then(7, jump).YieldsTo(fewer); decided {
+	if restored := at(10).then(7, jump); restored.YieldsTo(fewer) || fewer.YieldsTo(restored) {
 		t.Error("eras decide a fork that only one side's operator has made")
 	}
 }

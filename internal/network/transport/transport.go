@@ -45,7 +45,7 @@ type Transport struct {
 	log     *slog.Logger
 	crew    *stopper.Crew
 	refused func(from net.Addr, err error)
-	mayLink func(context.Context) error
+	mayLink func(context.Context, *api.Node) error
 	self    atomic.Pointer[wire.Identity]
 	// revocations is nil without TLS.
 	revocations Revocations
@@ -70,7 +70,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 	}
 	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), callers: make(chan *wire.Identity, 1)}
 	t.refused = func(net.Addr, error) {}
-	t.mayLink = func(context.Context) error { return nil }
+	t.mayLink = func(context.Context, *api.Node) error { return nil }
 	t.tooOld = make(chan error, 1)
 	t.self.Store(self)
 	return t, nil
@@ -80,7 +80,7 @@ func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, err
 func (t *Transport) OnRefusal(tell func(from net.Addr, err error)) { t.refused = tell }
 
 // BeforeLink has a function asked after each handshake with a peer, before any frame flows. An error ends the connection. It must precede Attach.
-func (t *Transport) BeforeLink(check func(context.Context) error) { t.mayLink = check }
+func (t *Transport) BeforeLink(check func(context.Context, *api.Node) error) { t.mayLink = check }
 
 // Identity returns who this node is.
 func (t *Transport) Identity() *wire.Identity { return t.self.Load() }

@@ -94,7 +94,7 @@ func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
 	}
 }
 
-// Both sides have given nodes up. The view has no API keys, so every key counts as revoked.
+// Both sides have given nodes up. The winner of a tie stops too if the other stays, since that may count a silent node more. The view has no API keys, so every key counts as revoked.
 func TestGiveUpsBreakOnlyATie(t *testing.T) {
 	for name, c := range map[string]struct {
 		rivals               int
@@ -104,7 +104,7 @@ func TestGiveUpsBreakOnlyATie(t *testing.T) {
 		"fewer, which gave up less":           {2, 1, 0, false, false},
 		"as many, which gave up less":         {3, 1, 0, true, true},
 		"as many, under a key that's revoked": {3, 1, 9, false, true},
-		"as many, which gave up more":         {3, 3, 0, false, false},
+		"as many, which gave up more":         {3, 3, 0, false, true},
 		"more, which gave up more":            {4, 3, 0, true, true},
 	} {
 		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}, Eras: []*api.Era{{Id: 5, After: 43, First: 2 << 32}}}

@@ -45,8 +45,11 @@ func (r *replica) dispensable() bool {
 	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp
 }
 
-func doesWithout(g *wire.Group, id api.ReplicaID) bool {
-	return !lists(g, id) && g.GetRemoved().GetReplica() != id
+// isOutdone reports whether an answer shows a group that does without this replica, and a log that has all of this one's.
+// One that has only just been removed may alone know that this is committed, and the others may yet need its vote.
+func (r *replica) isOutdone(a *wire.RejoinAnswer, last rejoin.Position) bool {
+	g := a.Group
+	return g.GetIndex() >= r.applied.Group.Index && !lists(g, r.id) && g.GetRemoved().GetReplica() != r.id && !rejoin.LogEnd(a).Before(last)
 }
 
 func lists(g *wire.Group, id api.ReplicaID) bool {
@@ -130,7 +133,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 
 // leftBehind removes an unlisted replica if an answer shows that the shard has gone on from it.
 func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
-	left := r.unlisted && a.Group.GetIndex() >= r.applied.Group.Index && doesWithout(a.Group, r.id) && !rejoin.LogEnd(a).Before(r.lastEntry())
+	left := r.unlisted && r.isOutdone(a, r.lastEntry())
 	if left {
 		r.merge(a.From, a.Vector, a.Plan) // It may have been given up.
 		r.removeSoon()

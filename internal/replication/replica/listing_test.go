@@ -15,10 +15,15 @@ func TestARemovedVoterStaysUntilItsRemovalIsSealed(t *testing.T) {
 	removed := membership.After(&wire.Group{Voters: voters}, &wire.GroupChange{Kind: uint32(membership.Remove), Member: voters[0]}, 5)
 	r := &replica{id: 1, applied: &wire.Applied{Group: removed}}
 	r.unlisted, r.rejoin = true, rejoin.Resume(1, nil)
-	if r.dispensable() || r.leftBehind(&wire.RejoinAnswer{Group: removed}) {
+	last := rejoin.Position{Term: 1, Index: 7}
+	if r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Group: removed, LastTerm: 1, LastIndex: 7}, last) {
 		t.Error("it goes before the seal")
 	}
-	if r.applied.Group = membership.After(removed, &wire.GroupChange{Kind: uint32(membership.Seal)}, 6); !r.dispensable() {
+	sealed := membership.After(removed, &wire.GroupChange{Kind: uint32(membership.Seal)}, 6)
+	if r.applied.Group = sealed; r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Group: sealed, LastTerm: 1, LastIndex: 6}, last) {
+		t.Error("it goes with an entry that the others may have been set back to before")
+	}
+	if !r.isOutdone(&wire.RejoinAnswer{Group: sealed, LastTerm: 1, LastIndex: 7}, last) {
 		t.Error("it stays after the seal")
 	}
 }

@@ -54,7 +54,7 @@ type restorer struct {
 	changes, faults []action
 	// backups are of the history that the cluster is on, oldest first. The abandoned ones may not be.
 	backups, abandoned []map[*machine]*disk
-	// emptied says that no disk has anything of some shard, which then waits for good.
+	// emptied says that no disk has a voter of some base shard, which then waits for good.
 	emptied bool
 	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
 	damaged, dark *machine
@@ -282,13 +282,18 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 	return chosen
 }
 
-// startAmidFaults spares any node that some view does not know, or has drained. Nobody waits for such a one, so it must be heard in time.
+// knowsBetter reports whether a machine's view is newer than one that does not know it, or has it drained. Nobody who goes by that one waits for it.
+func (m *machine) knowsBetter(than *topology.View) bool {
+	return m.disk.view.GetVersion() > than.Version && !isAwaited(than, m.disk.node)
+}
+
+// startAmidFaults spares the machines that know better than some other, since the promises hold only if those are heard in time.
 func (r *restorer) startAmidFaults() {
 	awaited := r.othersThan(nil)
 	for _, by := range r.machines {
 		if by.disk.view != nil {
 			view := new(topology.View).Apply(by.disk.view)
-			awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return m.disk.node != 0 && !isAwaited(view, m.disk.node) })
+			awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return m.knowsBetter(view) })
 		}
 	}
 	faults := r.faults
@@ -372,7 +377,7 @@ func (r *restorer) darken(m *machine) {
 	m.crash(r.chance(50))
 	m.held++
 	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
-	if isAwaited(r.survey(lost).view, m.disk.node) {
+	if !m.knowsBetter(r.survey(lost).view) {
 		r.say("%s is dark", m)
 	} else {
 		r.say("%s is dark, and not awaited", m)
@@ -384,11 +389,12 @@ func (r *restorer) darken(m *machine) {
 // bringBack starts machines whose disks may be of a history that the others have left. They must keep the writes that only they have.
 func (r *restorer) bringBack(machines ...*machine) {
 	faults, had := r.faults, map[*machine][]storedCopy{}
+	astray := slices.ContainsFunc(machines, r.hasForked) // One may take another's view.
+	if astray {                                          // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
+		faults = faults[:len(faults)-2]
+	}
 	for _, m := range machines {
-		m.astray, m.replaying = new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History()), true
-		if m.astray { // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
-			faults = r.faults[:len(r.faults)-2]
-		}
+		m.astray, m.replaying = astray, true
 		had[m] = r.copiesOn(m.image())
 		m.boot()
 	}
@@ -401,6 +407,28 @@ func (r *restorer) bringBack(machines ...*machine) {
 		}
 	}
 	r.mend()
+}
+
+func (r *restorer) hasForked(m *machine) bool {
+	return m.disk.view != nil && new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History())
+}
+
+// mayHaveAllies reports whether a machine that has forked cannot tell that it is on the lesser side, since it counts the silent for its own.
+func (r *restorer) mayHaveAllies(m *machine) bool {
+	if m.process == nil || !r.hasForked(m) {
+		return false
+	}
+	ours, theirs := m.process.host.View().Holders(), 0
+	ours[m.disk.node] = true
+	for _, p := range r.processes() {
+		if !r.hasForked(p.machine) {
+			delete(ours, p.node)
+			if r.view.Holders()[p.node] {
+				theirs++
+			}
+		}
+	}
+	return theirs <= len(ours) || !slices.ContainsFunc(r.reports(), func(report *wire.Report) bool { return report.Shard == api.CatalogShard && report.Term != 0 })
 }
 
 func (r *restorer) checkShelved(m *machine, had []storedCopy) {
@@ -468,9 +496,21 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			r.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: n.Name}}, nil)
 		}
 	}
+	if slices.ContainsFunc(r.machines, r.hasForked) {
+		for _, m := range r.machines {
+			if r.mayHaveAllies(m) {
+				r.say("%s is set aside by hand", m)
+				r.splitting = true
+				m.process.expel()
+			}
+		}
+		if slices.ContainsFunc(r.processes(), func(p *process) bool { return r.hasForked(p.machine) }) {
+			return "the fork does not end", false
+		}
+	}
 	lost, stop := &wire.Lost{}, false
 	for _, report := range reports {
-		if report.Empty && r.now > r.healedAt+3*patience && !r.survey(&wire.Lost{}).held[report.Shard] {
+		if report.Empty && r.view.Shard(report.Shard).GetKind() == api.Shard_BASE && r.now > r.healedAt+3*patience && !r.survey(&wire.Lost{}).held[report.Shard] {
 			r.emptied = true
 			return "", true
 		}
@@ -502,11 +542,8 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
-	case stop && r.now > r.healedAt+3*patience && r.dark == nil:
+	case stop && r.now > r.healedAt+3*patience:
 		r.dark = r.damaged
-		if at := slices.IndexFunc(r.machines, func(m *machine) bool { return m.astray }); at >= 0 {
-			r.dark = r.machines[at] // A fork comes first.
-		}
 		r.say("%s is stopped", r.dark)
 		r.dark.crash(false)
 		r.dark.held++

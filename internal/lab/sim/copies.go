@@ -122,7 +122,7 @@ type survey struct {
 	commands map[api.ShardID]uint64
 	// held holds the shards of which any has a voter.
 	held map[api.ShardID]bool
-	// givenUp holds the replicas that any knows to be given up.
+	// givenUp holds the replicas that any knows to be given up, or has shelved.
 	givenUp map[api.ReplicaID]bool
 }
 
@@ -152,13 +152,13 @@ func (w *world) survey(lost *wire.Lost) survey {
 	for _, c := range copies {
 		at := w.writtenOff[c.replica]
 		told := at != 0 && at <= s.commands[api.CatalogShard] || s.view.Node(c.node).GetGivenUp() || slices.Contains(lost.Replicas, c.replica)
-		if told || slices.ContainsFunc(copies, func(other storedCopy) bool { return rejoin.GivesUp(other.Vector, c.replica) }) {
+		if told || c.Shelved || slices.ContainsFunc(copies, func(other storedCopy) bool { return rejoin.GivesUp(other.Vector, c.replica) }) {
 			s.givenUp[c.replica] = true
 		}
 		if c.Shard == w.trace.Shard {
-			w.tellf("node %d has replica %d, with %d commands; given up %v, shelved %v; group %v", c.node, c.replica, c.reach.commands, s.givenUp[c.replica], c.Shelved, c.group)
+			w.tellf("node %d has replica %d, with %d commands; given up %v; group %v", c.node, c.replica, c.reach.commands, s.givenUp[c.replica], c.group)
 		}
-		if t := w.truths[c.Shard]; t != nil && t.has(c.reach) && !c.Shelved && !s.givenUp[c.replica] {
+		if t := w.truths[c.Shard]; t != nil && t.has(c.reach) && !s.givenUp[c.replica] {
 			s.commands[c.Shard], s.held[c.Shard] = max(s.commands[c.Shard], c.reach.commands), s.held[c.Shard] || c.votes
 		}
 	}
@@ -179,15 +179,16 @@ func (w *world) holdTo(s survey) {
 	for id, t := range w.truths {
 		t.witnessed, t.line = s.commands[id], t.line[:s.commands[id]]
 	}
+	maps.DeleteFunc(w.writtenOff, func(replica api.ReplicaID, _ uint64) bool { return !s.givenUp[replica] })
+	w.writeOff(slices.Collect(maps.Keys(s.givenUp))...)
 }
 
 // acceptLoss follows a give-up that `status` does not call safe, since some disk has been restored or damaged.
 func (w *world) acceptLoss(lost *wire.Lost) {
 	left := w.survey(lost)
 	w.forgetTruths(func(s *api.Shard) bool {
-		return s == nil || slices.ContainsFunc(s.Members, lost.Includes) || len(lost.Nodes) > 0
+		return s == nil || slices.ContainsFunc(s.Members, lost.Includes) || len(lost.Nodes) > 0 || len(lost.Replicas) == 0
 	})
 	w.holdTo(left)
-	w.writeOff(slices.Collect(maps.Keys(left.givenUp))...)
 	w.view, w.altered = left.view, 0
 }

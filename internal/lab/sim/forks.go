@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -207,7 +206,6 @@ func (w *world) putBack(backups map[*machine]*disk) {
 		m.disk, m.rebooted = backups[m], append(m.rebooted, backups[m].node)
 	}
 	before, left := w.view, w.survey(&wire.Lost{})
-	maps.DeleteFunc(w.writtenOff, func(replica api.ReplicaID, _ uint64) bool { return !left.givenUp[replica] })
 	w.forgetShards(func(id api.ShardID) bool {
 		s := before.Shard(id)
 		if s == nil { // One that has been dropped comes back with a backup that lists it, or whose log is about to.

@@ -360,7 +360,10 @@ func (r *restorer) damage(m *machine) {
 	r.rebooted = append(r.rebooted, m.disk.node) // A marker may not vouch for what is left.
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
-	harm.do()
+	// A frame that is lost from the very end of a log passes for a torn write.
+	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
+		r.acceptLoss(&wire.Lost{})
+	}
 }
 
 // empty gives a machine a new disk. The operator gives the old one up if need be.

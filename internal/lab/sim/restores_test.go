@@ -57,9 +57,14 @@ type restorer struct {
 	// emptied says that no disk has a voter of some base shard, which then waits for good.
 	emptied bool
 	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
-	damaged, dark *machine
-	accepted      *wire.Lost
-	healedAt      time.Duration
+	damaged  *machine
+	dark     []*machine
+	accepted *wire.Lost
+	healedAt time.Duration
+	// foundedAnew says that the last restore left no voter of some shard.
+	foundedAnew bool
+	// gapped holds the stores that have ever been damaged.
+	gapped map[uint64]bool
 	// story is the short form of the trace.
 	story string
 }
@@ -75,7 +80,7 @@ func newRestorer(seed uint64) *restorer {
 		s.diskDelay = oneOf[time.Duration](draw, 1, 10, 50) * time.Millisecond
 		s.snapshotChunkBytes = 4 << 10
 	})
-	r := &restorer{workload: newWorkload(w), story: fmt.Sprint(len(w.machines), " machines")}
+	r := &restorer{workload: newWorkload(w), gapped: map[uint64]bool{}, story: fmt.Sprint(len(w.machines), " machines")}
 	all := []action{
 		{"reboot", func() { w.victim().reboot() }}, {"power cut", r.cutPower}, {"crash", w.crashOne}, {"isolate", w.isolateOne}, {"part", r.partOne},
 		{"drain", w.drainOne}, {"drain", w.drainOne}, {"rotate", r.rotate}, {"join", w.addMachine}, {"replicas", w.changeReplicas},
@@ -251,8 +256,11 @@ func (r *restorer) restoreSome(again bool) {
 	case 1:
 		r.darken(r.suspect)
 	}
+	left := r.survey(&wire.Lost{})
+	r.foundedAnew = slices.ContainsFunc(left.view.Shards(), func(s *api.Shard) bool { return !left.held[s.Id] })
 	r.startAmidFaults()
-	if again && r.damaged == nil && r.dark == nil && r.suspect.disk.node != 0 && r.chance(30) {
+	// An echo must not outlast the next restore, since no real connection does.
+	if again && !r.foundedAnew && r.echoes == 0 && r.damaged == nil && r.dark == nil && r.suspect.disk.node != 0 && r.chance(30) {
 		return // The next backups are of a cluster that has yet to recover.
 	}
 	r.sleep(3 * time.Second)
@@ -320,21 +328,18 @@ func (r *restorer) startAmidFaults() {
 
 // mend brings back a machine that the others have gone on without.
 func (r *restorer) mend() {
-	if m := r.damaged; m != nil && m != r.dark && !r.over() { // A process that has started beside a gap speaks of it for as long as it runs.
-		m.crash(false)
-		m.boot()
-		r.recovers()
-	}
-	if r.gaveUp {
+	if r.gaveUp || r.foundedAnew {
 		r.abandoned, r.backups = append(r.abandoned, r.backups...), nil
 	}
 	dark := r.dark
 	r.gaveUp, r.damaged, r.dark, r.accepted, r.rebooted = false, nil, nil, nil, nil
 	if dark != nil && !r.over() {
 		r.say("%s returns", dark)
-		dark.held--
+		for _, m := range dark {
+			m.held--
+		}
 		r.startClient()
-		r.bringBack(dark)
+		r.bringBack(dark...)
 	}
 }
 
@@ -354,7 +359,7 @@ func (r *restorer) switchOff(machines map[*machine]*disk) {
 
 // damage excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
 func (r *restorer) damage(m *machine) {
-	r.suspect, r.damaged = m, m
+	r.suspect, r.damaged, r.gapped[m.disk.store] = m, m, true
 	m.crash(r.chance(50))
 	m.disk.used = map[api.ReplicaID]bool{}
 	r.rebooted = append(r.rebooted, m.disk.node) // A marker may not vouch for what is left.
@@ -376,7 +381,7 @@ func (r *restorer) empty(m *machine) {
 
 // darken keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.
 func (r *restorer) darken(m *machine) {
-	r.dark = m
+	r.dark = append(r.dark, m)
 	m.crash(r.chance(50))
 	m.held++
 	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
@@ -405,7 +410,7 @@ func (r *restorer) bringBack(machines ...*machine) {
 	r.sleep(5 * time.Second)
 	r.recovers()
 	for _, m := range machines {
-		if m.replaying = false; !r.over() && m != r.dark {
+		if m.replaying = false; !r.over() && m.held == 0 {
 			r.checkShelved(m, had[m])
 		}
 	}
@@ -486,7 +491,7 @@ func (r *restorer) recovers() {
 	if r.settle("after the restore") && r.await("the clients to finish", func() bool { return r.running == 0 }) {
 		r.sleep(healthyLag)
 		r.rest()
-		r.compareReplicas(func(*truth) bool { return true })
+		r.compareReplicas(func(*truth) bool { return r.dark == nil }) // Two nodes cannot finish a move, and a check waits long for a learner that has yet to be made.
 		r.verifyIndexes()
 	}
 }
@@ -511,24 +516,27 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			return "the fork does not end", false
 		}
 	}
-	lost, stop := &wire.Lost{}, false
-	for _, report := range reports {
-		if report.Empty && r.view.Shard(report.Shard).GetKind() == api.Shard_BASE && r.now > r.healedAt+3*patience && !r.survey(&wire.Lost{}).held[report.Shard] {
-			r.emptied = true
+	if r.now > r.healedAt+3*patience {
+		left := r.survey(&wire.Lost{})
+		if r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool { return s.Kind == api.Shard_BASE && !left.held[s.Id] }); r.emptied {
 			return "", true
 		}
+	}
+	var stop *machine
+	lost := &wire.Lost{}
+	for _, report := range reports {
 		excused := func() bool {
 			return r.mostMayBeOld(report.Shard) || !report.InDoubt && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
-			case p != nil && p.machine != r.damaged:
+			case p != nil && !r.gapped[p.machine.disk.store]:
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node), false
 			case p == nil:
 				lost.Nodes = append(lost.Nodes, node)
 			default:
-				stop = true
+				stop = p.machine
 			}
 		}
 		if report.WaitingDamaged != 0 && excused() {
@@ -545,11 +553,11 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
-	case stop && r.now > r.healedAt+3*patience:
-		r.dark = r.damaged
-		r.say("%s is stopped", r.dark)
-		r.dark.crash(false)
-		r.dark.held++
+	case stop != nil && r.now > r.healedAt+3*patience:
+		r.dark = append(r.dark, stop)
+		r.say("%s is stopped", stop)
+		stop.crash(false)
+		stop.held++
 	case len(lost.Nodes)+len(lost.Replicas) > 0:
 		if !lost.EqualVT(r.accepted) {
 			r.say("give up %v", lost)

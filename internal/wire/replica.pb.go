@@ -1734,6 +1734,8 @@ type RejoinAnswer struct {
 	Damaged bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Its node answers in its place, having yet to hear of it.
 	Absent bool `protobuf:"varint,11,opt,name=absent,proto3" json:"absent,omitempty"`
+	// With `absent`, for a question to a node: the replica that it has instead, whose own answer must have come.
+	Holds api.ReplicaID `protobuf:"varint,70,opt,name=holds,proto3" json:"holds,omitempty"`
 	// Where a damaged replica's log ended, if it is sure of that and of its vote.
 	FormerEnd *LogEnd `protobuf:"bytes,50,opt,name=former_end,json=formerEnd,proto3" json:"former_end,omitempty"`
 	// Its disk is known to be no old copy, so it has lost nothing that it does not know of.
@@ -1854,6 +1856,13 @@ func (x *RejoinAnswer) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *RejoinAnswer) GetHolds() api.ReplicaID {
+	if x != nil {
+		return x.Holds
+	}
+	return 0
 }
 
 func (x *RejoinAnswer) GetFormerEnd() *LogEnd {
@@ -2464,7 +2473,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x124\n" +
 	"\tterm_ends\x18\f \x03(\v2\x17.ledgerline.wire.LogEndR\btermEnds\x122\n" +
 	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
-	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xbd\x05\n" +
+	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xe2\x05\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2478,7 +2487,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aremoved\x18\t \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12\x18\n" +
 	"\adamaged\x18\n" +
 	" \x01(\bR\adamaged\x12\x16\n" +
-	"\x06absent\x18\v \x01(\bR\x06absent\x126\n" +
+	"\x06absent\x18\v \x01(\bR\x06absent\x12#\n" +
+	"\x05holds\x18F \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x05holds\x126\n" +
 	"\n" +
 	"former_end\x182 \x01(\v2\x17.ledgerline.wire.LogEndR\tformerEnd\x12\x18\n" +
 	"\acurrent\x18\f \x01(\bR\acurrent\x12(\n" +

@@ -616,6 +616,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Group = m.Group.CloneVT()
 	r.Damaged = m.Damaged
 	r.Absent = m.Absent
+	r.Holds = m.Holds
 	r.FormerEnd = m.FormerEnd.CloneVT()
 	r.Current = m.Current
 	r.Target = m.Target.CloneVT()
@@ -1795,6 +1796,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if !this.FormerEnd.EqualVT(that.FormerEnd) {
+		return false
+	}
+	if this.Holds != that.Holds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3663,6 +3667,13 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Holds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.FormerEnd != nil {
 		size, err := m.FormerEnd.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4963,6 +4974,9 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	if m.FormerEnd != nil {
 		l = m.FormerEnd.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Holds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9722,6 +9736,25 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holds", wireType)
+			}
+			m.Holds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Holds |= api.ReplicaID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

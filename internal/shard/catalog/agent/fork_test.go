@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -120,4 +122,17 @@ func TestGiveUpsBreakOnlyATie(t *testing.T) {
 			t.Errorf("three nodes meet %s: set aside is %v, and outnumbered %v", name, setAside, a.outnumbered)
 		}
 	}
+}
+
+// An old disk of node 1 meets nodes 2 and 4. It counts node 3, whose store node 4 has replaced, and which may as well be alive and cut off.
+func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
+	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 50, Shards: []*api.Shard{catalog}})}}
+	waits := errors.New("it neither serves nor gives way")
+	a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { waits = nil }}).(*agent)
+	for _, rival := range []api.NodeID{2, 4} {
+		a.compare(rival, &wire.History{Eras: []*api.Era{{Id: 7, After: 43, First: 1000}}, Version: 1000, Led: true})
+	}
+	a.judgeFork()
+	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
 }

@@ -101,3 +101,16 @@ func TestAGroupRemembersTheLastThatItRemoved(t *testing.T) {
 		t.Errorf("it remembers %v, and not %v", group.Former, want)
 	}
 }
+
+// A follower that has logged the demotion and not applied it can still win an election with the demoted voter, which is asked until the seal.
+func TestADemotionIsSealed(t *testing.T) {
+	voters := []*api.Member{{Replica: 1}, {Replica: 2}, {Replica: 3}}
+	group := After(&wire.Group{Voters: voters}, logged(Demote, voters[2], 1), 5)
+	next := Facts{Group: group, Health: health{absent: []int{3}}}.Next()
+	if group.Removed != voters[2] || Change(next.GetKind()) != Seal {
+		t.Fatalf("after a demotion the group is %v, and the next change %v", group, next)
+	}
+	if group = After(group, next, 6); group.Removed != nil || group.Demoted != 3 {
+		t.Errorf("after the seal the group is %v", group)
+	}
+}

@@ -59,10 +59,13 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 	var words []string
 	values := map[string]string{}
 	for _, arg := range d.CmdArgs {
-		if len(arg.Vals) == 0 {
-			words = append(words, arg.Key)
-		} else {
+		switch {
+		case len(arg.Vals) > 0:
 			values[arg.Key] = arg.Vals[0]
+		case d.Cmd == "set" && len(arg.Key) > len("a2"): // It is a fact, and no process.
+			values[arg.Key] = "true"
+		default:
+			words = append(words, arg.Key)
 		}
 	}
 	switch d.Cmd {

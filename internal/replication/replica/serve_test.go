@@ -96,3 +96,22 @@ func TestAnAdoptedRequestGivesItsMemoryBackWithTheLeadersOthers(t *testing.T) {
 		t.Errorf("%d bytes are still held", req.Memory.Used())
 	}
 }
+
+// Nobody is charged for a request that has been answered, and a queue that does not move would keep it.
+func TestQueuesForgetRequestsThatHaveEnded(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.beginTerm()
+	for _, ended := range []bool{true, false} {
+		req := shard.NewRequest(&wire.Request{Op: &wire.Request_Write{Write: &api.WriteRequest{}}}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+		r.term.Barrier(req, func() {})
+		if r.set.prefetcher.waiting = append(r.set.prefetcher.waiting, prefetch{req: req}); ended {
+			req.Reply(&wire.Reply{})
+		}
+	}
+	r.term.tickRounds(0)
+	r.set.replicas = nil // Only the set's own work is wanted of its tick.
+	r.set.Tick()
+	if barriers, prefetches := len(r.term.rounds.waiting), len(r.set.prefetcher.waiting); barriers != 1 || prefetches != 1 {
+		t.Errorf("for one open request %d barriers and %d prefetches wait", barriers, prefetches)
+	}
+}

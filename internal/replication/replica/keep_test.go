@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The simulation's returning replica is mostly found stale first, and shelved for that.
+func TestOnlyAReplicaThatWasGivenUpIsShelvedWhenItLeaves(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		r := foundedBy(t, 1, 2, 3)
+		if r.logs(2, nil); givenUp {
+			r.rejoin.GiveUp(r.id, 1)
+		}
+		if r.set.partWith(r.replica); r.meta.Shelved != givenUp {
+			t.Errorf("it was given up: %t, and is shelved: %t", givenUp, r.meta.Shelved)
+		}
+	}
+}
+
+// The node deletes what a repair has set aside once no replica is damaged. One that ends so has not got its entries back.
+func TestDamagedFilesAreKeptForAReplicaThatIsNeverMended(t *testing.T) {
+	for name, end := range map[string]func(r *replica){
+		"leaves its shard": func(r *replica) { r.set.partWith(r) },
+		"is shelved":       func(r *replica) { r.set.shelve(r) },
+		"is found stale":   func(r *replica) { r.startAfresh(nil) },
+	} {
+		for _, damaged := range []bool{false, true} {
+			r := foundedBy(t, 1, 2, 3)
+			r.meta.Damaged = damaged
+			if end(r.replica); r.keptFiles != damaged {
+				t.Errorf("a replica that %s is damaged: %t, and has the files kept: %t", name, damaged, r.keptFiles)
+			}
+		}
+	}
+	alone := foundedBy(t, 1)
+	alone.set.AcceptLoss = true
+	if alone.goOnAlone(); !alone.keptFiles {
+		t.Error("a shard's only replica goes on by the operator's word, and the files are not kept")
+	}
+}
+
+// After a restore every member's node may keep an unlisted replica, and so have no member to answer.
+func TestAnUnlistedReplicaAsksItsOwnVotersToo(t *testing.T) {
+	r := newRig(t, &api.Shard{Members: members(1, 4, 5), Founders: members(1, 2, 3)})
+	r.tickUnlisted(0)
+	for _, id := range []api.ReplicaID{2, 3, 4, 5} {
+		if !slices.ContainsFunc(r.node.sent, func(e *wire.Envelope) bool { return e.GetRejoinQuery().GetTo() == id }) {
+			t.Errorf("replica %d is not asked", id)
+		}
+	}
+}
+
+// In a dispute the follower's state may be the only right one.
+func TestNoStateIsDiscardedInADispute(t *testing.T) {
+	for _, disputed := range []bool{false, true} {
+		r := foundedBy(t, 1, 2, 3)
+		r.beginTerm()
+		r.node.full, r.term.majorityHasRoom = 3, true
+		r.applied.Consistency = &api.Consistency{NoMajority: disputed}
+		if r.term.considerDiscard(3, &wire.Discard{From: 3, Rows: 1}); r.term.follower(3).proving == disputed {
+			t.Errorf("there is a dispute: %t, and the leader is about to let a state go: %t", disputed, disputed)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The others have applied a restart at entry 3, in term 2. It names no incarnation of this replica, which had not rebooted.
+func TestWhoseUncommittedEntriesHavePassedARestart(t *testing.T) {
+	restart := &wire.Restart{Id: 9, Term: 2, Index: 3}
+	for name, c := range map[string]struct {
+		// The term of its entries 2 and 3, and what the latter holds.
+		term            uint64
+		third           *wire.GroupChange
+		current, passed bool
+	}{
+		"a rebooted disk with other entries there": {3, nil, false, true},
+		"a current one, of a deposed leader":       {3, nil, true, false},
+		"a rebooted one that has logged it":        {2, &wire.GroupChange{Kind: uint32(membership.Restart), Restart: restart}, false, false},
+	} {
+		r := foundedBy(t, 1, 2, 3)
+		r.logs(c.term, nil)
+		r.logs(c.term, c.third)
+		if !c.current {
+			r.meta.NormalIn = 0
+		}
+		if shares := r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}, Harmless: true}); shares == c.passed {
+			t.Errorf("%s shares their history: %t", name, shares)
+		}
+	}
+}
+
+// A later give-up may have come by a view or a vector, and its era must not name whoever gave the earlier word.
+func TestAGiveUpWhoseReplicasHaveLeftNamesNobody(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.beginTerm()
+	for node, want := range map[api.NodeID]uint64{3: 5, 4: 0} {
+		if r.set.word = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
+			t.Errorf("after a word on node %d, the era names account %d", node, r.term.GivenUpBy())
+		}
+	}
+}
+
+// The hole may have swallowed the restart by which it would find the other stale.
+func TestADamagedReplicaRefusesADiskThatWentOnFromAnotherCopyOfIt(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.Damaged, r.meta.Nonces = true, []uint64{5}
+	for nonce, want := range map[uint64]bool{5: true, 6: false} {
+		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: nonce}}}
+		if r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != want {
+			t.Errorf("it has lived through incarnation 5, and heeds a disk that names %d: %t", nonce, !want)
+		}
+	}
+}

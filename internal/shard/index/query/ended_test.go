@@ -1,0 +1,42 @@
+package query
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Nobody is charged for a request that has ended, so whatever keeps one can be made to keep any number.
+
+func endedAndOpen() (ended, open *shard.Request) {
+	ended = shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+	ended.Reply(&wire.Reply{})
+	return ended, shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(*wire.Reply) {})
+}
+
+func TestTheQueueOfUnleasedPagesKeepsNoneThatHaveEnded(t *testing.T) {
+	ended, open := endedAndOpen()
+	s := &Server{}
+	s.unleased.waiting = []unleasedScan{{req: ended}, {req: open}}
+	if s.Tick(); len(s.unleased.waiting) != 1 || s.unleased.waiting[0].req != open {
+		t.Errorf("for one open request %d wait", len(s.unleased.waiting))
+	}
+}
+
+// still is a replica at which no time passes.
+type still struct{ shard.Replica }
+
+func (still) After(time.Duration, func()) {}
+func (still) Adopt(*shard.Request)        {}
+
+func TestACoalescedPageKeepsNoRequestsThatHaveEnded(t *testing.T) {
+	ended, open := endedAndOpen()
+	all := []*shard.Request{ended, open}
+	windows{"q": all}.open(still{}, "q", time.Millisecond, func(merged *shard.Request, _ int) { merged.Abandoned() })
+	if slices.Contains(all, ended) || !slices.Contains(all, open) {
+		t.Errorf("it keeps %v", all)
+	}
+}

@@ -56,3 +56,32 @@ func TestADamagedReplicaRefusesADiskThatWentOnFromAnotherCopyOfIt(t *testing.T) 
 		}
 	}
 }
+
+// The catalog has dropped this replica, and its shard has been restored without it. Its machine has not rebooted, and its view still lists it.
+func TestACurrentReplicaThatHasCommittedPastARestartTakesNothingFromThatHistory(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.logs(2, nil)
+	r.log.SetHardState(2, 0, 3)
+	r.startRaft()
+	for index, want := range map[uint64]bool{3: false, 5: true} {
+		if r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{{Id: 9, Term: 2, Index: index}}, Harmless: true}) != want {
+			t.Errorf("it has committed three entries, and heeds a replica with a restart at %d: %t", index, !want)
+		}
+	}
+}
+
+// Another history has other entries under the same terms.
+func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
+	for _, equal := range []bool{false, true} {
+		r := foundedBy(t, 1, 2, 3)
+		r.recoverAgain()
+		e := &wire.Envelope{Body: &wire.Envelope_Mend{Mend: &wire.Mend{First: 2, Last: 2, Anchor: &wire.LogEnd{Term: 1, Index: 1}, Entries: []*wire.RaftEntry{{Term: 2}}}}}
+		if equal {
+			e.VectorHash = r.rejoin.Hash()
+		}
+		if r.receive(2, e); (r.log.LastIndex() == 2) != equal {
+			t.Errorf("the vectors are equal: %t, and the log ends at %d", equal, r.log.LastIndex())
+		}
+	}
+}

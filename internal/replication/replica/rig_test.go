@@ -38,6 +38,7 @@ type blank struct{ shard.Machine }
 
 func (blank) Read(shard.Replica) shard.Reader { return holder{} }
 func (blank) State() []byte                   { return nil }
+func (blank) Begin(api.Term)                  {}
 
 type loneNode struct {
 	shardrpc.Node

@@ -9,7 +9,7 @@ import (
 )
 
 func TestRequestsThatCameEarlyAreForgottenOnceTheyHaveEnded(t *testing.T) {
-	l := &leader{}
+	l := &leader{machine: &machine{}}
 	for range 2 {
 		l.Serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(*wire.Reply) {}))
 	}

@@ -12,5 +12,30 @@ That load then reached 0.7 and 1.0 s.
 **Cost.** About an eighth fewer of those writes were taken. More than ten writes at once with entries of 400 KB get `overloaded` from one base shard.
 Writes that wait for a dead unique index count too, so 4 MB of their entries keep the shard's other large entries out meanwhile.
 
-**What is left.** The bound is in bytes, and for each base shard. An index shard that gets under about 2 MB a second from a source can still pass 2 s, and many base shards add up.
-`TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds` is the expected failure. A fix would start from a small bound, and raise it as fast as entries are logged. That has not been tried.
+## A slow index
+
+**How it showed.** The bound was in bytes, so an index shard that got 3 MB a second reached 2.8 s. A reading of `large.go` and `pressure.go` by someone who had not written them then gave more cases, each as a scenario.
+
+| Case | Before | Test |
+|---|---|---|
+| A burst at one base shard, or at each of three | 2.8 s, and over 5 s | `TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds`, `TestBurstsAtSeveralShardsKeepASlowIndexWithinTwoSeconds` |
+| A steady excess of large writes | 3.3 s, and a third of the small writes refused | `TestLargeEntriesThatAnIndexCannotTakeLeaveRoomForSmallOnes` |
+| A new leader held nothing back until its index had fetched | Over 5 s | `TestANewLeaderHoldsLargeEntriesBackBeforeItsIndexHasFetched` |
+| Another index of the table had to read past the large entries, and could not slow them | Fell behind for good | `TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind` |
+| A write for ten indexes needed all of the 4 MB, which a stream of others never left | Always refused | `TestTheLargestWriteGetsInBesideAStreamOfSmallerOnes` |
+
+No account leaked on a change of leader, a drop, a dead index or a refusal (`TestNothingStaysCountedOfLargeEntriesThatCameToNothing`).
+
+**Fix.** A large write that has its intents waits its turn, and commits only if each of its index shards can take all that it has yet to log in one fetch. So each fetch ends the lag, whatever the index's speed.
+An index shard's sources share a window of 3 MB. A new leader waits for its index shards as if it had just heard them, and one is given longer for the bytes that are on their way (`TestAnIndexIsNotTakenForDeadWhileItsEntriesAreOnTheirWay`).
+A fetch passes up to 4 MB of others' large entries, and while one cannot reach the end of the log all large writes are held back, for up to 4 s.
+`TestLargeEntriesTakeTheirTurnsInOrder` and `TestAWriteThatGetsNoTurnIsRefusedAndLeavesNothing` hold the wait itself. With every entry counted as large, 300 schedules broke none of P1 to P6, and two failed for a write that was held or refused.
+
+**Cost.** On three nodes that shared four busy cores, in two runs each, writes of 390 KB for four indexes fell by 11 and 25%. Those for one index, and writes of 16 KB, changed by less than the runs differed.
+A large write may wait for a second, with its claims, before it is `overloaded`. A dead index shard holds large writes up for 1.6 s at most, where it was 0.7 s, and for 0.7 s after each change of their leader.
+
+## What is left
+
+Each base shard lets one write through, since none knows what the others send. So an index shard must take one entry from each of its sources in about a second: 3 MB for eight shards and the largest records.
+To do better, the index shard would have to hand out the turns. A write for several indexes would then hold a turn at one while it waited at another, and each would cost a round trip. That has not been built.
+`TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds` is the expected failure.

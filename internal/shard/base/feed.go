@@ -36,6 +36,7 @@ type feed struct {
 	checkpoint  api.LSN
 	backlog     time.Duration // stays 0 until its index is ready, and promises a lag
 	heardAt     time.Duration // when it last fetched
+	behindSince time.Duration // when an answer first left it more to fetch, or 0
 	unlogged    unlogged
 	fullDisk    *wire.FullDisk
 	fullUntil   time.Duration
@@ -101,6 +102,9 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
 	default:
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: l.subscribe(b, req.From, fetch, afterBarrier)}})
+		if l.feedOf(b, req.From.Shard).unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
+			l.giveTurns()
+		}
 	}
 }
 
@@ -144,6 +148,11 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	f.subscriber = shard.Address{}
 	f.fetchedAt = now
 	f.logEnd = l.state.LogEnd
+	if !reply.More {
+		f.behindSince = 0
+	} else if f.behindSince == 0 {
+		f.behindSince = now
+	}
 	if !reply.More && !reply.Trimmed {
 		f.subscriber = from
 		f.pushed = 0

@@ -10,12 +10,22 @@ import (
 // An index shard judges its backlog by its queue. But a few large entries are no queue, and most of them wait here
 // or on the way, where it cannot see them. So the source follows each until the index shard has logged it, which that tells at once.
 // Meanwhile its writer stays charged for it, which bounds their bytes, and its age is the backlog that other large entries meet.
+//
+// An age shows too late for a burst, since lag ends only once an index shard has everything. So a large write commits
+// only when each of its index shards can take it, and all that it has yet to log, in one fetch.
 
 const (
 	// An index shard whose checkpoint has stood still for so long is out of service, and is not waited for until that moves.
 	stalledAfter = 2 * time.Second
-	// Lag ends only once an index shard has everything, so a source's indexes are never left more to fetch than takes a few round trips.
+	// A byte may take this long to reach an index shard that is in service.
+	slowestByte = time.Microsecond
+	// Writes are refused while the shard has let in so many bytes of large entries that are not yet logged.
 	maxUnloggedBytes = 4 * maxBytesRead
+	// An index shard's sources share a window of unlogged bytes. Each one's part leaves room in a fetch for small entries.
+	windowBytes                    = 3 * maxBytesRead
+	minWindowBytes, maxWindowBytes = 64 << 10, maxBytesRead * 7 / 8
+	// A write that has waited so long for its turn is refused. It holds back the resolved watermark meanwhile.
+	turnTimeout = time.Second
 )
 
 // largeChange is a change with large entries that some index shard has yet to log.
@@ -41,9 +51,10 @@ type largeEntry struct {
 // unlogged is the large entries that one index shard has yet to log, in order.
 type unlogged struct {
 	entries []largeEntry
-	bytes   int
+	bytes   int           // of those, and of the ones that are proposed
 	movedAt time.Duration // when its checkpoint last rose
 	stalled bool
+	queued  bool // some write waits for its turn here
 }
 
 func largeBytesOf(c *wire.Commit) (bytes int) {
@@ -67,28 +78,119 @@ func (l *leader) countLarge(w *write) {
 	}
 }
 
-// followLarge takes the mutations of a change that has just been applied, and calls release once no index shard is waited for.
-func (l *leader) followLarge(mutations []*wire.Mutation, release func()) {
+// awaited returns the feed that a mutation is for, if the mutation is large and that index shard is in service.
+func (l *leader) awaited(e *wire.Mutation) *feed {
+	if !e.Large() {
+		return nil
+	}
+	if f := l.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !l.absent(f) {
+		return f
+	}
+	return nil
+}
+
+// part is what a write adds to one index shard's unlogged bytes.
+type part struct {
+	to    *unlogged
+	bytes int
+}
+
+// commitInTurn takes an attempt whose intents are placed. To the rest of the shard its wait is that of a slow claim.
+func (l *leader) commitInTurn(w *write) {
+	if largeBytesOf(w.commit) == 0 {
+		l.decide(w)
+		return
+	}
+	w.queuedAt = l.term.Now()
+	l.offerTurn(w)
+}
+
+// offerTurn decides an attempt, or has it wait. None overtakes another for the same index shard, so the largest get through too.
+func (l *leader) offerTurn(w *write) {
+	window, fits := min(max(windowBytes/len(l.table.Ranges), minWindowBytes), maxWindowBytes), true
+	w.parts, w.waited = w.parts[:0], l.term.Now()-w.queuedAt
+	for _, e := range w.commit.Mutations {
+		if f := l.awaited(e); f != nil {
+			u := &f.unlogged
+			w.parts = append(w.parts, part{u, len(e.Fields)})
+			fits = fits && !u.queued && (u.bytes == 0 || u.bytes+len(e.Fields) <= window)
+		}
+	}
+	switch {
+	case w.req.Answered():
+		w.parts = nil
+		l.abort(w, deadlinePassed())
+	case fits:
+		w.countParts(1)
+		l.decide(w)
+	case w.waited >= turnTimeout:
+		w.parts = nil
+		l.abort(w, l.indexIsSlow())
+	default:
+		l.awaitingTurn = append(l.awaitingTurn, w)
+		for _, p := range w.parts {
+			p.to.queued = true
+		}
+	}
+}
+
+// giveTurns must not be called between a commit's apply and its hiding, or it would log that change as revealed.
+func (l *leader) giveTurns() {
+	waiting := l.awaitingTurn
+	l.awaitingTurn = nil
+	for _, w := range waiting {
+		for _, p := range w.parts {
+			p.to.queued = false
+		}
+	}
+	for _, w := range waiting {
+		l.offerTurn(w)
+	}
+}
+
+func (w *write) countParts(sign int) {
+	for _, p := range w.parts {
+		p.to.bytes += sign * p.bytes
+	}
+}
+
+// followLarge takes the mutations of an attempt that has just been applied, and releases that once no index shard is waited for.
+func (l *leader) followLarge(w *write, mutations []*wire.Mutation) {
+	w.countParts(-1)
 	var c *largeChange
 	for _, e := range mutations {
-		f := l.feeds[e.Shard]
-		if !e.Large() || f == nil || f.unlogged.stalled || l.silent(f) {
+		f := l.awaited(e)
+		if f == nil {
 			continue
 		}
 		if c == nil {
-			c = &largeChange{lsn: l.state.Lsn, at: l.term.Now(), release: release}
+			c = &largeChange{lsn: l.state.Lsn, at: l.term.Now() - w.waited, release: w.release}
 		}
 		c.holders++
 		f.unlogged.entries = append(f.unlogged.entries, largeEntry{c, len(e.Fields)})
 		f.unlogged.bytes += len(e.Fields)
 	}
 	if c == nil {
-		release()
+		w.release()
 	}
 }
 
-// silent reports whether an index shard has stopped fetching. One that is being built is waited for like any other, since its memory is at stake too.
-func (l *leader) silent(f *feed) bool { return f.heardAt == 0 || l.term.Now()-f.heardAt >= backlogTTL }
+// absent reports whether an index shard has stopped fetching, for longer than its entries may take to reach it. One that has
+// not had the time to find a new leader is waited for like any other. So is one that is being built, since its memory is at stake too.
+func (l *leader) absent(f *feed) bool {
+	return l.term.Now()-max(f.heardAt, l.electedAt) >= backlogTTL+time.Duration(f.unlogged.bytes)*slowestByte
+}
+
+// longestChase returns for how long a live index shard has been fetching without reaching the end of the log. It must read past
+// all large entries, whoever they are for. One that takes much longer is recovering from an outage, and is not waited for.
+func (l *leader) longestChase() (longest time.Duration) {
+	for _, f := range l.feeds {
+		if chase := l.term.Now() - f.behindSince; f.behindSince != 0 && chase < 2*stalledAfter && !l.absent(f) {
+			longest = max(longest, chase)
+		}
+	}
+	return longest
+}
 
 // logged takes a checkpoint that has risen.
 func (u *unlogged) logged(checkpoint api.LSN, now time.Duration) {
@@ -100,7 +202,7 @@ func (u *unlogged) logged(checkpoint api.LSN, now time.Duration) {
 	}
 }
 
-// age returns how long the oldest change has waited.
+// age returns how long the oldest change has waited, for its turn and since its commit.
 func (u *unlogged) age(now time.Duration) time.Duration {
 	if len(u.entries) == 0 {
 		return 0
@@ -108,19 +210,12 @@ func (u *unlogged) age(now time.Duration) time.Duration {
 	return now - u.entries[0].at
 }
 
-// backlog returns what another large entry meets.
-func (u *unlogged) backlog(now time.Duration) time.Duration {
-	if u.bytes >= maxUnloggedBytes {
-		return refuseAll
-	}
-	return u.age(now)
-}
-
 func (u *unlogged) forget() {
 	for _, c := range u.entries {
 		c.drop()
+		u.bytes -= c.bytes
 	}
-	u.entries, u.bytes = nil, 0
+	u.entries = nil
 }
 
 // forgetAbsent stops waiting for the index shards that are out of service.
@@ -130,7 +225,7 @@ func (l *leader) forgetAbsent(now time.Duration) {
 		if len(u.entries) == 0 {
 			continue
 		}
-		if u.stalled = min(u.age(now), now-u.movedAt) > stalledAfter; u.stalled || l.silent(f) {
+		if u.stalled = min(u.age(now), now-u.movedAt) > stalledAfter; u.stalled || l.absent(f) {
 			u.forget()
 		}
 	}

@@ -23,6 +23,8 @@ type leader struct {
 	latches map[string][]*write
 	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
 	largeBytes int
+	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
+	awaitingTurn []*write
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
@@ -127,6 +129,7 @@ func (l *leader) Tick() {
 	l.rescanIfMended(now)
 	l.trimLog(now)
 	l.forgetAbsent(now)
+	l.giveTurns()
 	l.sweep()
 	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)

@@ -37,7 +37,7 @@
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
-//	large.go     telling that, where its entries are large
+//	large.go     telling that, and taking turns, where its entries are large
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it

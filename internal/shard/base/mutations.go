@@ -95,6 +95,9 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		put.Fields, put.Carries = nil, true
 	}
 	c.Mutations = append(c.Mutations, put)
+	if put.Large() {
+		l.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.
+	}
 	if stays && carried {
 		mark(put)
 	} else if !stays && b.Definition.Unique {

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -25,23 +26,35 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	}
 	var backlog time.Duration
 	for _, e := range c.Mutations {
-		f := l.feeds[e.Shard]
-		if f == nil {
-			continue
-		}
-		behind := f.backlog
-		if e.Large() {
-			behind = max(behind, f.unlogged.backlog(l.term.Now()))
-		}
-		if behind > slowAfter && !l.silent(f) {
-			backlog = max(backlog, behind)
+		backlog = max(backlog, l.backlogOf(l.feeds[e.Shard]))
+		if f := l.awaited(e); f != nil {
+			backlog = max(backlog, f.unlogged.age(l.term.Now()))
 		}
 	}
-	if bytes := largeBytesOf(c); bytes > 0 && l.largeBytes > 0 && l.largeBytes+bytes > maxUnloggedBytes {
-		backlog = refuseAll
+	if bytes := largeBytesOf(c); bytes > 0 {
+		backlog = max(backlog, l.longestChase())
+		// A write for many indexes needs no more room than a write for one, or it might never find any.
+		if l.largeBytes+min(bytes, record.MaxBytes) > maxUnloggedBytes {
+			backlog = refuseAll
+		}
+	}
+	if backlog <= slowAfter {
+		return 0, nil
 	}
 	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
-		return 0, shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
+		return 0, l.indexIsSlow()
 	}
 	return min(backlog, refuseAll) / 20, nil
+}
+
+// backlogOf returns what an index shard has lately told of its backlog.
+func (l *leader) backlogOf(f *feed) time.Duration {
+	if f == nil || f.backlog == 0 || l.term.Now()-f.heardAt >= backlogTTL {
+		return 0
+	}
+	return f.backlog
+}
+
+func (l *leader) indexIsSlow() *api.Error {
+	return shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
 }

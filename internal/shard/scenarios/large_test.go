@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func (s *scenario) putBody(id string, at, bytes int) *call {
@@ -74,9 +75,211 @@ func TestABurstOfLargeEntriesIsCountedBeforeItCommits(t *testing.T) {
 	}
 }
 
-// What is let in is bounded in bytes, whatever the index can take in that time.
 func TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds(t *testing.T) {
-	xfail.Known(t, "a burst of large entries", lagOfABurst(t, 40*moment))
+	if err := lagOfABurst(t, 40*moment); err != nil {
+		t.Error(err)
+	}
+}
+
+// slowLink lets changes reach an index shard in order, at some bytes a second and after a delay. It returns the worst lag, if that is over 2 s.
+func (x build) slowLink(rate int, delay, d time.Duration, each func(moments int)) (broken error) {
+	type flight struct {
+		step    *shardtest.Step
+		arrives time.Duration
+	}
+	var (
+		flights []flight
+		freeAt  time.Duration
+		worst   uint64
+	)
+	for i := range int(d / moment) {
+		held := x.Hold(of(x.shard(), func(step *shardtest.Step) bool { return sent(push)(step) || answered(fetch)(step) }))
+		for ; len(flights) > 0 && flights[0].arrives <= x.Now(); flights = flights[1:] {
+			flights[0].step.Take()
+		}
+		each(i)
+		x.Run(moment)
+		for _, step := range held.Steal() {
+			freeAt = max(freeAt, x.Now()) + time.Duration(step.Request.SizeVT()+step.Reply.SizeVT())*time.Second/time.Duration(rate)
+			flights = append(flights, flight{step, freeAt + delay})
+		}
+		if lag := uint64(x.shard().Report().Index.GetLagMs()); lag > max(worst, 2000) {
+			worst, broken = lag, fmt.Errorf("the lag reached %d ms", lag)
+		}
+	}
+	return broken
+}
+
+func succeeded(calls []*call) (n int) {
+	for _, c := range calls {
+		if c.code() == ok {
+			n++
+		}
+	}
+	return n
+}
+
+// burstAtEveryShard sends ten large entries to each of the table's three shards, for an index that gets some bytes a second.
+func burstAtEveryShard(t *testing.T, rate int) error {
+	s := begin(t)
+	return s.including(1).slowLink(rate, 0, 5*time.Second, func(moments int) {
+		for _, of := range []string{"ann", "bob", "cat"} {
+			for i := 0; i < 10 && moments == 0; i++ {
+				s.putBody(s.neighbours(of, 10)[i], i, 390_000)
+			}
+		}
+	})
+}
+
+func TestBurstsAtSeveralShardsKeepASlowIndexWithinTwoSeconds(t *testing.T) {
+	if err := burstAtEveryShard(t, 4<<20); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each base shard lets one write through, since none knows what the others send.
+func TestAnIndexThatCannotTakeOneEntryFromEachShardStaysWithinTwoSeconds(t *testing.T) {
+	xfail.Known(t, "one large entry from each shard", burstAtEveryShard(t, 500_000))
+}
+
+func TestANewLeaderHoldsLargeEntriesBackBeforeItsIndexHasFetched(t *testing.T) {
+	s := begin(t)
+	documents, ids := s.including(1), s.neighbours("ann", 40)
+	s.home("ann").FailOver()
+	err := documents.slowLink(4<<20, 0, 5*time.Second, func(moments int) {
+		if moments < len(ids) {
+			s.putBody(ids[moments], moments, 390_000)
+		}
+	})
+	s.expect(err == nil, "%v", err)
+}
+
+// A fetch reads past the entries of other indexes.
+func TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind(t *testing.T) {
+	s := begin(t)
+	s.including(1)
+	orders, ids := s.ready(openOrders()), s.neighbours("ann", 50)
+	lost := s.Hold(of(orders.shard(), sent(push)))
+	s.open("ann", 0).succeeds()
+	lost.Steal()
+	err := orders.slowLink(100<<20, 150*time.Millisecond, 3*time.Second, func(moments int) {
+		s.putBody(ids[moments%10], moments, 390_000)
+		if moments%10 == 0 {
+			s.open(ids[10+moments/10], moments)
+		}
+	})
+	s.expect(err == nil, "%v", err)
+}
+
+func TestLargeEntriesThatAnIndexCannotTakeLeaveRoomForSmallOnes(t *testing.T) {
+	s := begin(t)
+	documents, ids := s.including(1), s.neighbours("ann", 700)
+	var small, large []*call
+	err := documents.slowLink(3<<20, 0, 6*time.Second, func(moments int) {
+		if moments%3 == 0 {
+			large = append(large, s.putBody(ids[moments/3], moments, 390_000))
+			small = append(small, s.putBody(ids[300+moments/3], moments, 100))
+		}
+	})
+	s.expect(err == nil, "%v", err)
+	s.expect(succeeded(small) == len(small) && succeeded(large) >= 20, "of %d writes each, %d small ones succeeded and %d large", len(small), succeeded(small), succeeded(large))
+}
+
+// A change that waits for its turn has its marks and its claim, and must give them up if it gets none.
+func TestAWriteThatGetsNoTurnIsRefusedAndLeavesNothing(t *testing.T) {
+	s := begin(t)
+	emails, documents, ids := s.ready(unique("email")), s.including(1), s.neighbours("ann", 2)
+	s.putBody("ann", 1, 100).succeeds()
+	held := s.Hold(commits(documents.shard()))
+	for _, id := range ids {
+		s.putBody(id, 2, 390_000).succeedsAtOnce()
+	}
+	w := withBody("ann", 3, 390_000)
+	w.Fields = record.Doc(w.Fields).With("email", record.Text("a@x"))
+	waiting := s.write("ann", w).waits(500 * time.Millisecond)
+	emails.lookUp("a@x").shows()
+	waiting.gets(api.Error_OVERLOADED)
+	held.Release()
+	s.signUp("bob", "a@x").succeedsAtOnce()
+	s.Run(time.Second)
+	s.expect(documents.intents()+emails.intents() == 0, "intents are left")
+	s.expect(documents.list().ids()[0] == "ann", "the refused write has moved its row")
+}
+
+func TestAnIndexIsNotTakenForDeadWhileItsEntriesAreOnTheirWay(t *testing.T) {
+	s := begin(t)
+	documents, ids := s.including(1), s.neighbours("ann", 40)
+	var writes []*call
+	err := documents.slowLink(1_200_000, 0, 4*time.Second, func(moments int) {
+		if moments%10 == 0 {
+			writes = append(writes, s.putBody(ids[moments/10], moments, 390_000))
+		}
+	})
+	s.expect(err == nil && succeeded(writes) >= 4, "%d writes succeeded; %v", succeeded(writes), err)
+}
+
+func TestLargeEntriesTakeTheirTurnsInOrder(t *testing.T) {
+	s := begin(t)
+	documents, ids := s.including(1), s.neighbours("ann", 4)
+	held := s.Hold(commits(documents.shard()))
+	s.putBody(ids[0], 0, 390_000).succeedsAtOnce()
+	s.putBody(ids[1], 1, 390_000).succeedsAtOnce()
+	first, second := s.putBody(ids[2], 2, 390_000).waits(moment), s.putBody(ids[3], 3, 10_000).waits(moment)
+	s.putBody("ann", 4, 100).succeedsAtOnce()
+	held.Release()
+	s.expect(first.succeedsAtOnce().version() < second.succeedsAtOnce().version(), "the smaller write has overtaken the larger")
+}
+
+func TestTheLargestWriteGetsInBesideAStreamOfSmallerOnes(t *testing.T) {
+	s := begin(t)
+	documents, ids := s.including(10), s.neighbours("ann", 200)
+	var largest []*call
+	err := documents.slowLink(100<<20, 2*moment, 2*time.Second, func(moments int) {
+		if s.putBody(ids[moments], moments, 20_000); moments%50 == 49 {
+			largest = append(largest, s.write("ann", large("ann", moments)))
+		}
+	})
+	s.expect(err == nil && succeeded(largest) == len(largest), "%d of %d succeeded; %v", succeeded(largest), len(largest), err)
+}
+
+func TestNothingStaysCountedOfLargeEntriesThatCameToNothing(t *testing.T) {
+	for name, end := range map[string]func(*scenario, build){
+		"the leader changes":   func(s *scenario, _ build) { s.home("ann").FailOver() },
+		"the index is dropped": func(_ *scenario, x build) { x.becomes(api.Index_DROPPING) },
+		"its shard dies":       func(_ *scenario, x build) { x.shard().Crash() },
+		"its log stands still": func(*scenario, build) {},
+		"another is built":     func(s *scenario, _ build) { s.startBuild(openOrders()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.ready(unique("email"))
+			documents, home, ids := s.including(1), s.home("ann"), s.neighbours("ann", 12)
+			home.Memory = quota.NewPool(1 << 30)
+			s.signUp("bob", "taken").succeeds()
+			s.Hold(commits(documents.shard()))
+			for i, id := range ids {
+				w := withBody(id, i, 390_000)
+				w.Fields = record.Doc(w.Fields).With("email", record.Text([]string{id, "taken"}[i%2]))
+				s.write(id, w)
+			}
+			s.Run(moment)
+			end(s, documents)
+			s.Run(6 * time.Second)
+			s.expect(home.Memory.Used() == 0, "%d bytes are charged", home.Memory.Used())
+			s.putBody("ann", 0, 390_000).succeeds()
+			s.Run(3 * time.Second)
+			var again []*call
+			for i, id := range s.neighbours("ann", 30)[20:] {
+				again = append(again, s.putBody(id, i, 390_000))
+			}
+			s.expect(succeeded(again) == len(again), "only %d writes were let in", succeeded(again))
+			for _, id := range ids {
+				s.signUp("cat", id).code()
+				s.delete(id).code()
+				s.signUp("cat", id).succeeds()
+			}
+		})
+	}
 }
 
 func TestTheLargeEntriesOfAllIndexesCountTogether(t *testing.T) {

@@ -21,7 +21,14 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
-			problem = cmp.Or(w.playOperator(reports), problem)
+			var refusal string
+			var hopeless bool
+			if w.rescue == nil {
+				refusal = w.playOperator(reports)
+			} else if refusal, hopeless = w.rescue(reports); hopeless {
+				return false
+			}
+			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}

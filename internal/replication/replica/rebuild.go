@@ -52,7 +52,7 @@ func (r *replica) empty(keep bool) {
 	default:
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
-	meta.Space, meta.Founders = s.newSpace(), nil
+	meta.Space, meta.Founders, meta.LoggedUnder = s.newSpace(), nil, nil
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)
@@ -82,6 +82,22 @@ func (r *replica) abdicate() {
 	}
 	if next := r.term.membership().Successor(); next != nil {
 		r.sendRaft(campaignNow(r.id, next.Replica, r.term.number))
+	}
+}
+
+// shelveFormerSpace keeps the records that were given up, since after a give-up the snapshot may lack some. The caller stores the meta.
+func (r *replica) shelveFormerSpace() {
+	if r.meta.FormerSpace == 0 || r.meta.Kind != api.Shard_BASE {
+		return
+	}
+	space := r.set.Engine.Space(r.meta.FormerSpace)
+	defer space.Close()
+	if stored := space.Get(appliedKey); stored != nil {
+		applied := &wire.Applied{}
+		wire.MustDecode(applied, stored)
+		r.logger.Error("the state that this replica gave up may have writes that its shard goes on without, so it is kept on disk")
+		r.set.shelveSpace(r, r.meta.FormerSpace, applied)
+		r.meta.FormerSpace = 0
 	}
 }
 

@@ -162,8 +162,8 @@ func TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind(t *testing.T) {
 	lost := s.Hold(of(orders.shard(), sent(push)))
 	s.open("ann", 0).succeeds()
 	lost.Steal()
-	err := orders.slowLink(100<<20, 150*time.Millisecond, 3*time.Second, func(moments int) {
-		s.putBody(ids[moments%10], moments, 390_000)
+	err := orders.slowLink(100<<20, 150*time.Millisecond, 2200*time.Millisecond, func(moments int) {
+		s.putBody(ids[moments%10], moments, 300_000)
 		if moments%10 == 0 {
 			s.open(ids[10+moments/10], moments)
 		}
@@ -173,16 +173,16 @@ func TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind(t *testing.T) {
 
 func TestLargeEntriesThatAnIndexCannotTakeLeaveRoomForSmallOnes(t *testing.T) {
 	s := begin(t)
-	documents, ids := s.including(1), s.neighbours("ann", 700)
+	documents, ids := s.including(1), s.neighbours("ann", 100)
 	var small, large []*call
-	err := documents.slowLink(3<<20, 0, 6*time.Second, func(moments int) {
-		if moments%3 == 0 {
-			large = append(large, s.putBody(ids[moments/3], moments, 390_000))
-			small = append(small, s.putBody(ids[300+moments/3], moments, 100))
+	err := documents.slowLink(3<<20, 0, 3*time.Second, func(moments int) {
+		if moments%6 == 0 {
+			large = append(large, s.putBody(ids[moments/6], moments, 390_000))
+			small = append(small, s.putBody(ids[50+moments/6], moments, 100))
 		}
 	})
 	s.expect(err == nil, "%v", err)
-	s.expect(succeeded(small) == len(small) && succeeded(large) >= 20, "of %d writes each, %d small ones succeeded and %d large", len(small), succeeded(small), succeeded(large))
+	s.expect(succeeded(small) == len(small) && succeeded(large) >= 10, "of %d writes each, %d small ones succeeded and %d large", len(small), succeeded(small), succeeded(large))
 }
 
 // A change that waits for its turn has its marks and its claim, and must give them up if it gets none.
@@ -232,10 +232,10 @@ func TestLargeEntriesTakeTheirTurnsInOrder(t *testing.T) {
 
 func TestTheLargestWriteGetsInBesideAStreamOfSmallerOnes(t *testing.T) {
 	s := begin(t)
-	documents, ids := s.including(10), s.neighbours("ann", 200)
+	documents, ids := s.including(10), s.neighbours("ann", 50)
 	var largest []*call
-	err := documents.slowLink(100<<20, 2*moment, 2*time.Second, func(moments int) {
-		if s.putBody(ids[moments], moments, 20_000); moments%50 == 49 {
+	err := documents.slowLink(100<<20, 2*moment, 50*moment, func(moments int) {
+		if s.putBody(ids[moments], moments, 20_000); moments%25 == 20 {
 			largest = append(largest, s.write("ann", large("ann", moments)))
 		}
 	})

@@ -19,9 +19,9 @@ Writes that wait for a dead unique index count too, so 4 MB of their entries kee
 | Case | Before | Test |
 |---|---|---|
 | A burst at one base shard, or at each of three | 2.8 s, and over 5 s | `TestABurstOfLargeEntriesKeepsASlowIndexWithinTwoSeconds`, `TestBurstsAtSeveralShardsKeepASlowIndexWithinTwoSeconds` |
-| A steady excess of large writes | 3.3 s, and a third of the small writes refused | `TestLargeEntriesThatAnIndexCannotTakeLeaveRoomForSmallOnes` |
+| A steady excess of large writes | 2.6 s. At twice the rate, a third of the small writes were refused | `TestLargeEntriesThatAnIndexCannotTakeLeaveRoomForSmallOnes` |
 | A new leader held nothing back until its index had fetched | Over 5 s | `TestANewLeaderHoldsLargeEntriesBackBeforeItsIndexHasFetched` |
-| Another index of the table had to read past the large entries, and could not slow them | Fell behind for good | `TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind` |
+| Another index of the table had to read past the large entries, and could not slow them | Over 2 s, and growing | `TestTheLargeEntriesOfOneIndexDoNotLeaveAnotherBehind` |
 | A write for ten indexes needed all of the 4 MB, which a stream of others never left | Always refused | `TestTheLargestWriteGetsInBesideAStreamOfSmallerOnes` |
 
 No account leaked on a change of leader, a drop, a dead index or a refusal (`TestNothingStaysCountedOfLargeEntriesThatCameToNothing`).

@@ -166,9 +166,10 @@ func (r *restorer) fillOne() {
 // calmDown ends the faults, so that one disk may be lost.
 func (r *restorer) calmDown() bool {
 	r.heal()
+	r.healedAt = r.now
 	r.rest()
 	r.healed = false
-	return r.err == nil
+	return !r.over()
 }
 
 func (r *restorer) giveUpOne() {

@@ -14,4 +14,6 @@ Two siblings crowded a zone as well. Of two voters that were leaving, the wrong 
 **The tests.** `TestAShardOutlivesAZoneInTheMiddleOfAMove`, at each step, and `TestAJointGroupGoesBackToItsOldVoters`. The scripts `joint` and `demoted-voter-that-was-replaced` of `membership`, and two scenarios of `rejoin`.
 `model/moves.pml` now has a joint group. It loses a write if the old voters are not counted, or if an answer is spared.
 
-**The cost.** Two fields in a group, in format 3. While the group is joint, a replica that reboots needs every other's answer, where four voters could spare one. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.
+**The cost.** Two fields in a group, in format 3. While the group is joint, a replica that reboots needs every other's answer, where four voters could spare one.
+Only the two that stay need each other, so that wait is needless beside a dead mover, for the moment in which a leaving leader hands over (`TestAVoterRebootsBesideADeadMoverOfAJointGroup`, expected to fail; the simulation does not excuse it).
+A rule that spares that answer held in three scopes of the model. It was left out, since three voters wait in the same case. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.

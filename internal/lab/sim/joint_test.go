@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -73,6 +75,26 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 			w.serves("once the zone is back")
 		}
 	}
+}
+
+// The leader is the one that leaves, so the group stays joint while it hands over. The newcomer dies just then, and a voter that stays reboots.
+// Those two are no majority of a joint group, so the operator has no excuse for the wait.
+func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	id, leader, followers := w.baseShardWith()
+	w.atStepOfMove(id, leader, 3, func(to *machine) {
+		to.crash(true)
+		followers[1].reboot()
+	})
+	var waits error
+	if w.sleep(5 * time.Second); slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }) {
+		waits = errors.New("the shard waits for the newcomer")
+	}
+	if w.excuse(id) != nil {
+		t.Error("the operator excuses that")
+	}
+	xfail.Known(t, "a joint group spares no answer, where it could spare one", waits)
 }
 
 // The new replica is lost before its promotion is sealed. Raft knows no way back to the old voters but by the new ones,

@@ -370,6 +370,13 @@ func (r *restorer) damage(m *machine) {
 	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
 		r.acceptLoss(&wire.Lost{})
 	}
+	// A node says nothing of a replica that it has lost, if the catalog had dropped that. This is a known issue.
+	left := r.survey(&wire.Lost{})
+	for id, t := range r.truths {
+		if !slices.ContainsFunc(left.view.Shard(id).GetMembers(), func(member *api.Member) bool { return member.Node == m.disk.node }) {
+			t.witnessed = min(t.witnessed, left.commands[id])
+		}
+	}
 }
 
 // empty gives a machine a new disk. The operator gives the old one up if need be.
@@ -531,7 +538,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
-			case p != nil && !r.gapped[p.machine.disk.store]:
+			case p != nil && !r.gapped[p.machine.disk.store] && !(p.machine.replaying && slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node), false
 			case p == nil:

@@ -13,4 +13,4 @@ its like in Python's `test_pages.py`, and `TestACommandFillsItsPageFromThoseThat
 **The checker changed.** It takes a short page that says it stopped early, reads its cursor, and demands progress and every matching row up to there (`TestPagesThatStopEarly`). Any other short page still fails, and so does any at all in a schedule with the usual limits.
 At first 64 rounds could end a page too. The outside check caught that [twice](bug-short-page-beside-large-records.md).
 
-**The cost.** Replies have a new field. An application that takes a short page for the last must go by the cursor, as it already had to for large rows. A page may still run out of a timeout that is shorter than its round trips within the cluster: 32, or more beside large records.
+**The cost.** Replies have a new field. An application that takes a short page for the last must go by the cursor, as it already had to for large rows. A page may still run out of a timeout that is shorter than its round trips within the cluster: 32, or [some 130 beside large records](bug-page-of-too-many-rounds.md).

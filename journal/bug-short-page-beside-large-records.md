@@ -4,8 +4,8 @@
 
 **The cause.** Once a scan had met a large record, every round had room for records of that size, and so took three rows. [A page ended after 64 rounds](bug-25-rare-filter.md).
 
-**The fix.** Rounds end no page. A scan with large records guesses from each round how many rows the next can take, and makes a round again if that was too many (`query/scan.go`). The bounds on rows and bytes stay.
+**The fix.** Rounds alone end no page. A scan with large records guesses from each round how many rows the next can take, and makes a round again if that was too many (`query/scan.go`). The bounds on rows and bytes stay.
 
 **The tests.** `TestAFewLargeRecordsDoNotCutAFilteredPageShort` and `TestAPageThatLeavesNoRowOutDoesNotStopEarly`.
 
-**The cost.** Each large record among small ones costs a few round trips, so a page that meets its bound of 16 MB may take some hundreds.
+**The cost.** Each large record among small ones costs a few round trips, so a page that meets its bound of 16 MB may take some hundreds, and [stops early if those are slow](bug-page-of-too-many-rounds.md).

@@ -199,3 +199,30 @@ func TestAFewLargeRecordsDoNotCutAFilteredPageShort(t *testing.T) {
 		slices.Reverse(want)
 	}
 }
+
+// Beside other accounts, each large record among small ones costs a dozen rounds. Every try would run out of time at the same place.
+func TestAPageOfTooManyRoundsForItsTimeStopsEarly(t *testing.T) {
+	s := begin(t)
+	for i := range 500 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"disputed":%v,"body":%q`, i, i%249 == 1, strings.Repeat("x", 260_000*(1-min(i%25, 1)))).succeeds()
+	}
+	want := []string{"1", "250", "499"}
+	orders := s.ready(openOrders())
+	orders.shard().Rest = time.Millisecond
+	q := &api.QueryRequest{Filter: disputed, Limit: 50}
+	orders.query(q).shows(want...)
+
+	var got []string
+	for more := true; more; more = q.Cursor != "" {
+		page := orders.query(q.CloneVT())
+		for page.reply == nil {
+			checks := s.Hold(sent(check))
+			s.Run(timeout / 150)
+			for _, step := range checks.Steal() {
+				step.Take()
+			}
+		}
+		got, q.Cursor = append(got, page.ids()...), page.reply.GetQuery().Cursor
+	}
+	s.expect(slices.Equal(got, want), "found %q, want %q", got, want)
+}

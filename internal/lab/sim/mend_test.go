@@ -100,6 +100,10 @@ func TestAnAbandonedLogDoesNotMakeUpForAHoleThatSwallowedTheRestart(t *testing.T
 	for _, m := range p.machines {
 		m.boot()
 	}
+	p.expectOwnDisksToBeAwaited(own)
+}
+
+func (p *parting) expectOwnDisksToBeAwaited(own map[*machine]*disk) {
 	p.sleep(10 * time.Second)
 	if err := p.get(109); asRefusal(err).GetCode() == api.Error_NOT_FOUND {
 		p.fail("an acknowledged write is denied")
@@ -113,4 +117,20 @@ func TestAnAbandonedLogDoesNotMakeUpForAHoleThatSwallowedTheRestart(t *testing.T
 	if err := p.get(109); err != nil {
 		p.fail("with the right disks a read gets %v", err)
 	}
+}
+
+// A replica that is being rebuilt has given up its restarts with its state.
+func TestAnAbandonedLogDoesNotMakeUpForAStateThatWasGivenUp(t *testing.T) {
+	p := partHistories(t)
+	own := map[*machine]*disk{}
+	for _, m := range []*machine{p.leader, p.small} {
+		m.crash(true)
+		own[m], m.disk, m.replaying = m.disk, p.tuesday[m], true
+	}
+	rebuilt := p.other.process
+	rebuilt.do(func() { rebuilt.host.Rebuild(p.shard, "a test") })
+	p.sleep(time.Second)
+	p.leader.boot()
+	p.small.boot()
+	p.expectOwnDisksToBeAwaited(own)
 }

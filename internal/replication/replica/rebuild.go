@@ -35,7 +35,7 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 // One that is damaged stays so, since it may seem stale only for what it has lost.
 func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
-	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
+	r.meta.Vector, r.meta.LoggedUnder, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, nil, 0, restarts
 	r.empty(r.meta.Kind == api.Shard_BASE)
 }
 
@@ -52,7 +52,7 @@ func (r *replica) empty(keep bool) {
 	default:
 		s.dropAfterSync(meta.Space) // No snapshot has come since the last time, so this one is empty.
 	}
-	meta.Space, meta.Founders, meta.LoggedUnder = s.newSpace(), nil, nil
+	meta.Space, meta.Founders = s.newSpace(), nil
 	term, vote, _ := r.log.HardState()
 	r.log.SetMeta(wire.Encode(meta))
 	r.log.Reset(0, 0)

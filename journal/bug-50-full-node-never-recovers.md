@@ -13,5 +13,4 @@ and `TestAReplicaThatHasDiscardedItsStateDoesNotVouchForOldDisks` if the discard
 The rule is argued and simulated, and not modelled: the models have no damaged disks.
 
 **The cost.** One message and the empty command, in format 3. Each discard costs its shard an election, as any rebuild does. A replica that has discarded its state is no last copy for a `give-up`.
-Until it is rebuilt it recovers at every start, so if its process restarts while a second node is dead it waits for that node, as after a reboot.
 A disk that is too small for its replicas is filled by a new try every quarter of a minute or so.

@@ -28,7 +28,11 @@ and `status` names the real cause (`TestStatusAdvisesNoGiveUpThatWouldNotEndASta
 | Refusing writes before the follower leaves the log | That was the first design, and made [one full disk worse than a dead node](full-disks.md). |
 
 An attack found that reads stopped again if the follower had died, and the leader had logged a learner or a check that could not commit. Neither changes a majority, so a standstill now reads beside them
-(`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`). Reads still stop if the full node restarts, or either machine reboots.
+(`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`).
+
+They also stopped if the full node's process restarted, since a damaged replica recovered afresh at every start, and asked the dead node. A current disk now keeps the target that it has stored, if the voters that do not answer are down
+(`TestAStandstillOutlastsRestartsOfTheFullNode`, and `TestAReplicaThatRestartsWhileCatchingUpKeepsItsTarget` with a planted bug).
+It asks afresh if a voter is given up (`TestATargetThatWasKeptDoesNotOutlastItsHolder`). `model/restart.pml` has the rule under `-DRESUMES`. That costs a field in format 3.
 
 After a reboot of either survivor the wait is right. If the leader's machine has rebooted, its disk may be an old copy, and only the dead node has the later writes. If the full one has, it may have forgotten a vote by which the dead node led a later term, or entries that the two committed.
 Elsewhere a demotion ends that wait, but a standstill cannot commit one. `TestReadsAtAStandstillOutlastAReboot` is an expected failure.

@@ -9,6 +9,8 @@
  * Process 0 goes on beside it, and so also stands for its own delayed messages. Besides, any process
  * may lose what it has not synced, and then resume (a marker vouches for it) or recover (a reboot).
  *
+ * -DRESUMES lets a process that is catching up restart once under its marker. It asks again, but may go on by its stored target
+ * instead of the missing answers. The code does that only for a current disk, and here any may.
  * -DREADS adds a read, and -DLED skips the election of term 1.
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -53,13 +55,15 @@ typedef Process {
   mtype role = follower;
   byte backers;     /* the replicas that voted for a candidate, or that hold a leader's entry */
   mtype phase = off;
-  byte answered; byte reportedTerm[N]; byte reportedLog[N]
+  byte answered; byte reportedTerm[N]; byte reportedLog[N];
+  bool holds; byte floor   /* an earlier run's target, and whether it may stand in for answers */
 }
 
 Process n[N + 1];
 bool twinsNonce;   /* is the greater */
 bool over;         /* ends the search */
 byte campaigns, vouched, reboots;
+bool resumed;
 byte led;          /* the terms that have had a leader */
 byte committed;    /* the entries acknowledged to clients */
 byte began[TERMS + 1];   /* the log with which each term's leader began */
@@ -86,7 +90,7 @@ hidden int  merged;
 
 /* Of five, no answer is ever replaced or dropped, so all share one place. */
 #define highest(values) max(max(values[0], values[1]), values[2])
-#define target(p)       highest(n[p].reportedLog)
+#define target(p)       max(highest(n[p].reportedLog), n[p].floor)
 
 #ifdef NO_ENOUGH_ANSWERS
 #define ANSWERS (N / 2)
@@ -143,7 +147,10 @@ inline dropAnswer(d, whose) {
 }
 inline dropAnswers(d) { for (k : 0 .. N - 1) { dropAnswer(d, k) }; skip }
 
+inline dropTarget(d) { n[d].holds = false; n[d].floor = 0 }
+
 inline outbid(o) {
+  dropTarget(o);
   n[o].vector = with(n[o].vector, id(o), 2 * number(n[o].vector, id(o)) + 2 + ((o == TWIN) == twinsNonce));
   dropAnswers(o)
 }
@@ -156,9 +163,11 @@ inline recover(r) {
 #endif
 }
 
-inline advance(a) {
+inline advanceBy(a, stored) {
   if
-  :: n[a].phase == recovering && count(n[a].answered) >= ANSWERS ->
+  :: n[a].phase == recovering && (stored || count(n[a].answered) >= ANSWERS) ->
+     n[a].holds = false;
+     if :: count(n[a].answered) >= ANSWERS -> n[a].floor = 0 :: else fi;
 #ifndef NO_HIGHEST_TERM
      k = highest(n[a].reportedTerm); follow(a, k);
 #endif
@@ -169,8 +178,10 @@ inline advance(a) {
      n[a].phase = catchingUp; sync(a)
   :: else
   fi;
-  if :: n[a].phase == catchingUp && n[a].log >= target(a) -> n[a].phase = normal; dropAnswers(a) :: else fi
+  if :: n[a].phase == catchingUp && n[a].log >= target(a) -> n[a].phase = normal; dropAnswers(a); dropTarget(a) :: else fi
 }
+
+inline advance(b) { advanceBy(b, false) }
 
 /* This is State.Merge and replica.vectorChanged. */
 inline merge(m, theirs) {
@@ -295,6 +306,15 @@ proctype process(byte me) provided (!over) {
 #endif
   :: d_step { self.phase == normal && vouched < VOUCHED -> vouched++; crash(me) }
   :: d_step { self.phase != off && reboots < REBOOTS -> reboots++; crash(me); recover(me) }
+#ifdef RESUMES
+  :: d_step { self.phase == catchingUp && !resumed ->
+       resumed = true; round = target(me); crash(me); recover(me); self.holds = true;
+#ifndef NO_KEPT_TARGET
+       self.floor = round;
+#endif
+       skip }
+  :: d_step { self.phase == recovering && self.holds -> advanceBy(me, true) }
+#endif
 
 #ifdef READS
   :: d_step { reader == NOBODY && self.role == leader && (committed & bit(self.term)) && committed >= bit(self.term + 1) ->

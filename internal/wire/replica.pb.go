@@ -943,7 +943,9 @@ type ReplicaMeta struct {
 	// Only a lost change of the catalog made it. It is kept closed, also beside a later replica of its shard.
 	Shelved bool `protobuf:"varint,31,opt,name=shelved,proto3" json:"shelved,omitempty"`
 	// Its crash vector when Raft last gave it entries. That tells which history they are of, also once damage has taken a restart among them.
-	LoggedUnder   []*Incarnation `protobuf:"bytes,60,rep,name=logged_under,json=loggedUnder,proto3" json:"logged_under,omitempty"`
+	LoggedUnder []*Incarnation `protobuf:"bytes,60,rep,name=logged_under,json=loggedUnder,proto3" json:"logged_under,omitempty"`
+	// It has lost nothing since it took `target`, and has had no reason to doubt that.
+	TargetHolds   bool `protobuf:"varint,61,opt,name=target_holds,json=targetHolds,proto3" json:"target_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1118,13 @@ func (x *ReplicaMeta) GetLoggedUnder() []*Incarnation {
 		return x.LoggedUnder
 	}
 	return nil
+}
+
+func (x *ReplicaMeta) GetTargetHolds() bool {
+	if x != nil {
+		return x.TargetHolds
+	}
+	return false
 }
 
 type LogEnd struct {
@@ -2391,7 +2400,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"copiedFrom\x12\x1f\n" +
 	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
-	"copyCursor\"\xa9\x06\n" +
+	"copyCursor\"\xcc\x06\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2414,7 +2423,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\ttarget_in\x18\x10 \x01(\x06R\btargetIn\x12#\n" +
 	"\rpartial_space\x18\x1e \x01(\x04R\fpartialSpace\x12\x18\n" +
 	"\ashelved\x18\x1f \x01(\bR\ashelved\x12?\n" +
-	"\flogged_under\x18< \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\"<\n" +
+	"\flogged_under\x18< \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12!\n" +
+	"\ftarget_holds\x18= \x01(\bR\vtargetHolds\"<\n" +
 	"\x06LogEnd\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc4\x01\n" +

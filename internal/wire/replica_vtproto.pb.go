@@ -361,6 +361,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.TargetIn = m.TargetIn
 	r.PartialSpace = m.PartialSpace
 	r.Shelved = m.Shelved
+	r.TargetHolds = m.TargetHolds
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1375,6 +1376,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 				return false
 			}
 		}
+	}
+	if this.TargetHolds != that.TargetHolds {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2877,6 +2881,18 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TargetHolds {
+		i--
+		if m.TargetHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.LoggedUnder) > 0 {
 		for iNdEx := len(m.LoggedUnder) - 1; iNdEx >= 0; iNdEx-- {
@@ -4652,6 +4668,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TargetHolds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7798,6 +7817,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TargetHolds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

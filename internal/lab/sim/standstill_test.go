@@ -167,3 +167,70 @@ func TestReadsAtAStandstillOutlastAReboot(t *testing.T) {
 		d.fail("with the dead node back a read gets %v", err)
 	}
 }
+
+// To enlarge a volume often takes a restart of its node.
+func TestAStandstillOutlastsRestartsOfTheFullNode(t *testing.T) {
+	d := standStill(t, func(*smallDisk) {})
+	for _, m := range []*machine{d.small, d.other, d.small} {
+		m.crash(false)
+		m.boot()
+		d.sleep(5 * time.Second)
+		if err := d.get(0); err != nil {
+			d.fail("after a restart of %s a read gets %v", m, err)
+		}
+	}
+	d.enlarge()
+	d.put(fields{"id": int64(0)})
+}
+
+// The small replica and the leader alone had the last writes, and the small one is being rebuilt. Only its target keeps it from electing the third.
+func TestAReplicaThatRestartsWhileCatchingUpKeepsItsTarget(t *testing.T) {
+	d := withSmallDisk(t, longLog, 1<<30)
+	d.other.stranded = d.shard
+	d.write(api.WriteRequest_PUT, 0, 5)
+	d.small.stranded = d.shard
+	d.small.process.do(func() { d.small.process.host.Rebuild(d.shard, "a test") })
+	d.sleep(time.Second)
+	d.leader.crash(false)
+	d.small.crash(false)
+	d.small.stranded, d.other.stranded = 0, 0
+	d.small.boot()
+	d.sleep(10 * time.Second)
+	d.leader.boot()
+	d.sleep(5 * time.Second)
+	if err := d.get(4); err != nil {
+		d.fail("a read gets %v", err)
+	}
+}
+
+// The target is an entry that only the leader had logged. No other log will reach it, once the leader's is given up or has gone back.
+func TestATargetThatWasKeptDoesNotOutlastItsHolder(t *testing.T) {
+	for _, fate := range []string{"given up before the restart", "given up", "set back"} {
+		d := withSmallDisk(t, longLog, 1<<30)
+		d.write(api.WriteRequest_PUT, 0, 5)
+		d.sleep(time.Second)
+		old := d.leader.image()
+		d.other.stranded, d.small.stranded = d.shard, d.shard
+		_ = d.delete(0) // It cannot commit.
+		d.small.process.do(func() { d.small.process.host.Rebuild(d.shard, "a test") })
+		d.sleep(time.Second)
+		d.leader.crash(true)
+		d.small.crash(false)
+		d.small.stranded, d.other.stranded = 0, 0
+		if fate == "given up before the restart" {
+			d.giveUp(d.leader)
+		}
+		d.small.boot()
+		switch d.sleep(5 * time.Second); fate {
+		case "given up":
+			d.giveUp(d.leader)
+		case "set back":
+			d.leader.disk = old
+			d.leader.boot()
+		}
+		d.sleep(5 * time.Second)
+		if d.put(fields{"id": int64(0)}); d.small.process.host.Rejoining() > 0 {
+			d.fail("the holder was %s, and the replica has not caught up", fate)
+		}
+	}
+}

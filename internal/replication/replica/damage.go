@@ -78,7 +78,7 @@ func (r *replica) markDamaged(end *wire.LogEnd) {
 	if earlier := r.meta.FormerEnd; r.meta.Damaged && end != nil && (earlier == nil || endsBefore(end, earlier)) {
 		end = earlier
 	}
-	r.meta.Damaged, r.meta.FormerEnd = true, end
+	r.meta.Damaged, r.meta.FormerEnd, r.meta.TargetHolds = true, end, false
 }
 
 // markWhole notes that every loss is made good. The caller stores the meta.

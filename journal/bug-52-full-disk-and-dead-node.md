@@ -32,7 +32,7 @@ An attack found that reads stopped again if the follower had died, and the leade
 
 They also stopped if the full node's process restarted, since a damaged replica recovered afresh at every start, and asked the dead node. A current disk now keeps the target that it has stored, if the voters that do not answer are down
 (`TestAStandstillOutlastsRestartsOfTheFullNode`, and `TestAReplicaThatRestartsWhileCatchingUpKeepsItsTarget` with a planted bug).
-It asks afresh if a voter is given up (`TestATargetThatWasKeptDoesNotOutlastItsHolder`). `model/restart.pml` has the rule under `-DRESUMES`. That costs a field in format 3.
+It asks afresh if a voter is given up (`TestATargetThatWasKeptDoesNotOutlastItsHolder`), or if all have answered and none reaches that target. `model/restart.pml` has the rule under `-DRESUMES`, and found the stall that the second case ends. That costs a field in format 3.
 
 After a reboot of either survivor the wait is right. If the leader's machine has rebooted, its disk may be an old copy, and only the dead node has the later writes. If the full one has, it may have forgotten a vote by which the dead node led a later term, or entries that the two committed.
 Elsewhere a demotion ends that wait, but a standstill cannot commit one. `TestReadsAtAStandstillOutlastAReboot` is an expected failure.

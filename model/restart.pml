@@ -241,7 +241,15 @@ inline ask(asker, other) {
      :: else
      fi;
      n[asker].answered = n[asker].answered | bit(id(other));
-     advance(asker)
+     advance(asker);
+#if defined(RESUMES) && !defined(NO_LOST_TARGET)
+     if
+     :: n[asker].phase == catchingUp && count(n[asker].answered) == N - 1 && highest(n[asker].reportedLog) < n[asker].floor ->
+        follow(asker, 0); recover(asker)
+     :: else
+     fi;
+#endif
+     skip
   fi;
   syncSoon(asker)
 }

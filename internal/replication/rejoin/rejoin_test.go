@@ -19,7 +19,7 @@ import (
 //	start abc                   these are the voters, and each has a process that has forgotten nothing
 //	set P... [FACT...]          what processes have on disk, or hear from the catalog: see process.set
 //	down [abc]                  whose nodes seem to be down
-//	recover P [nonce=] [current] [damaged] [former-end=] [same-boot]
+//	recover P [nonce=] [current] [damaged] [former-end=] [same-boot] [target-holds]
 //	ask P Q [late]              P's question reaches Q. The answer reaches P at once, or else at "deliver P"
 //	ask-node P q view=          the node of q, which has not heard of it, is asked in its place
 //	tell P Q                    Q merges P's vector
@@ -98,7 +98,9 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 			end := position(values["former-end"])
 			p.start.FormerEnd = &wire.LogEnd{Term: end.Term, Index: end.Index}
 		}
-		p.Recover(p.start)
+		start := p.start
+		start.TargetHolds = d.HasArg("target-holds")
+		p.Recover(start)
 	case "ask":
 		other := s.process(words[1])
 		p.late, p.asked[other.self] = append(p.late, other.answer(p)), other

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -31,12 +32,21 @@ func (p position) after(command []byte) position {
 // ancestry is all that any replica of a shard has applied. That is a tree, which branches wherever something was lost.
 type ancestry struct {
 	parents map[position]position
+	// committed holds the entries, by index and digest.
+	committed map[[2]uint64]bool
 	// line is the branch that the shard is on, from its first command.
 	line []position
 }
 
 func (a *ancestry) has(p position) bool {
 	return p.commands == 0 || p.commands <= uint64(len(a.line)) && a.line[p.commands-1] == p
+}
+
+func (a *ancestry) descends(p, from position) bool {
+	for p.commands > from.commands {
+		p = a.parents[p]
+	}
+	return p == from
 }
 
 // follow takes the branch that leads to a position, and returns how many commands that shares with the one before.
@@ -58,9 +68,9 @@ type storedCopy struct {
 	node    api.NodeID
 	replica api.ReplicaID
 	// reach is the last committed command that it has, and that it can get to without help.
-	reach    position
-	hasState bool
-	group    *wire.Group
+	reach position
+	votes bool
+	group *wire.Group
 }
 
 // copiesOn reads a disk that no process has open.
@@ -73,11 +83,12 @@ func (w *world) copiesOn(d *disk) (copies []storedCopy) {
 		}
 		wire.MustDecode(c.ReplicaMeta, l.Meta())
 		t, applied := w.truths[c.Shard], states[c.Space]
-		c.group = applied.GetGroup()
+		c.group = cmp.Or(applied.GetGroup(), c.Founders)
 		if state := applied.GetState(); state != nil {
 			c.reach = position{binary.BigEndian.Uint64(state), binary.BigEndian.Uint64(state[8:])}
 		}
-		if c.hasState = applied.GetGroup().GetIndex() > 0 || c.Founders != nil; t != nil && c.hasState {
+		c.votes = membership.Find(c.group.GetVoters(), c.replica) != nil
+		if t != nil && c.group.GetIndex() > 0 {
 			c.reach = t.replay(c.reach, l, max(applied.GetIndex(), 1))
 		}
 		copies = append(copies, c)
@@ -85,25 +96,23 @@ func (w *world) copiesOn(d *disk) (copies []storedCopy) {
 	return copies
 }
 
-// replay goes along the line as far as the entries after an index do. It passes over the commands that are not the machine's.
+// replay goes through the entries after an index, as far as they were committed. It passes over the commands that are not the machine's.
 func (a *ancestry) replay(p position, l *raftlog.Log, applied uint64) position {
 	for index := applied + 1; ; index++ {
 		entries, err := l.Entries(index, index+1, 1)
-		if err != nil {
+		if err != nil || !a.committed[[2]uint64{index, digestOf(entries[0])}] {
 			return p
 		}
 		for data := entries[0].Data; len(data) > 0 && entries[0].GetType() == raftpb.EntryNormal; {
 			command, n := protowire.ConsumeBytes(data)
-			if data = data[n:]; len(command) == 0 || command[0] == 0 {
-				continue
+			if data = data[n:]; len(command) > 0 && command[0] != 0 {
+				p = p.after(command)
 			}
-			if !a.has(p.after(command)) {
-				return p
-			}
-			p = p.after(command)
 		}
 	}
 }
+
+func digestOf(e *raftpb.Entry) uint64 { return xxhash.Sum64(e.Data)*31 + e.GetTerm() }
 
 // survey is what some disks have between them.
 type survey struct {
@@ -111,9 +120,9 @@ type survey struct {
 	view *topology.View
 	// commands is the most that any has of each shard.
 	commands map[api.ShardID]uint64
-	// held holds the shards of which any has a state.
+	// held holds the shards of which any has a voter.
 	held map[api.ShardID]bool
-	// givenUp holds the replicas that any knows to be given up.
+	// givenUp holds the replicas that any knows to be given up, or has shelved.
 	givenUp map[api.ReplicaID]bool
 }
 
@@ -143,14 +152,14 @@ func (w *world) survey(lost *wire.Lost) survey {
 	for _, c := range copies {
 		at := w.writtenOff[c.replica]
 		told := at != 0 && at <= s.commands[api.CatalogShard] || s.view.Node(c.node).GetGivenUp() || slices.Contains(lost.Replicas, c.replica)
-		if told || slices.ContainsFunc(copies, func(other storedCopy) bool { return rejoin.GivesUp(other.Vector, c.replica) }) {
+		if told || c.Shelved || slices.ContainsFunc(copies, func(other storedCopy) bool { return rejoin.GivesUp(other.Vector, c.replica) }) {
 			s.givenUp[c.replica] = true
 		}
 		if c.Shard == w.trace.Shard {
-			w.tellf("node %d has replica %d, with %d commands; given up %v, shelved %v; group %v", c.node, c.replica, c.reach.commands, s.givenUp[c.replica], c.Shelved, c.group)
+			w.tellf("node %d has replica %d, with %d commands; given up %v; group %v", c.node, c.replica, c.reach.commands, s.givenUp[c.replica], c.group)
 		}
-		if t := w.truths[c.Shard]; t != nil && t.has(c.reach) && !c.Shelved && !s.givenUp[c.replica] {
-			s.commands[c.Shard], s.held[c.Shard] = max(s.commands[c.Shard], c.reach.commands), s.held[c.Shard] || c.hasState
+		if t := w.truths[c.Shard]; t != nil && t.has(c.reach) && !s.givenUp[c.replica] {
+			s.commands[c.Shard], s.held[c.Shard] = max(s.commands[c.Shard], c.reach.commands), s.held[c.Shard] || c.votes
 		}
 	}
 	return s
@@ -170,15 +179,16 @@ func (w *world) holdTo(s survey) {
 	for id, t := range w.truths {
 		t.witnessed, t.line = s.commands[id], t.line[:s.commands[id]]
 	}
+	maps.DeleteFunc(w.writtenOff, func(replica api.ReplicaID, _ uint64) bool { return !s.givenUp[replica] })
+	w.writeOff(slices.Collect(maps.Keys(s.givenUp))...)
 }
 
 // acceptLoss follows a give-up that `status` does not call safe, since some disk has been restored or damaged.
 func (w *world) acceptLoss(lost *wire.Lost) {
 	left := w.survey(lost)
 	w.forgetTruths(func(s *api.Shard) bool {
-		return s == nil || slices.ContainsFunc(s.Members, lost.Includes) || len(lost.Nodes) > 0
+		return s == nil || slices.ContainsFunc(s.Members, lost.Includes) || len(lost.Nodes) > 0 || len(lost.Replicas) == 0
 	})
 	w.holdTo(left)
-	w.writeOff(slices.Collect(maps.Keys(left.givenUp))...)
 	w.view, w.altered = left.view, 0
 }

@@ -100,7 +100,20 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}
 	}
+	for _, m := range f.Plan.GetMembers() {
+		if s.IsGivenUp(m.Replica) && !s.IsWrittenOff(m.Replica, f.Plan) && !f.Lost(m.Node) {
+			asked = append(asked, &api.Member{Replica: standIn | m.Replica, Node: m.Node})
+		}
+	}
 	return asked
+}
+
+// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. If it has, the history in which it was given may have been
+// abandoned, and that replica may serve. So it is asked like a former member. The catalog's own replicas hear the word before any plan has it.
+func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
+	unmarked := func(m *api.Member) bool { return m.Replica == replica && !m.GivenUp }
+	lost := plan.GetId() != api.CatalogShard && plan.GetVersion() > s.vector.of(replica).GetNonce() && slices.ContainsFunc(plan.GetMembers(), unmarked)
+	return s.IsGivenUp(replica) && !lost
 }
 
 // heardLearners returns the replicas without a vote that have answered one in doubt. One that the plan has dropped may be the latest copy all the same.

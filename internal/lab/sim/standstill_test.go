@@ -196,10 +196,14 @@ func TestAReplicaThatRestartsWhileCatchingUpKeepsItsTarget(t *testing.T) {
 	d.small.stranded, d.other.stranded = 0, 0
 	d.small.boot()
 	d.sleep(10 * time.Second)
+	said := d.problems()
 	d.leader.boot()
 	d.sleep(5 * time.Second)
 	if err := d.get(4); err != nil {
 		d.fail("a read gets %v", err)
+	}
+	if !strings.Contains(said, "waiting for node "+d.leader.String()) {
+		d.fail("status did not name the node that had the writes: %s", said)
 	}
 }
 

@@ -56,7 +56,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			cfg.AcceptLoss = cfg.AcceptLoss && !restartedItself()
 			began := time.Now()
 			cfg.Fatal = func(err error) {
-				restartToRepair(cfg.Log, err, began)
+				restartToRepair(cmd.Context(), cfg.Log, err, began)
 				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "directory", cfg.Dir, "error", err)
 				os.Exit(1)
 			}
@@ -69,9 +69,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
-			if cmd.Context().Err() == nil {
-				restartToRepair(cfg.Log, err, began)
-			}
+			restartToRepair(cmd.Context(), cfg.Log, err, began)
 			return err
 		},
 	}

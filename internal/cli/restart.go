@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
 	"syscall"
 	"time"
@@ -45,6 +46,8 @@ func (r restart) next(err error, ranFor time.Duration) (restart, bool) {
 	return restart{r.repairs + 1, min(minPause<<min(r.repairs-quickRepairs, 16), maxPause)}, true
 }
 
+const signalDelay = 10 * time.Millisecond
+
 // restartedItself reports whether this process is one that restartToRepair has made.
 func restartedItself() bool { return os.Getenv(repairsVariable) != "" }
 
@@ -67,7 +70,8 @@ func (r restart) wait(ctx context.Context) bool {
 // restartToRepair replaces the process with a new one if a start may get past what err reports, and otherwise returns.
 // A failed read or write may be anywhere in a replica's work, so nothing short of a new process is known to be in order.
 // It keeps its process id, and needs no supervisor.
-func restartToRepair(log *slog.Logger, err error, began time.Time) {
+// It would forget a signal to stop, so it returns if one has come.
+func restartToRepair(ctx context.Context, log *slog.Logger, err error, began time.Time) {
 	next, ok := thisRestart().next(err, time.Since(began))
 	switch {
 	case !ok:
@@ -78,6 +82,10 @@ func restartToRepair(log *slog.Logger, err error, began time.Time) {
 		log.Error("the disk is damaged again and again; replace it, and keep it until `ledgerline status --check` passes", "found", err, "restart_in", next.pause)
 	default:
 		log.Error("the disk is damaged; the node restarts to repair it", "found", err)
+	}
+	// From here on a signal ends the process by itself. One that was caught just now needs a moment to end the context.
+	if signal.Reset(os.Interrupt, syscall.SIGTERM); !(restart{pause: signalDelay}).wait(ctx) {
+		return
 	}
 	log.Error("the node cannot restart itself, and will repair any damage at its next start", "error", next.exec())
 }

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -26,4 +29,12 @@ func TestANodeThatIsDamagedAgainAndAgainPausesButNeverStops(t *testing.T) {
 	if _, ok := r.next(errors.New("another node's log"), time.Second); ok {
 		t.Error("the node restarts for what no start repairs")
 	}
+}
+
+func TestANodeThatHasBeenToldToStopDoesNotRestart(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	defer func(args []string) { os.Args = args }(os.Args)
+	os.Args = []string{"restarted", "-the-node-has-restarted"} // The test's own program would fail on that flag.
+	restartToRepair(ctx, slog.New(slog.DiscardHandler), raftlog.ErrCorrupt, time.Now())
 }

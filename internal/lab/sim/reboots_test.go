@@ -457,3 +457,41 @@ func TestAStaleReplicaKeepsWhatItGivesUp(t *testing.T) {
 		}
 	}
 }
+
+// The last copy is the one that was leaving, and has logged its own removal. It commits that alone, and is then no voter.
+// In half of the runs its process dies just then.
+func TestALastCopyThatHasLoggedItsOwnRemovalServes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		last := followers[0]
+		w.atStepOfMove(id, last, 3, func(to *machine) { followers[1].parted, to.parted = id, id })
+		w.await("the removal to be logged", func() bool {
+			_, _, pending := last.process.stored(id)
+			return slices.ContainsFunc(pending, takesVote)
+		})
+		leader.parted = id
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].forked = true
+		crashes := seed >= 3
+		if crashes { // The commit of its removal is then synced with the next entry.
+			w.syncOnlyEvery(300*time.Millisecond, []*machine{last})
+		}
+		w.onChange = func(shard api.ShardID, _ *machine, change *wire.GroupChange) {
+			if crashes && shard == id && kindOf(change) == membership.Promote {
+				crashes = false
+				w.after(0, func() {
+					last.crash(false)
+					last.boot()
+				})
+			}
+		}
+		w.giveUpReplicas(id, func(m *machine) bool { return m != last })
+		w.sleep(2 * time.Second)
+		for _, m := range w.machines {
+			m.parted = 0
+		}
+		w.settle("after the give-up")
+	}
+}

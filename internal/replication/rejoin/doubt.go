@@ -16,7 +16,7 @@ func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
 	}
-	group, dropped := s.NewestGroup(f), s.droppedVoters(f)
+	group, dropped := s.NewestGroup(f), s.unlistedVoters(f)
 	doubtful := func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
 	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0
 }
@@ -147,18 +147,6 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 		}
 	}
 	return promotees
-}
-
-// droppedVoters returns the unlisted voters that no log which has been heard of removes.
-func (s *State) droppedVoters(f Facts) []*api.Member {
-	return slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
-		for _, c := range s.recovery.changes {
-			if slices.Contains(c.Removed, v.Replica) {
-				return true
-			}
-		}
-		return false
-	})
 }
 
 // Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, and their nodes

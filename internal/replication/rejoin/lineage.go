@@ -62,9 +62,11 @@ func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 }
 
 // NamesAnotherCopy reports whether another's last restart names an incarnation of a replica that its disk has not lived through.
+// A restart that this one has applied shows nothing, since it has been rebuilt in that history.
 func NamesAnotherCopy(replica api.ReplicaID, disk, other *wire.Lineage) bool {
-	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)
-	return then != nil && then.Number != givenUp && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
+	restart := lastOf(other.GetRestarts())
+	then := vector(restart.GetVector()).of(replica)
+	return then != nil && then.Number != givenUp && !includes(disk.Restarts, restart) && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
 // MayMend reports whether a replica may heed another's question or answer about lost entries. A hole may have swallowed the restart by which

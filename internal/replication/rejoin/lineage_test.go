@@ -84,6 +84,9 @@ func TestARestartThatNamesAnotherCopyIsNoticed(t *testing.T) {
 	if !names(1, 8) || names(1, 7) || names(2, 8) {
 		t.Error("it names the wrong disks")
 	}
+	if NamesAnotherCopy(1, &wire.Lineage{Nonces: []uint64{8}, Restarts: other.Restarts, Harmless: true}, other) {
+		t.Error("a replica that was restored and rebuilt takes its own history for another")
+	}
 }
 
 func TestWhichDisksMayMendEachOther(t *testing.T) {

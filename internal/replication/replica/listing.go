@@ -47,9 +47,10 @@ func (r *replica) dispensable() bool {
 
 // isOutdone reports whether an answer shows a group that does without this replica, and a log that has all of this one's.
 // One that has only just been removed may alone know that this is committed, and the others may yet need its vote.
+// A disk that may be old shows nothing yet. It may turn out to have been given up or abandoned, and the shard then goes on without it.
 func (r *replica) isOutdone(a *wire.RejoinAnswer, last rejoin.Position) bool {
 	g := a.Group
-	return g.GetIndex() >= r.applied.Group.Index && !lists(g, r.id) && g.GetRemoved().GetReplica() != r.id && !rejoin.LogEnd(a).Before(last)
+	return a.Current && g.GetIndex() >= r.applied.Group.Index && !lists(g, r.id) && g.GetRemoved().GetReplica() != r.id && !rejoin.LogEnd(a).Before(last)
 }
 
 func lists(g *wire.Group, id api.ReplicaID) bool {

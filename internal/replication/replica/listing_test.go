@@ -16,14 +16,17 @@ func TestARemovedVoterStaysUntilItsRemovalIsSealed(t *testing.T) {
 	r := &replica{id: 1, applied: &wire.Applied{Group: removed}}
 	r.unlisted, r.rejoin = true, rejoin.Resume(1, nil)
 	last := rejoin.Position{Term: 1, Index: 7}
-	if r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Group: removed, LastTerm: 1, LastIndex: 7}, last) {
+	if r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Current: true, Group: removed, LastTerm: 1, LastIndex: 7}, last) {
 		t.Error("it goes before the seal")
 	}
 	sealed := membership.After(removed, &wire.GroupChange{Kind: uint32(membership.Seal)}, 6)
-	if r.applied.Group = sealed; r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Group: sealed, LastTerm: 1, LastIndex: 6}, last) {
+	if r.applied.Group = sealed; r.dispensable() || r.isOutdone(&wire.RejoinAnswer{Current: true, Group: sealed, LastTerm: 1, LastIndex: 6}, last) {
 		t.Error("it goes with an entry that the others may have been set back to before")
 	}
-	if !r.isOutdone(&wire.RejoinAnswer{Group: sealed, LastTerm: 1, LastIndex: 7}, last) {
+	if r.isOutdone(&wire.RejoinAnswer{Group: sealed, LastTerm: 1, LastIndex: 7}, last) {
+		t.Error("it goes on the word of a disk that may have been given up, or abandoned")
+	}
+	if !r.isOutdone(&wire.RejoinAnswer{Current: true, Group: sealed, LastTerm: 1, LastIndex: 7}, last) {
 		t.Error("it stays after the seal")
 	}
 }

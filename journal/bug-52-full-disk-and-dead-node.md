@@ -13,6 +13,7 @@ On real processes under eight writers, 191 of 200 gets and logins were answered 
 
 An index shard at a standstill answers too (`query/standstill.go`). It fetches nothing, so it checks every row at its base shard, its `lag_ms` is null, and a token beyond its stored checkpoint gets `not_current`.
 It denies a login unless an undecided claim or change bears on that value. `TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead`, the four scenarios of `scenarios/standstill_test.go` and two more planted bugs hold that.
+It has no model of its own. A changed copy of the code held index shards' first commits up by as much as 0.9 s, and began standstills at once. In 300 schedules those took 11,018 queries, and no check failed.
 
 `status` advised giving the dead node up, since the full replica named it as the holder of its target. That ended the reads, and mended nothing. A replica that is catching up from a leader now names nobody,
 and `status` names the real cause (`TestStatusAdvisesNoGiveUpThatWouldNotEndAStandstill`). An operator's last way out is to give up both nodes (`TestAStandstillEndsIfTheFullNodeIsGivenUpWithTheDeadOne`).

@@ -281,7 +281,7 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 		for later := round; backup == nil && later < len(r.backups); later++ { // It has joined since.
 			backup = r.backups[later][m]
 		}
-		if backup != nil && backup.store == m.disk.store {
+		if backup != nil && backup.store == m.disk.store && r.isOfThisHistory(backup) {
 			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
 			which += fmt.Sprintf(" %s=%d", m, round)
 		}
@@ -289,6 +289,13 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 	r.say("restore%s of %d", which, len(r.backups))
 	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
 	return chosen
+}
+
+// isOfThisHistory may be false even of an early backup, if its replica was emptied before a restore took the other copies.
+func (r *restorer) isOfThisHistory(backup *disk) bool {
+	return !slices.ContainsFunc(r.copiesOn(r.copyOf(backup)), func(c storedCopy) bool {
+		return !c.Shelved && r.truths[c.Shard] != nil && !r.truths[c.Shard].has(c.reach)
+	})
 }
 
 // knowsBetter reports whether a machine's view is newer than one that does not know it, or has it drained. Nobody who goes by that one waits for it.

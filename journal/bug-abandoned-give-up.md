@@ -1,0 +1,14 @@
+# An abandoned disk led alone, by a give-up that the catalog had lost
+
+**How it showed.** In random restores, as a replica that never gave way. Staged, it was worse. Two of a shard's replicas are given up, and the third's disk is copied before its saved view shows that.
+All are restored to before the give-up, and go on. When the copy returns its view shows no fork, and it leads the shard by itself, beside the live leader.
+
+**Cause.** There were two.
+- It asked nobody whom it took for given up, and no such replica could show it to be stale.
+- Once that was mended, the live replicas were given up instead. A node that answers for a replica which it lacks repeats the question's crash vector. The copy had emptied itself meanwhile, took its former vector back from that answer, and passed it on as harmless.
+
+**Fix.** If a later plan lists a given-up replica without that mark, a replica in doubt asks its node for whatever it has, and heeds its restarts. The vector in an answer for an absent replica is not merged.
+
+**Test.** `TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp` fails without either part.
+
+**Cost.** If a restore of the catalog has lost a give-up, and the survivors have rebooted, the dead node must be given up again.

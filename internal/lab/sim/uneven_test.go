@@ -240,6 +240,26 @@ func TestAGroupOnDrainedMachinesIsWaitedFor(t *testing.T) {
 	}
 }
 
+// A machine has held the replicas since the backups, and has lost its log. For all that it knows, it had the latest copy.
+func TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	monday := w.copyDisks(w.machines)
+	later, _ := w.joinMachines(1)
+	w.drainAll(w.machines[:1], 10*time.Second)
+	w.sleep(10 * time.Second)
+	w.drainAll(later, time.Hour)
+	monday[later[0]] = later[0].copyDisk()
+	mustDo(monday[later[0]].files.RemoveAll("log"))
+	w.putBack(monday)
+	w.bootAll(monday)
+	w.sleep(10 * time.Second)
+	w.mustWaitFor(api.CatalogShard, later[0])
+	later[0].crash(false)
+	w.giveUp(later[0])
+	w.serves("after the give-up")
+}
+
 // Everything moves to three newcomers, which are then set back to before they had it. The other nodes still have the latest view.
 func TestShardsWhoseReplicasAreAllEmpty(t *testing.T) {
 	t.Parallel()

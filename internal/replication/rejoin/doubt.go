@@ -86,6 +86,9 @@ const standIn api.ReplicaID = 1 << 61
 // IsStandIn reports whether a question is for whatever replica the node has.
 func IsStandIn(id api.ReplicaID) bool { return id&standIn != 0 }
 
+// StoodFor returns the last replica that the node of a stand-in is known to have had.
+func StoodFor(id api.ReplicaID) api.ReplicaID { return id &^ standIn }
+
 // maybeHandedTo returns the nodes that a replica in doubt asks for whatever they have: those that have lost a member since the newest group known.
 // The shard may have been through several groups since. One of those may be all that is left of its later writes, and neither this group nor the plan names it.
 // A node that is drained is awaited too. Otherwise its group could start a moment later, and go on beside this one.

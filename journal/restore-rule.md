@@ -31,7 +31,6 @@ At first a bound node took only an era that followed the very version that it ha
   The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. `TestOwnDisksOutrankSnapshotsThatWereStartedByMistake` is expected to fail.
   A copy [does not start](bug-backup-beside-its-original.md) beside an original that answers.
 - A forked disk counts stores that have been replaced since as its silent allies, and waits if that makes a tie. The two histories: they are gone, or they run behind a cut and have taken writes. `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` is expected to fail.
-- If a clock was ahead in the abandoned history, an emptied replica may [pass a stale vector on](bug-relayed-vector.md), and the shard waits for an operator.
 
 ## Tests that the rule changed
 

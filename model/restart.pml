@@ -9,7 +9,7 @@
  * Process 0 goes on beside it, and so also stands for its own delayed messages. Besides, any process
  * may lose what it has not synced, and then resume (a marker vouches for it) or recover (a reboot).
  *
- * -DREADS adds a read, and -DLED skips the election of term 1.
+ * -DREADS adds a read, -DFORGETS lets an empty twin drop its vector, and -DLED skips the election of term 1.
  * Each -DNO_* removes one rule, and must fail.
  */
 #ifndef N
@@ -241,6 +241,7 @@ inline crash(c) {
 }
 
 #define self n[me]
+bool forgot;
 #define withinScope(p) (n[p].phase != recovering || number(n[p].vector, id(p)) <= NUMBERS)
 #define backing(own)   (self.backers | (own -> bit(id(me)) : 0))
 
@@ -295,6 +296,10 @@ proctype process(byte me) provided (!over) {
 #endif
   :: d_step { self.phase == normal && vouched < VOUCHED -> vouched++; crash(me) }
   :: d_step { self.phase != off && reboots < REBOOTS -> reboots++; crash(me); recover(me) }
+#ifdef FORGETS
+  /* An old disk that holds nothing, and is still recovering, drops the vector that it took from a stale one (lineage.go). It has answered others meanwhile. */
+  :: d_step { me == TWIN && self.log == 0 && self.phase == recovering && !forgot -> forgot = true; self.vector = 0; recover(me) }
+#endif
 
 #ifdef READS
   :: d_step { reader == NOBODY && self.role == leader && (committed & bit(self.term)) && committed >= bit(self.term + 1) ->

@@ -655,7 +655,10 @@ type Lineage struct {
 	// The nonces of the incarnations that this disk has lived through.
 	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The disk is known to be no old copy, or holds nothing.
-	Harmless      bool `protobuf:"varint,3,opt,name=harmless,proto3" json:"harmless,omitempty"`
+	Harmless bool `protobuf:"varint,3,opt,name=harmless,proto3" json:"harmless,omitempty"`
+	// Of one that holds nothing: the disk from which it has its crash vector, and the restarts by which it judges others.
+	Informant     *Informant `protobuf:"bytes,70,opt,name=informant,proto3" json:"informant,omitempty"`
+	Told          []*Restart `protobuf:"bytes,71,rep,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +714,73 @@ func (x *Lineage) GetHarmless() bool {
 	return false
 }
 
+func (x *Lineage) GetInformant() *Informant {
+	if x != nil {
+		return x.Informant
+	}
+	return nil
+}
+
+func (x *Lineage) GetTold() []*Restart {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
+// Informant is a disk that may be an old copy, as it was when an empty replica took incarnations from it.
+type Informant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       api.ReplicaID          `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Lineage       *Lineage               `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Informant) Reset() {
+	*x = Informant{}
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Informant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Informant) ProtoMessage() {}
+
+func (x *Informant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Informant.ProtoReflect.Descriptor instead.
+func (*Informant) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Informant) GetReplica() api.ReplicaID {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Informant) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // GroupChange is the context of a Raft configuration change.
 type GroupChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -727,7 +797,7 @@ type GroupChange struct {
 
 func (x *GroupChange) Reset() {
 	*x = GroupChange{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +809,7 @@ func (x *GroupChange) String() string {
 func (*GroupChange) ProtoMessage() {}
 
 func (x *GroupChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +822,7 @@ func (x *GroupChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
 func (*GroupChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupChange) GetMember() *api.Member {
@@ -812,7 +882,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +894,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +907,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Applied) GetIndex() uint64 {
@@ -924,6 +994,8 @@ type ReplicaMeta struct {
 	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
 	// While it holds nothing: the restarts of a replica that it has found to be of the shard's present history.
 	Restarts []*Restart `protobuf:"bytes,42,rep,name=restarts,proto3" json:"restarts,omitempty"`
+	// While it holds nothing and recovers: where it last heard of a third replica's incarnation, if that disk may be stale.
+	Informant *Informant `protobuf:"bytes,70,opt,name=informant,proto3" json:"informant,omitempty"`
 	// The nonces of its latest incarnations, oldest first.
 	Nonces []uint64 `protobuf:"fixed64,20,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// It has begun to recover, and is not yet normal again.
@@ -950,7 +1022,7 @@ type ReplicaMeta struct {
 
 func (x *ReplicaMeta) Reset() {
 	*x = ReplicaMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1034,7 @@ func (x *ReplicaMeta) String() string {
 func (*ReplicaMeta) ProtoMessage() {}
 
 func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1047,7 @@ func (x *ReplicaMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMeta.ProtoReflect.Descriptor instead.
 func (*ReplicaMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaMeta) GetShard() api.ShardID {
@@ -1044,6 +1116,13 @@ func (x *ReplicaMeta) GetCanvassed() bool {
 func (x *ReplicaMeta) GetRestarts() []*Restart {
 	if x != nil {
 		return x.Restarts
+	}
+	return nil
+}
+
+func (x *ReplicaMeta) GetInformant() *Informant {
+	if x != nil {
+		return x.Informant
 	}
 	return nil
 }
@@ -1128,7 +1207,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1219,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1232,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEnd) GetTerm() api.Term {
@@ -1189,7 +1268,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1280,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1293,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Discard) GetFrom() api.ReplicaID {
@@ -1285,7 +1364,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1376,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1389,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mend) GetFirst() uint64 {
@@ -1384,7 +1463,7 @@ type NodeMeta struct {
 
 func (x *NodeMeta) Reset() {
 	*x = NodeMeta{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1475,7 @@ func (x *NodeMeta) String() string {
 func (*NodeMeta) ProtoMessage() {}
 
 func (x *NodeMeta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1488,7 @@ func (x *NodeMeta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMeta.ProtoReflect.Descriptor instead.
 func (*NodeMeta) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeMeta) GetRun() uint64 {
@@ -1476,7 +1555,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1567,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1580,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -1547,7 +1626,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1638,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1651,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1632,7 +1711,7 @@ type RejoinQuery struct {
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1723,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1736,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1753,7 +1832,7 @@ type RejoinAnswer struct {
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1844,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1857,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -1927,7 +2006,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2018,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2031,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -2032,7 +2111,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2123,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2136,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -2105,7 +2184,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2196,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2209,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -2205,7 +2284,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2296,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2309,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -2378,11 +2457,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
-	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"s\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\xdb\x01\n" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +
-	"\bharmless\x18\x03 \x01(\bR\bharmless\"\xdc\x01\n" +
+	"\bharmless\x18\x03 \x01(\bR\bharmless\x128\n" +
+	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12,\n" +
+	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04told\"h\n" +
+	"\tInformant\x12'\n" +
+	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x122\n" +
+	"\alineage\x18\x02 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xdc\x01\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
@@ -2400,7 +2484,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"copiedFrom\x12\x1f\n" +
 	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
-	"copyCursor\"\xa9\x06\n" +
+	"copyCursor\"\xe3\x06\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2411,7 +2495,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
 	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
 	"\tcanvassed\x18) \x01(\bR\tcanvassed\x124\n" +
-	"\brestarts\x18* \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
+	"\brestarts\x18* \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x128\n" +
+	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12\x16\n" +
 	"\x06nonces\x18\x14 \x03(\x06R\x06nonces\x12\x1c\n" +
 	"\trejoining\x18\n" +
 	" \x01(\bR\trejoining\x12!\n" +
@@ -2545,7 +2630,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
 	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
@@ -2555,74 +2640,79 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Group)(nil),           // 5: ledgerline.wire.Group
 	(*Restart)(nil),         // 6: ledgerline.wire.Restart
 	(*Lineage)(nil),         // 7: ledgerline.wire.Lineage
-	(*GroupChange)(nil),     // 8: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 9: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 10: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 11: ledgerline.wire.LogEnd
-	(*Discard)(nil),         // 12: ledgerline.wire.Discard
-	(*Mend)(nil),            // 13: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 14: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 15: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 16: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 17: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 18: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 19: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 20: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 21: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 22: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 23: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 24: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 25: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 26: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 27: ledgerline.v1.Disk.State
+	(*Informant)(nil),       // 8: ledgerline.wire.Informant
+	(*GroupChange)(nil),     // 9: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 10: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 11: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 12: ledgerline.wire.LogEnd
+	(*Discard)(nil),         // 13: ledgerline.wire.Discard
+	(*Mend)(nil),            // 14: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 15: ledgerline.wire.NodeMeta
+	(*Incarnation)(nil),     // 16: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 17: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 18: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 19: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 20: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 21: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 22: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 23: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 24: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 25: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 26: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 27: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 28: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
 	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	23, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	23, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	23, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	24, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	24, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	24, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
 	6,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
-	15, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
+	16, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
 	6,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
-	23, // 8: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	6,  // 9: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
-	5,  // 10: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	24, // 11: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	25, // 12: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 13: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	15, // 14: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	6,  // 15: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
-	11, // 16: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 17: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	11, // 18: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	15, // 19: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
-	11, // 20: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 21: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	15, // 22: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
-	15, // 23: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	26, // 24: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	7,  // 25: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	15, // 26: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	11, // 27: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	11, // 28: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
-	7,  // 29: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	26, // 30: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	15, // 31: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 32: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	8,  // 33: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	11, // 34: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	26, // 35: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	11, // 36: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	11, // 37: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	7,  // 38: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	20, // 39: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	27, // 40: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 8: ledgerline.wire.Lineage.informant:type_name -> ledgerline.wire.Informant
+	6,  // 9: ledgerline.wire.Lineage.told:type_name -> ledgerline.wire.Restart
+	7,  // 10: ledgerline.wire.Informant.lineage:type_name -> ledgerline.wire.Lineage
+	24, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	6,  // 12: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
+	5,  // 13: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	25, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	26, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	5,  // 16: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	16, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 18: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
+	8,  // 19: ledgerline.wire.ReplicaMeta.informant:type_name -> ledgerline.wire.Informant
+	12, // 20: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	27, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	12, // 22: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	16, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
+	12, // 24: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	1,  // 25: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	16, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
+	16, // 27: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	27, // 28: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	7,  // 29: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	16, // 30: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	12, // 31: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	12, // 32: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	7,  // 33: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	27, // 34: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	16, // 35: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	5,  // 36: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	9,  // 37: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	12, // 38: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	27, // 39: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	12, // 40: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	12, // 41: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	7,  // 42: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	21, // 43: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	28, // 44: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2636,7 +2726,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -152,7 +152,9 @@ func TestAnEmptiedReplicaSupersedesNobody(t *testing.T) {
 
 func TestAnEmptiedReplicaSupersedesNobodyWhoseClockWasOnceAhead(t *testing.T) {
 	t.Parallel()
-	xfail.Known(t, "an emptied replica passes on an abandoned crash vector of a time to come", relayAbandonedVector(t, time.Hour))
+	if err := relayAbandonedVector(t, time.Hour); err != nil {
+		t.Error(err)
+	}
 }
 
 func relayAbandonedVector(t *testing.T, setBack time.Duration) error {

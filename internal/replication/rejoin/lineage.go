@@ -55,6 +55,16 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
+// Misinformed reports whether an empty replica has its vector from a disk that is stale by what another knows for sure.
+// An empty replica has no history of its own, so that vector could otherwise supersede the one intact replica by its own abandoned past.
+func Misinformed(empty, other *wire.Lineage) bool {
+	from, restarts := empty.GetInformant(), other.GetRestarts()
+	if len(restarts) == 0 {
+		restarts = other.GetTold()
+	}
+	return from != nil && other.GetHarmless() && Stale(from.Replica, from.Lineage, &wire.Lineage{Restarts: restarts})
+}
+
 // Names reports whether another's last restart names an incarnation that a replica's disk has lived through.
 func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)

@@ -135,7 +135,7 @@ func (r *replica) tickUnlisted(now time.Duration) {
 func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
 	left := r.unlisted && r.isOutdone(a, r.lastEntry())
 	if left {
-		r.merge(a.From, a.Vector, a.Plan) // It may have been given up.
+		r.merge(a.From, a.Vector, a.Plan, a.Lineage) // It may have been given up.
 		r.removeSoon()
 	}
 	return left

@@ -23,21 +23,21 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 	for seed := *first; seed < *first+*restores; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRestorer(t, seed)
+			r := newRestorer(seed)
 			defer func() {
 				if cause := recover(); cause != nil {
 					r.fail("panic: %v\n%s", cause, debug.Stack())
 				}
 				if r.err != nil {
-					t.Log(r.story)
+					t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
 				}
 			}()
-			for left := between(r.schedule, 1, 3); left > 0 && r.err == nil && !r.emptied; left-- {
+			for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
 				r.liveAndBackUp()
-				r.restoreSome()
+				r.restoreSome(left > 1)
 			}
-			if r.err == nil && !r.emptied && r.chance(50) {
-				r.returnAbandonedBackup()
+			if !r.over() && r.chance(50) {
+				r.returnAbandonedBackups()
 			}
 		})
 	}
@@ -54,18 +54,23 @@ type restorer struct {
 	changes, faults []action
 	// backups are of the history that the cluster is on, oldest first. The abandoned ones may not be.
 	backups, abandoned []map[*machine]*disk
-	// emptied says that no disk has anything of some shard, which then waits for good.
+	// emptied says that no disk has a voter of some base shard, which then waits for good.
 	emptied bool
 	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
 	damaged  *machine
+	dark     []*machine
 	accepted *wire.Lost
 	healedAt time.Duration
+	// foundedAnew says that the last restore left no voter of some shard.
+	foundedAnew bool
+	// gapped holds the stores that have ever been damaged.
+	gapped map[uint64]bool
 	// story is the short form of the trace.
 	story string
 }
 
-func newRestorer(t *testing.T, seed uint64) *restorer {
-	w := plainWorld(t, seed, func(s *settings) {
+func newRestorer(seed uint64) *restorer {
+	w := newPlainWorld(seed, func(s *settings) {
 		s.aim = aimAt([]int{3, 4, 4, 5, 5, 6, 7}[seed%7])
 		draw := newSchedule(^seed, Trace{})
 		s.absentAfter = oneOf(draw, 0, 300*time.Millisecond, time.Second)
@@ -75,13 +80,16 @@ func newRestorer(t *testing.T, seed uint64) *restorer {
 		s.diskDelay = oneOf[time.Duration](draw, 1, 10, 50) * time.Millisecond
 		s.snapshotChunkBytes = 4 << 10
 	})
-	r := &restorer{workload: newWorkload(w), story: fmt.Sprint(len(w.machines), " machines")}
+	r := &restorer{workload: newWorkload(w), gapped: map[uint64]bool{}, story: fmt.Sprint(len(w.machines), " machines")}
 	all := []action{
 		{"reboot", func() { w.victim().reboot() }}, {"power cut", r.cutPower}, {"crash", w.crashOne}, {"isolate", w.isolateOne}, {"part", r.partOne},
 		{"drain", w.drainOne}, {"drain", w.drainOne}, {"rotate", r.rotate}, {"join", w.addMachine}, {"replicas", w.changeReplicas},
 		{"index", w.addIndex}, {"table", r.createOrDropTable}, {"give up", r.giveUpOne}, {"replace", r.replaceOne}, {"fill", r.fillOne},
 	}
-	for range between(w.schedule, 2, 6) {
+	if w.chance(50) {
+		r.changes = []action{{"rotate", r.rotate}, {"drain", w.drainOne}}
+	}
+	for range between(w.schedule, 1, 4) {
 		r.changes = append(r.changes, oneOf(w.schedule, all...))
 	}
 	r.faults = []action{
@@ -112,7 +120,7 @@ func (r *restorer) play(actions []action, most int) {
 }
 
 func (r *restorer) startClient() {
-	r.healed, r.undos, r.stopped = false, nil, false
+	r.healed, r.stopped = false, false
 	r.running++
 	r.loop(r.newClient("c"))
 }
@@ -158,9 +166,10 @@ func (r *restorer) fillOne() {
 // calmDown ends the faults, so that one disk may be lost.
 func (r *restorer) calmDown() bool {
 	r.heal()
+	r.healedAt = r.now
 	r.rest()
-	r.healed, r.undos = false, nil
-	return r.err == nil
+	r.healed = false
+	return !r.over()
 }
 
 func (r *restorer) giveUpOne() {
@@ -180,28 +189,42 @@ func (r *restorer) replaceOne() {
 	}
 }
 
-// liveAndBackUp makes some rounds of backups. A round is made at one instant, or machine by machine, and often just as a group changes.
+// liveAndBackUp makes backups while the cluster changes: a few, or in some seeds one at nearly every step of some group.
 func (r *restorer) liveAndBackUp() {
 	r.startClient()
-	for range between(r.schedule, 1, 3) {
-		r.play(r.changes, 2)
-		if r.chance(40) {
-			steps := between(r.schedule, 1, 12)
-			r.onChange = func(api.ShardID, *machine, *wire.GroupChange) { steps-- }
-			r.wait(time.Second, func() bool { return steps <= 0 })
-			r.onChange = nil
-		}
-		round, gap := map[*machine]*disk{}, oneOf(r.schedule, 0, 0, 300*time.Millisecond)
-		r.say("backup %d", len(r.backups))
-		for _, m := range r.othersThan(nil) {
-			if r.sleep(r.upTo(gap)); m.disk.hasLog {
-				round[m] = m.copyDisk()
+	if r.chance(50) {
+		aimedAt := oneOf(r.schedule, r.view.Shards()...).Id
+		r.onChange = func(id api.ShardID, _ *machine, _ *wire.GroupChange) {
+			if id == aimedAt && r.chance(70) {
+				r.after(r.upTo(4*(r.networkDelay+r.diskDelay)), func() {
+					if r.onChange != nil {
+						r.backUp(0)
+					}
+				})
 			}
 		}
-		r.backups = append(r.backups, round)
-		r.sleep(r.upTo(time.Second))
 	}
-	r.play(r.changes, 2)
+	for range between(r.schedule, 1, 3) {
+		r.backUp(oneOf(r.schedule, 0, 0, 300*time.Millisecond))
+		r.sleep(r.upTo(time.Second))
+		r.play(r.changes, 3)
+	}
+	r.onChange = nil
+}
+
+// backUp copies the disks at one instant, or with gaps between them.
+func (r *restorer) backUp(gap time.Duration) {
+	round := map[*machine]*disk{}
+	r.note("backup %d", len(r.backups))
+	r.backups = append(r.backups, round)
+	for _, m := range r.othersThan(nil) {
+		if gap > 0 {
+			r.sleep(r.upTo(gap))
+		}
+		if m.disk.hasLog {
+			round[m] = m.image()
+		}
+	}
 }
 
 // copyOf leaves a backup as it is, to be used again.
@@ -210,71 +233,118 @@ func (r *restorer) copyOf(backup *disk) *disk {
 }
 
 // restoreSome sets some machines back. Often another's disk is damaged too, or its machine stays dark.
-func (r *restorer) restoreSome() {
+func (r *restorer) restoreSome(again bool) {
 	if !r.await("the catalog", func() bool {
 		return r.altering == 0 && !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.joining })
 	}) {
 		return
 	}
-	chosen, round, uneven, which := map[*machine]*disk{}, r.rand.IntN(len(r.backups)), r.chance(60), ""
-	oldest := round
-	for _, m := range r.othersThan(nil)[:between(r.schedule, 2, len(r.machines))] {
-		if uneven {
-			round = r.rand.IntN(len(r.backups))
-		}
-		if backup := r.backups[round][m]; backup != nil && backup.store == m.disk.store {
-			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
-			which += fmt.Sprintf(" %s=%d", m, round)
-		}
-	}
+	chosen := r.chooseBackups()
 	if len(chosen) == 0 {
 		r.recovers()
 		return
 	}
-	r.say("restore%s", which)
-	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
 	r.switchOff(chosen)
+	if len(r.rebooted) > 0 { // Those may have yet to get back what an earlier restore took.
+		r.forgetTruths(func(*api.Shard) bool { return true })
+	}
 	r.putBack(chosen)
-
-	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(5) {
+	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(8) {
+	case 2:
+		r.empty(r.suspect)
 	case 0:
-		r.damageSuspect()
+		r.damage(r.suspect)
 	case 1:
-		r.darkenSuspect()
+		r.darken(r.suspect)
 	}
-	// Nobody waits for a node that it does not know, or that is drained. So such a one must be heard in time.
-	hasty := r.someoneIsNotAwaited()
-	if hasty {
-		r.heal()
-		r.healed, r.undos = false, nil
-	}
-	for _, m := range r.othersThan(nil) {
-		if m.boot(); !hasty && r.chance(30) {
-			r.sleep(r.upTo(2 * time.Second))
-		}
-	}
-	if !hasty {
-		r.sleep(r.upTo(3 * time.Second))
-		r.play(r.faults, 3)
+	left := r.survey(&wire.Lost{})
+	r.foundedAnew = slices.ContainsFunc(left.view.Shards(), func(s *api.Shard) bool { return !left.held[s.Id] })
+	r.startAmidFaults()
+	// An echo must not outlast the next restore, since no real connection does.
+	if again && !r.foundedAnew && r.echoes == 0 && r.damaged == nil && r.dark == nil && r.suspect.disk.node != 0 && r.chance(30) {
+		return // The next backups are of a cluster that has yet to recover.
 	}
 	r.sleep(3 * time.Second)
 	r.recovers()
-	if r.gaveUp {
+	r.mend()
+}
+
+// chooseBackups takes a backup for some machines, or for all: of one round, or each of its own.
+func (r *restorer) chooseBackups() map[*machine]*disk {
+	chosen, round, uneven, which := map[*machine]*disk{}, r.rand.IntN(len(r.backups)), r.chance(70), ""
+	oldest := len(r.backups) - 1
+	for _, m := range r.othersThan(nil)[:min(between(r.schedule, 2, len(r.machines)+2), len(r.machines))] {
+		if uneven {
+			round = oneOf(r.schedule, 0, r.rand.IntN(len(r.backups)), r.rand.IntN(len(r.backups)))
+		}
+		backup := r.backups[round][m]
+		for later := round; backup == nil && later < len(r.backups); later++ { // It has joined since.
+			backup = r.backups[later][m]
+		}
+		if backup != nil && backup.store == m.disk.store {
+			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
+			which += fmt.Sprintf(" %s=%d", m, round)
+		}
+	}
+	r.say("restore%s of %d", which, len(r.backups))
+	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
+	return chosen
+}
+
+// knowsBetter reports whether a machine's view is newer than one that does not know it, or has it drained. Nobody who goes by that one waits for it.
+func (m *machine) knowsBetter(than *topology.View) bool {
+	return m.disk.view.GetVersion() > than.Version && !isAwaited(than, m.disk.node)
+}
+
+// startAmidFaults spares the machines that know better than some other, since the promises hold only if those are heard in time.
+func (r *restorer) startAmidFaults() {
+	awaited := r.othersThan(nil)
+	for _, by := range r.machines {
+		if by.disk.view != nil {
+			view := new(topology.View).Apply(by.disk.view)
+			awaited = slices.DeleteFunc(awaited, func(m *machine) bool { return m.knowsBetter(view) })
+		}
+	}
+	faults := r.faults
+	if len(awaited) < len(r.machines) {
+		r.heal()
+		r.healed = false
+		faults = []action{{"crash", func() {
+			if len(awaited) > 0 {
+				oneOf(r.schedule, awaited...).keepDown(r.upTo(longest), r.chance(50))
+			}
+		}}}
+	}
+	for _, m := range awaited {
+		if m.process == nil && r.chance(30) {
+			m.keepDown(oneOf(r.schedule, r.upTo(longest), longest), true)
+		}
+	}
+	for _, m := range r.machines {
+		m.boot()
+	}
+	r.sleep(r.upTo(3 * time.Second))
+	r.play(faults, 3)
+}
+
+// mend brings back a machine that the others have gone on without.
+func (r *restorer) mend() {
+	if r.gaveUp || r.foundedAnew {
 		r.abandoned, r.backups = append(r.abandoned, r.backups...), nil
 	}
-	if m := r.damaged; m != nil && m.held == 0 { // A process that has started beside a gap speaks of it for as long as it runs.
-		m.crash(false)
-		m.boot()
-		r.recovers()
-	}
-	r.gaveUp, r.damaged, r.accepted, r.rebooted = false, nil, nil, nil
-	if dark := r.suspect; dark.held > 0 && r.err == nil && !r.emptied {
+	dark := r.dark
+	r.gaveUp, r.damaged, r.dark, r.accepted, r.rebooted = false, nil, nil, nil, nil
+	if dark != nil && !r.over() {
 		r.say("%s returns", dark)
-		dark.held--
+		for _, m := range dark {
+			m.held--
+		}
 		r.startClient()
-		r.bringBack(dark)
+		r.bringBack(dark...)
 	}
 }
+
+func (r *restorer) over() bool { return r.err != nil || r.emptied }
 
 // switchOff waits for the last frames of some machines to arrive. A restore takes longer than that, and one of them may have a removed replica deleted.
 func (r *restorer) switchOff(machines map[*machine]*disk) {
@@ -288,31 +358,35 @@ func (r *restorer) switchOff(machines map[*machine]*disk) {
 	r.sleep(time.Second / 4)
 }
 
-func (r *restorer) someoneIsNotAwaited() bool {
-	return slices.ContainsFunc(r.machines, func(by *machine) bool {
-		view := new(topology.View).Apply(by.disk.view)
-		return slices.ContainsFunc(r.machines, func(m *machine) bool { return !isAwaited(view, m.disk.node) })
-	})
-}
-
-// damageSuspect excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
-func (r *restorer) damageSuspect() {
-	m := r.suspect
-	r.damaged = m
+// damage excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
+func (r *restorer) damage(m *machine) {
+	r.suspect, r.damaged, r.gapped[m.disk.store] = m, m, true
 	m.crash(r.chance(50))
 	m.disk.used = map[api.ReplicaID]bool{}
+	r.rebooted = append(r.rebooted, m.disk.node) // A marker may not vouch for what is left.
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
-	harm.do()
+	// A frame that is lost from the very end of a log passes for a torn write.
+	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
+		r.acceptLoss(&wire.Lost{})
+	}
 }
 
-// darkenSuspect keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.
-func (r *restorer) darkenSuspect() {
-	m := r.suspect
+// empty gives a machine a new disk. The operator gives the old one up if need be.
+func (r *restorer) empty(m *machine) {
+	r.say("%s is emptied", m)
+	m.crash(true)
+	r.acceptLoss(&wire.Lost{Nodes: []api.NodeID{m.disk.node}})
+	m.replaceDisk()
+}
+
+// darken keeps a machine off until the others have gone on. If they do not wait for it, that is the case which the promises leave out.
+func (r *restorer) darken(m *machine) {
+	r.dark = append(r.dark, m)
 	m.crash(r.chance(50))
 	m.held++
 	lost := &wire.Lost{Nodes: []api.NodeID{m.disk.node}}
-	if isAwaited(r.survey(lost).view, m.disk.node) {
+	if !m.knowsBetter(r.survey(lost).view) {
 		r.say("%s is dark", m)
 	} else {
 		r.say("%s is dark, and not awaited", m)
@@ -321,35 +395,93 @@ func (r *restorer) darkenSuspect() {
 	}
 }
 
-// bringBack starts a machine whose disk may be of a history that the others have left.
-func (r *restorer) bringBack(m *machine) {
-	m.astray, m.replaying = new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History()), true
-	faults := r.faults
-	if m.astray { // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
+// bringBack starts machines whose disks may be of a history that the others have left. They must keep the writes that only they have.
+func (r *restorer) bringBack(machines ...*machine) {
+	faults, had := r.faults, map[*machine][]storedCopy{}
+	astray := slices.ContainsFunc(machines, r.hasForked) // One may take another's view.
+	if astray {                                          // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
 		faults = faults[:len(faults)-2]
 	}
-	m.boot()
+	for _, m := range machines {
+		m.astray, m.replaying = astray, true
+		had[m] = r.copiesOn(m.image())
+		m.boot()
+	}
 	r.play(faults, 2)
 	r.sleep(5 * time.Second)
 	r.recovers()
-	m.replaying = false
+	for _, m := range machines {
+		if m.replaying = false; !r.over() && m.held == 0 {
+			r.checkShelved(m, had[m])
+		}
+	}
+	r.mend()
 }
 
-func (r *restorer) returnAbandonedBackup() {
+func (r *restorer) hasForked(m *machine) bool {
+	return m.disk.view != nil && new(topology.View).Apply(m.disk.view).History().Diverged(r.view.History())
+}
+
+// mayHaveAllies reports whether a machine that has forked cannot tell that it is on the lesser side, since it counts the silent for its own.
+func (r *restorer) mayHaveAllies(m *machine) bool {
+	if m.process == nil || !r.hasForked(m) {
+		return false
+	}
+	ours, theirs := m.process.host.View().Holders(), 0
+	ours[m.disk.node] = true
+	for _, p := range r.processes() {
+		if !r.hasForked(p.machine) {
+			delete(ours, p.node)
+			if r.view.Holders()[p.node] {
+				theirs++
+			}
+		}
+	}
+	return theirs <= len(ours) || !slices.ContainsFunc(r.reports(), func(report *wire.Report) bool { return report.Shard == api.CatalogShard && report.Term != 0 })
+}
+
+func (r *restorer) checkShelved(m *machine, had []storedCopy) {
+	has := r.copiesOn(m.image())
+	for _, c := range had {
+		t := r.truths[c.Shard]
+		keeps := func(now storedCopy) bool { return now.Shard == c.Shard && t.descends(now.reach, c.reach) }
+		written := slices.Contains([]string{users, orders}, r.view.Table(r.view.Shard(c.Shard).GetTable()).GetName())
+		if c.Kind == api.Shard_BASE && written && c.node == m.disk.node && !t.has(c.reach) && !slices.ContainsFunc(has, keeps) {
+			r.fail("%s has deleted replica %d of shard %d, which had commands that the shard has gone on without", m, c.replica, c.Shard)
+		}
+	}
+}
+
+// returnAbandonedBackups gives fewer than half of the machines backups from after those that the cluster has gone on from. Another's disk may be damaged.
+func (r *restorer) returnAbandonedBackups() {
 	if len(r.abandoned) == 0 {
 		return
 	}
-	round, m := r.rand.IntN(len(r.abandoned)), oneOf(r.schedule, r.machines...)
-	backup := r.abandoned[round][m]
 	r.startClient()
-	r.play(r.changes, 2)
-	if !r.calmDown() || backup == nil || backup.store != m.disk.store {
+	if r.play(r.changes, 2); !r.calmDown() {
 		return
 	}
-	r.say("%s gets abandoned backup %d", m, round)
-	m.crash(true)
-	m.disk = r.copyOf(backup)
-	r.bringBack(m)
+	var machines []*machine
+	chosen, others := map[*machine]*disk{}, r.othersThan(nil)
+	for _, m := range others[:between(r.schedule, 1, (len(r.view.Holders())-1)/2)] {
+		round := r.rand.IntN(len(r.abandoned))
+		if backup := r.abandoned[round][m]; backup != nil && backup.store == m.disk.store {
+			r.say("%s gets abandoned backup %d", m, round)
+			chosen[m], machines = r.copyOf(backup), append(machines, m)
+		}
+	}
+	if len(chosen) == 0 {
+		return
+	}
+	r.switchOff(chosen)
+	for _, m := range machines {
+		m.astray = true
+	}
+	if r.putBack(chosen); r.chance(25) {
+		r.damage(others[len(others)-1])
+		r.damaged.boot()
+	}
+	r.bringBack(machines...)
 }
 
 // recovers demands a whole cluster, unless every copy of some shard is gone.
@@ -360,7 +492,7 @@ func (r *restorer) recovers() {
 	if r.settle("after the restore") && r.await("the clients to finish", func() bool { return r.running == 0 }) {
 		r.sleep(healthyLag)
 		r.rest()
-		r.compareReplicas(func(*truth) bool { return true })
+		r.compareReplicas(func(*truth) bool { return r.dark == nil }) // Two nodes cannot finish a move, and a check waits long for a learner that has yet to be made.
 		r.verifyIndexes()
 	}
 }
@@ -373,36 +505,60 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			r.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: n.Name}}, nil)
 		}
 	}
-	lost, stop := &wire.Lost{}, false
-	for _, report := range reports {
-		if report.Empty && r.now > r.healedAt+3*patience && !r.survey(&wire.Lost{}).held[report.Shard] {
-			r.emptied = true
+	if slices.ContainsFunc(r.machines, r.hasForked) {
+		for _, m := range r.machines {
+			if r.mayHaveAllies(m) {
+				r.say("%s is set aside by hand", m)
+				r.splitting = true
+				m.process.expel()
+			}
+		}
+		if slices.ContainsFunc(r.processes(), func(p *process) bool { return r.hasForked(p.machine) }) {
+			return "the fork does not end", false
+		}
+	}
+	if r.now > r.healedAt+3*patience {
+		left := r.survey(&wire.Lost{})
+		if r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool { return s.Kind == api.Shard_BASE && !left.held[s.Id] }); r.emptied {
 			return "", true
 		}
+	}
+	var stop *machine
+	lost := &wire.Lost{}
+	for _, report := range reports {
 		excused := func() bool {
 			return r.mostMayBeOld(report.Shard) || !report.InDoubt && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
-			case p != nil && p.machine != r.damaged:
+			case p != nil && !r.gapped[p.machine.disk.store]:
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node), false
 			case p == nil:
 				lost.Nodes = append(lost.Nodes, node)
 			default:
-				stop = true
+				stop = p.machine
 			}
 		}
 		if report.WaitingDamaged != 0 && excused() {
 			lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
 		}
 	}
+	for _, s := range r.view.Shards() {
+		silent := slices.DeleteFunc(slices.Clone(s.Members), func(m *api.Member) bool { return m.GivenUp || r.runs(m) })
+		for _, m := range silent {
+			if 2*len(silent) >= len(s.Members)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
+				lost.Nodes = append(lost.Nodes, m.Node)
+			}
+		}
+	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
-	case stop && r.now > r.healedAt+3*patience:
-		r.say("%s is stopped", r.damaged)
-		r.damaged.crash(false)
-		r.damaged.held++
+	case stop != nil && r.now > r.healedAt+3*patience:
+		r.dark = append(r.dark, stop)
+		r.say("%s is stopped", stop)
+		stop.crash(false)
+		stop.held++
 	case len(lost.Nodes)+len(lost.Replicas) > 0:
 		if !lost.EqualVT(r.accepted) {
 			r.say("give up %v", lost)

@@ -85,3 +85,16 @@ func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
 		}
 	}
 }
+
+// Each side of a partition has given the other up. Neither merges the other's vector, so their exchange would never end.
+func TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.rejoin.GiveUp(2, 1)
+	for from, want := range map[api.ReplicaID]int{2: 0, 3: 1} {
+		r.node.sent = nil
+		r.receiveVector(api.NodeID(from), &wire.CrashVector{From: from, To: r.id, Lineage: &wire.Lineage{Harmless: true}}, 0)
+		if len(r.node.sent) != want {
+			t.Errorf("replica %d got %d answers", from, len(r.node.sent))
+		}
+	}
+}

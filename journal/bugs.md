@@ -51,7 +51,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A candidate whose disk was slow was elected by the others' votes before its own term was synced. After a restart that its marker vouched for, it could win that term again and log other entries under the same numbers. | The wait for that sync went out with the old restart rule, whose gate had been its only known reason. It takes a slow disk, an election and a crash within one sync. | A candidate syncs its term before it asks for votes. | `TestNobodyLeadsATermThatItsDiskCouldForget`; `model/restart.pml` |
 | A node answered a recovering replica in the place of a learner that it had yet to make. That fenced nobody, so the replica's twin could promote the learner and commit with it alone, and the answer still counted. | No model had that answer, and it needs a twin, a move and a late answer together. | Such an answer is invited only for a replica that has been a voter. | `node-does-not-answer-for-a-learner-yet-to-be-made`; `model/moves.pml` |
 | A new voter that had just restarted, and had yet to apply its promotion again, answered as a learner: without its log. | It needs megabytes to replay, and the simulation's logs are small. | A learner answers only once it has applied all that is committed. | `model/moves.pml` alone |
-| Two replicas that had each been told to give the other up would answer each other's crash vectors without end. | Found by reading. No test gives up both sides of a partition. | A vector from a replica that was given up gets no answer. | Nothing yet |
+| Two replicas that had each been told to give the other up would answer each other's crash vectors without end. | Found by reading. No test gives up both sides of a partition. | A vector from a replica that was given up gets no answer. | `TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer` |
 | A node hung before it held any replica, and a copy of its disk was given some. It woke, made the same replicas empty, and voted: acknowledged records were denied. | Every node that we cloned already held replicas, by which it was fenced at once. | A new replica skips recovery only in the [incarnation that it was assigned to](restart-rule.md#a-second-attack). | `TestOfTwoTwinsOnlyOneKeepsANewReplica`; `cloneNewcomer` in the simulation, where seed 1004 caught the planted `first-run-trusts-itself` |
 | A process was down while a table was made, and restarted when a partner had died. Its new replicas waited for that partner, though no machine had rebooted. | The simulation's operator gave up a lost store as soon as anything waited for it. | The same. That operator now acts only if another machine has rebooted, or has a damaged log. | `TestAProcessThatMissedATableServesItWithOnePartner`; the simulation |
 | A restored backup that included `/dev/shm` brought the marker back with the old log. Reads were stale, and writes were lost. | We took "in memory" for "in no backup". But the marker is a file. | It holds its file's change time, which no copy keeps. | `TestAMarkerThatWasRestoredSaysNothing` |

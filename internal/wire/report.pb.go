@@ -63,9 +63,11 @@ type Report struct {
 	// With `removed`: the version of the shard by which the log has done that.
 	RemovedBy uint64 `protobuf:"varint,26,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// With `in_doubt`, for the catalog: the nodes whose answers it goes by.
-	Answered      []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Answered []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	// The version of the plan that the leader's log has followed, if the leader's view is older.
+	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -236,6 +238,13 @@ func (x *Report) GetAnswered() []api.NodeID {
 		return x.Answered
 	}
 	return nil
+}
+
+func (x *Report) GetFollowedVersion() uint64 {
+	if x != nil {
+		return x.FollowedVersion
+	}
+	return 0
 }
 
 type BaseReport struct {
@@ -514,7 +523,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc8\x06\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xf3\x06\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -542,7 +551,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
 	"removed_by\x18\x1a \x01(\x04R\tremovedBy\x12&\n" +
 	"\banswered\x18\x1b \x03(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\bansweredB\a\n" +
+	"\xca\xf3\x18\x06NodeIDR\banswered\x12)\n" +
+	"\x10followed_version\x18< \x01(\x04R\x0ffollowedVersionB\a\n" +
 	"\x05_load\"\x99\x02\n" +
 	"\n" +
 	"BaseReport\x12#\n" +

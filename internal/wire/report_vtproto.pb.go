@@ -37,6 +37,7 @@ func (m *Report) CloneVT() *Report {
 	r.Demoted = m.Demoted
 	r.Empty = m.Empty
 	r.RemovedBy = m.RemovedBy
+	r.FollowedVersion = m.FollowedVersion
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -326,6 +327,9 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
+	if this.FollowedVersion != that.FollowedVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -562,6 +566,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.CopiedTooSlowly) > 0 {
 		var pksize2 int
@@ -1233,6 +1244,9 @@ func (m *Report) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FollowedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2233,6 +2247,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopiedTooSlowly", wireType)
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedVersion", wireType)
+			}
+			m.FollowedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -63,3 +63,30 @@ func TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp(t *testing.T) {
 		w.settle("beside the later backup")
 	}
 }
+
+// The lost branch has had three eras, and only one replica's log shows that: its backup was made before its node had saved the view.
+func TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 5)
+	var keeper *machine
+	for _, m := range w.holders(w.view.TableNamed(orders).Ranges[0].Shard) {
+		if !slices.Contains(w.holders(api.CatalogShard), m) {
+			keeper = m
+		}
+	}
+	backups := w.copyDisks(w.machines)
+	for range 3 {
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.rest()
+	}
+	view := backups[keeper].view
+	backups[keeper] = keeper.copyDisk()
+	backups[keeper].view = view
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.rest()
+	w.addIndex()
+	w.settle("with a new index")
+}

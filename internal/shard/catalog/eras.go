@@ -52,12 +52,24 @@ func (l *leader) tendEra() {
 	}
 }
 
+// outrunLostVersions begins an era beyond a version that only a lost branch can have given out. That branch may have had eras of its own, and so have got
+// further than this one has jumped. The shard would heed no plan or definition meanwhile, and would seem to have logged every fence.
+func (l *leader) outrunLostVersions(reports []*wire.Report) {
+	for _, r := range reports {
+		if lost := max(r.FollowedVersion, r.GetBase().GetTableVersion()); lost > l.ahead.Version {
+			l.beginEraBeyond(l.ahead, lost)
+		}
+	}
+}
+
 func (l *leader) gaveUp() bool { return shard.Era(l.term.Number()) > shard.Era(l.ahead.Version) }
 
-// beginEra logs a whole catalog as the first of a new era. The jumps are random, so that two restores of the same backups share no number.
-func (l *leader) beginEra(from *topology.View) {
+func (l *leader) beginEra(from *topology.View) { l.beginEraBeyond(from, 0) }
+
+// beginEraBeyond logs a whole catalog as the first of a new era. The jumps are random, so that two restores of the same backups share no number.
+func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 	random, history := l.term.Rand(), from.History()
-	first := max(from.Version, l.ahead.Version, uint64(shard.FirstTermOfEra(shard.Era(l.term.Number())))) + uint64(jump(random))
+	first := max(from.Version, l.ahead.Version, version, uint64(shard.FirstTermOfEra(shard.Era(l.term.Number())))) + uint64(jump(random))
 	era := &api.Era{Id: random.Uint64() | 1, Parent: history.Era(), After: from.Version, First: first}
 	if l.gaveUp() {
 		era.GivenUpBy = l.term.GivenUpBy()

@@ -20,6 +20,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		if fresh && heartbeat.WantsEra && !slices.ContainsFunc(l.ahead.History().Eras, func(e *api.Era) bool { return e.First > heartbeat.Version }) {
 			l.beginEra(l.ahead)
 		}
+		l.outrunLostVersions(heartbeat.Reports)
 		if fresh && heartbeat.Moved != nil {
 			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
 		}

@@ -90,3 +90,36 @@ func TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch(t *testing.T) {
 	w.addIndex()
 	w.settle("with a new index")
 }
+
+// A voter that has since been dropped has the latest backup. Two of the three members are given up, and it is not.
+func TestAGiveUpSparesADroppedVoterThatStillHasItsCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w, load := worldWithTables(t, seed, 4)
+		id, last, followers := w.baseShardWith()
+		backups, dropped := w.copyDisks([]*machine{last}), followers[0]
+		load.startClients()
+		w.sleep(2 * time.Second)
+		load.stopped = true
+		backups[dropped] = dropped.copyDisk()
+		w.drain(dropped, time.Hour)
+		w.await("the move", func() bool { return !w.view.Holders()[dropped.disk.node] })
+		w.rest()
+		lost := &wire.Lost{}
+		for _, m := range w.view.Shard(id).Members {
+			if m.Node != last.disk.node {
+				lost.Replicas = append(lost.Replicas, m.Replica)
+			}
+		}
+		last.parted, dropped.parted = id, id
+		w.putBack(backups)
+		w.acceptLoss(lost)
+		w.truths[id].forked = true
+		w.bootAll(backups)
+		w.declareLost(lost)
+		w.await("the give-up", func() bool { return !w.givingUp })
+		w.sleep(2 * time.Second)
+		last.parted, dropped.parted = 0, 0
+		w.serves("after the give-up")
+	}
+}

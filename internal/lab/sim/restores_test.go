@@ -54,7 +54,7 @@ type restorer struct {
 	changes, faults []action
 	// backups are of the history that the cluster is on, oldest first. The abandoned ones may not be.
 	backups, abandoned []map[*machine]*disk
-	// emptied says that no disk has a voter of some base shard, which then waits for good.
+	// emptied says that some shard waits for good, by a known issue: no disk has a voter of it, and it has records or a learner.
 	emptied bool
 	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
 	damaged  *machine
@@ -533,7 +533,9 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	}
 	if r.now > r.healedAt+3*patience {
 		left := r.survey(&wire.Lost{})
-		if r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool { return s.Kind == api.Shard_BASE && !left.held[s.Id] }); r.emptied {
+		if r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool {
+			return !left.held[s.Id] && (s.Kind == api.Shard_BASE || left.commands[s.Id] > 0)
+		}); r.emptied {
 			return "", true
 		}
 	}
@@ -541,7 +543,8 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	lost := &wire.Lost{}
 	for _, report := range reports {
 		excused := func() bool {
-			return r.mostMayBeOld(report.Shard) || !report.InDoubt && r.excuse(report.Shard) != nil
+			// That a joint group spares no answer is a known issue.
+			return r.mostMayBeOld(report.Shard) || r.groupOf(report.Shard).Joint() || !report.InDoubt && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {

@@ -177,29 +177,6 @@ func (s *State) Deleted(f Facts) []*api.Member {
 	})
 }
 
-// LostBy returns the members that a plan gives up. If that leaves no majority, a survivor that has missed a move may never learn
-// that one of its voters was removed, and would ask for its vote for ever. So the voters that the plan has dropped go too.
-func (s *State) LostBy(plan *api.Shard, group *wire.Group) (lost []*api.Member) {
-	established := 0
-	for _, m := range plan.GetMembers() {
-		if m.GivenUp {
-			lost = append(lost, m)
-		}
-		if m.GivenUp || !slices.Contains(plan.Joining, m.Replica) {
-			established++
-		}
-	}
-	if len(lost) == 0 || 2*len(lost) < established || !contains(plan.Members, s.self) {
-		return lost
-	}
-	for _, v := range group.Voters {
-		if dropped(plan, v, group.PlacementVersion) {
-			lost = append(lost, v)
-		}
-	}
-	return lost
-}
-
 // mustFetch reports whether a replica that is no voter may alone have committed entries. One that has just been removed voted
 // until then, so one old disk is enough for that. With a learner it takes a majority of old copies, or half of the voters given up.
 func (s *State) mustFetch(a *wire.RejoinAnswer, f Facts) bool {

@@ -15,5 +15,5 @@ Two siblings crowded a zone as well. Of two voters that were leaving, the wrong 
 `model/moves.pml` now has a joint group. It loses a write if the old voters are not counted, or if an answer is spared.
 
 **The cost.** Two fields in a group, in format 3. While the group is joint, a replica that reboots needs every other's answer, where four voters could spare one.
-Only the two that stay need each other, so that wait is needless beside a dead mover, for the moment in which a leaving leader hands over (`TestAVoterRebootsBesideADeadMoverOfAJointGroup`, expected to fail; the simulation does not excuse it).
+Only the two that stay need each other, so that wait is needless beside a dead mover, while a leaving leader hands over or a voter lags (`TestAVoterRebootsBesideADeadMoverOfAJointGroup`, expected to fail). One schedule in some thousands meets it, and counts it as `NeedlessInJoint`.
 A rule that spares that answer held in three scopes of the model. It was left out, since three voters wait in the same case. A move that is called off in that moment costs an election. The library's check of proposed changes is off, since it knows only its own way out.

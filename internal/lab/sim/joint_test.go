@@ -78,7 +78,7 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 }
 
 // The leader is the one that leaves, so the group stays joint while it hands over. The newcomer dies just then, and a voter that stays reboots.
-// Those two are no majority of a joint group, so the operator has no excuse for the wait.
+// Those two are no majority of a joint group, so the wait is needless.
 func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
@@ -91,8 +91,8 @@ func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	if w.sleep(5 * time.Second); slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }) {
 		waits = errors.New("the shard waits for the newcomer")
 	}
-	if w.excuse(id) != nil {
-		t.Error("the operator excuses that")
+	if waits != nil && w.excuse(id) != &w.stats.GiveUps.NeedlessInJoint {
+		t.Error("the operator takes that wait for a right one")
 	}
 	xfail.Known(t, "a joint group spares no answer, where it could spare one", waits)
 }

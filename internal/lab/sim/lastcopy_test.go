@@ -123,3 +123,27 @@ func TestAGiveUpSparesADroppedVoterThatStillHasItsCopy(t *testing.T) {
 		w.serves("after the give-up")
 	}
 }
+
+// The third replica has a restart that the two backups lack, and has been given up. The shard can go on only from the backups.
+func TestAReplicaThatWasGivenUpCondemnsNobody(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, third, followers := w.baseShardWith()
+		backups := w.copyDisks(followers)
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.rest()
+		view := third.disk.view
+		w.giveUpReplicas(id, func(m *machine) bool { return m == third })
+		w.await("the third to hear of it", func() bool { return third.disk.view.Version > view.Version })
+		w.putBack(backups)
+		for _, m := range followers { // They have the era, and not the give-up.
+			m.disk.view = view
+		}
+		w.bootAll(backups)
+		w.sleep(5 * time.Second)
+		w.settle("after the restore")
+	}
+}

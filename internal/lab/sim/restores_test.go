@@ -543,8 +543,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	lost := &wire.Lost{}
 	for _, report := range reports {
 		excused := func() bool {
-			// That a joint group spares no answer is a known issue.
-			return r.mostMayBeOld(report.Shard) || r.groupOf(report.Shard).Joint() || !report.InDoubt && r.excuse(report.Shard) != nil
+			return r.mostMayBeOld(report.Shard) || !report.InDoubt && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {

@@ -13,6 +13,7 @@ On real processes under eight writers, 191 of 200 gets and logins were answered 
 
 An index shard at a standstill answers too (`query/standstill.go`). It fetches nothing, so it checks every row at its base shard, its `lag_ms` is null, and a token beyond its stored checkpoint gets `not_current`.
 It denies a login unless an undecided claim or change bears on that value. `TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead`, the four scenarios of `scenarios/standstill_test.go` and two more planted bugs hold that.
+It has no model of its own. A changed copy of the code held index shards' first commits up by as much as 0.9 s, and began standstills at once. In 300 schedules those took 11,018 queries, and no check failed.
 
 `status` advised giving the dead node up, since the full replica named it as the holder of its target. That ended the reads, and mended nothing. A replica that is catching up from a leader now names nobody,
 and `status` names the real cause (`TestStatusAdvisesNoGiveUpThatWouldNotEndAStandstill`). An operator's last way out is to give up both nodes (`TestAStandstillEndsIfTheFullNodeIsGivenUpWithTheDeadOne`).
@@ -28,7 +29,11 @@ and `status` names the real cause (`TestStatusAdvisesNoGiveUpThatWouldNotEndASta
 | Refusing writes before the follower leaves the log | That was the first design, and made [one full disk worse than a dead node](full-disks.md). |
 
 An attack found that reads stopped again if the follower had died, and the leader had logged a learner or a check that could not commit. Neither changes a majority, so a standstill now reads beside them
-(`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`). Reads still stop if the full node restarts, or either machine reboots.
+(`TestAStandstillReadsBesideALearnerAndACheckThatCannotCommit`).
+
+They also stopped if the full node's process restarted, since a damaged replica recovered afresh at every start, and asked the dead node. A current disk now keeps the target that it has stored, if the voters that do not answer are down
+(`TestAStandstillOutlastsRestartsOfTheFullNode`, and `TestAReplicaThatRestartsWhileCatchingUpKeepsItsTarget` with a planted bug).
+It asks afresh if a voter is given up (`TestATargetThatWasKeptDoesNotOutlastItsHolder`), or if all have answered and none reaches that target. `model/restart.pml` has the rule under `-DRESUMES`, and found the stall that the second case ends. That costs a field in format 3.
 
 After a reboot of either survivor the wait is right. If the leader's machine has rebooted, its disk may be an old copy, and only the dead node has the later writes. If the full one has, it may have forgotten a vote by which the dead node led a later term, or entries that the two committed.
 Elsewhere a demotion ends that wait, but a standstill cannot commit one. `TestReadsAtAStandstillOutlastAReboot` is an expected failure.

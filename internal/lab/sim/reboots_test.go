@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -71,6 +72,32 @@ func (w *world) serves(when string) {
 			return !slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 })
 		})
 	})
+	w.allCommit(settleTimeout, when)
+}
+
+// allCommit has every shard log a check of its replicas, since a leader that has lost its majority reports like any other.
+func (w *world) allCommit(within time.Duration, when string) {
+	c, had := w.newClient("prover"), map[api.ShardID]int{}
+	c.timeout = time.Second
+	idle := func(s *api.Shard) bool {
+		return len(w.truths[s.Id].committed) == had[s.Id] && w.view.Shard(s.Id) != nil
+	}
+	shards, deadline := w.view.Shards(), w.now+within
+	var ask func(s *api.Shard)
+	ask = func(s *api.Shard) {
+		if idle(s) && w.now < deadline {
+			c.call(s.Id, checkRequest(s.Id, nil), func(history.Call, *wire.Reply, error) { w.after(pollInterval, func() { ask(s) }) })
+		}
+	}
+	for _, s := range shards {
+		if w.err == nil {
+			had[s.Id] = len(w.truths[s.Id].committed)
+			ask(s)
+		}
+	}
+	if w.err == nil && !w.wait(within, func() bool { return !slices.ContainsFunc(shards, idle) }) && w.err == nil {
+		w.fail("shard %d commits nothing %s", shards[slices.IndexFunc(shards, idle)].Id, when)
+	}
 }
 
 // The second reboots while the first has its target, and has yet to catch up.
@@ -455,5 +482,43 @@ func TestAStaleReplicaKeepsWhatItGivesUp(t *testing.T) {
 		if w.rest(); !m.hasShelved(id) {
 			w.fail("%s has deleted writes that the shard has gone on without", m)
 		}
+	}
+}
+
+// The last copy is the one that was leaving, and has logged its own removal. It commits that alone, and is then no voter.
+// In half of the runs its process dies just then.
+func TestALastCopyThatHasLoggedItsOwnRemovalServes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, leader, followers := w.baseShardWith()
+		last := followers[0]
+		w.atStepOfMove(id, last, 3, func(to *machine) { followers[1].parted, to.parted = id, id })
+		w.await("the removal to be logged", func() bool {
+			_, _, pending := last.process.stored(id)
+			return slices.ContainsFunc(pending, takesVote)
+		})
+		leader.parted = id
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].forked = true
+		crashes := seed >= 3
+		if crashes { // The commit of its removal is then synced with the next entry.
+			w.syncOnlyEvery(300*time.Millisecond, []*machine{last})
+		}
+		w.onChange = func(shard api.ShardID, _ *machine, change *wire.GroupChange) {
+			if crashes && shard == id && kindOf(change) == membership.Promote {
+				crashes = false
+				w.after(0, func() {
+					last.crash(false)
+					last.boot()
+				})
+			}
+		}
+		w.giveUpReplicas(id, func(m *machine) bool { return m != last })
+		w.sleep(2 * time.Second)
+		for _, m := range w.machines {
+			m.parted = 0
+		}
+		w.settle("after the give-up")
 	}
 }

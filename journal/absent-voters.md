@@ -49,7 +49,7 @@ That shows only that there is no large cost. All figures are in ms.
   and just before it hears of its promotion. That did no harm from three voters to four, where another voter has the entry too. From two to three it loses a write, and a cluster that grew from one founder had that hole already.
 - *A logged promotion counts.* The third replica may never hear that it was committed.
 
-The simulation catches the last of those, and a leader that never demotes. The first two need a coincidence of a few milliseconds, and are held by the model alone.
+The simulation catches the last of those, and a leader that never demotes. The first two need a coincidence of a few milliseconds, and are held by the model, by `TestADemotionIsSealed` and by `TestAReplicaIsSentNothingWhileItsVoteIsBeingChanged`.
 It holds with five entries and one campaign (5.2 million states), and with four and two (3.6 million). It has three voters, one leader that logs, and no crash besides the twin.
 
 **And we were wrong once more.** At first two survivors that rebooted together believed each other, and did without the demoted third. One schedule of 2,500 (seed 10557) then revived a group that had long been replaced:

@@ -12,7 +12,7 @@ These were made by someone who wrote none of the fixes: bugs 4, 5, 7, 41 to 43, 
 | A scan and a verification stepped over any number of bug 41's hidden rows on the lane, and a backfill did so in one slice. | `TestAScanStepsOverOnlySoManyHiddenRowsAtATime` |
 | [When no checksums agreed](bug-no-checksums-agree.md), the leader served on, and its copy outvoted the good replica. | `sim/dispute_test.go` |
 
-All are fixed. A replica in dispute is no longer discarded on a full disk either, which has no test.
+All are fixed. A replica in dispute is no longer discarded on a full disk either (`TestNoStateIsDiscardedInADispute`).
 
 ## What held in the simulation
 

@@ -15,6 +15,6 @@ That rule is gone. A replica stores the crash vector under which it last logged 
 A log that is in doubt may have lost that vector too, and exchanges entries only with a disk that is current.
 
 **The tests.** `TestAHoleThatSwallowedTheRestartIsNotMendedFromAnAbandonedDisk` and `TestAnAbandonedLogDoesNotMakeUpForAHoleThatSwallowedTheRestart`, each with a planted bug; `TestWhichDisksMayMendEachOther`, `TestARestartThatNamesAnotherCopyIsNoticed`,
-`TestADamagedLogIsNotMendedFromAnAbandonedHistory` and `TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind`. The models have no damaged disks.
+`TestADamagedLogIsNotMendedFromAnAbandonedHistory` and `TestTwoRebootedLogsMendEachOtherBesideAReplicaThatIsBehind`. `model/mend.pml` checks who may lend and borrow.
 
 **The cost.** A second vector in each replica's meta, and two fields of a message, in format 3. A backup from before its machine's last reboot mends nothing, so if no other log has the entries the shard waits for an operator.

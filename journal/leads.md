@@ -86,5 +86,5 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | The test of a slow rebuild held by its seed. | [Fixed](bug-53-slow-rebuilds.md). |
 | A scene of `TestRaces` took 167 s. | [Fixed](bug-slow-scene-of-testraces.md). |
 | The other changes of tests since 7519856 | No bug: they were found as strict, or concern no promise. |
-| Some rules have no test. | The one [of leases](leader-leases.md) on which safety rests has one now. **Open,** with no failure known: two that cost only time, and [two of demotion](absent-voters.md), which only a model holds. |
+| Some rules have no test. | Those [of leases](leader-leases.md) and [of demotion](absent-voters.md) have tests now. |
 | The documents named tests that were gone. | Fixed, and held by `TestEveryTestThatADocumentNamesExists`. |

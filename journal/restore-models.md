@@ -38,8 +38,23 @@ lose their binding once an era is committed, and before their views have it. The
 
 `canvass.pml` has five nodes: 132,862 states with one election, and 1,960,301 with two and a queue behind the fence.
 
+## Backups of uneven age, and holes
+
+`backups.pml` sets each node back to any moment of up to three moves, and demands that whoever can be elected has all that any disk had. It broke the rule as it was coded in four ways, and each is a rule of the model now.
+
+| Rule | What happened without it | Also shown by |
+|---|---|---|
+| `DOUBT_WHEN_EMPTY` | Empty members heard only each other, passed for current, and elected the first old copy to start. | `TestEmptyMembersDoNotVouchForAnOldVoter` |
+| `HEARD_LEARNERS`, `OUTDOING` | The latest backup was of a learner that had applied its own removal. Nobody fetched from it, and it deleted itself. | `TestTheBackupOfALearnerThatKnowsOfItsRemovalIsFetchedFrom` |
+| `REACHING_NEWEST_GROUP` | Old voters heard of a later group from a log that was not in their target, and elected each other. | A scenario. In the simulation they deleted themselves first. |
+| `DOUBT_FOR_LEARNERS` | A learner went on while a node was down, and its target then lifted the voters' doubt. It takes five nodes. | A scenario |
+
+It holds with four nodes and three moves (up to 0.9 million states), and with five and two (1.1 million), also where a move is called off. `mend.pml` holds with four reboots, each on either of a machine's two disks (2.6 million).
+
 ## Not modelled
 
+- `backups.pml`: more than one history; terms; lost answers; demotions; an operator's give-ups; five replicas; a shard that begins anew.
+- `mend.pml`: a log of more than one entry, and so a hole that another log only makes up for.
 - `changes.pml`: a second leader's log, so also the way in which `lend.go` finds where two logs part; five replicas; two changes of different replicas; a catalog that drops a member;
   damage; lineages; `Deleted`; dropping the answer of a spare voter that is down. No scope needs the fetch after half of the voters are given up.
 - `canvass.pml`: give-ups and the eras that they begin; a second restore; a node whose disk comes back later; more than one newcomer; whether the canvass ends.

@@ -55,7 +55,7 @@ byte plan, leaving;
 byte gone;             /* given up */
 byte best;
 
-hidden byte i, j, g, heard, answered, newest, furthest, doubtful, unlisted, promoted, removing, asked, lender, reach, backers, lost;
+hidden byte i, j, g, heard, answered, newest, furthest, doubtful, unlisted, promoted, asked, lender, reach, backers, lost;
 hidden byte inDoubt, handedTo, neverVoted, missing;
 
 #define self          n[me]
@@ -91,12 +91,11 @@ inline giveUp() {
 
 /* These are State.inDoubt and State.voters. The answers are those of the nodes in heard. */
 inline weigh() {
-  newest = self.log; answered = 0; promoted = 0; removing = 0; furthest = self.log; doubtful = gone;
+  newest = self.log; answered = 0; promoted = 0; furthest = self.log; doubtful = gone;
   for (i : 0 .. N - 1) { if :: in(i, heard) -> newest = max(newest, n[i].log); answered = answered | n[i].has :: else fi }
   for (i : 0 .. N - 1) {
     if
     :: in(i, heard) || i == me ->
-       removing = removing | at[n[i].log].removing;
        if :: n[i].has & at[newest].voters -> promoted = promoted | at[n[i].log].promoting; furthest = max(furthest, reported(i)) :: else fi
     :: else
     fi
@@ -109,7 +108,7 @@ inline weigh() {
     fi
   }
   unlisted = (at[newest].voters | promoted) & ~plan & ~self.has;
-  doubtful = doubtful | unlisted & ~removing;
+  doubtful = doubtful | unlisted & at[newest].voters;
   inDoubt = newest == 0 || majority(doubtful, newest, at[newest].voters);
 
   asked = (newest == 0 -> plan : (at[newest].voters | promoted | at[newest].removed) & plan);

@@ -169,7 +169,7 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 		case "last":
 			p.Last = position(value)
 		case "voters":
-			p.Group = &wire.Group{Voters: members(value), Index: version, PlacementVersion: version}
+			p.Group = &wire.Group{Voters: members(value), Learners: members(facts["learners"]), Index: version, PlacementVersion: version}
 			_, sealed := facts["sealed"]
 			p.Group.Unsealed = !sealed
 			if demoted := facts["demoted"]; demoted != "" {
@@ -195,13 +195,15 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 			for _, m := range members(value) {
 				p.Plan.Removals = append(p.Plan.Removals, &api.Removal{Replica: m.Replica, Node: m.Node, Version: version})
 			}
+		case "led":
+			p.Led = true
 		case "hearsay":
 			p.PlanIsHearsay = true
 		case "promoting":
 			p.start.Changes.Promoted = []*wire.GroupChange{{Member: members(value)[0], PlacementVersion: version}}
 		case "removing":
 			p.start.Changes.Removed = []api.ReplicaID{replica(value)}
-		case "version", "removed", "demoted", "sealed", "former", "leaving", "joint":
+		case "version", "removed", "demoted", "sealed", "former", "leaving", "joint", "learners":
 		default:
 			t.Fatalf("unknown fact %s", key)
 		}

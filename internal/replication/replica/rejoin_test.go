@@ -85,3 +85,15 @@ func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
 		}
 	}
 }
+
+// A later plan may list members that have the shard.
+func TestAShardBeginsAnewOnlyByTheLatestPlan(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		r := newRig(t, &api.Shard{Members: members(1)})
+		r.meta.Kind, r.set.standing.Confirmed = api.Shard_INDEX, confirmed
+		r.recoverAgain()
+		if r.foundAnew(); (r.meta.Founders != nil) != confirmed {
+			t.Errorf("its plan is confirmed: %t, and it has founded %v", confirmed, r.meta.Founders)
+		}
+	}
+}

@@ -244,6 +244,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	}
 	r := new(Lineage)
 	r.Harmless = m.Harmless
+	r.GivenUp = m.GivenUp
 	r.Informant = m.Informant.CloneVT()
 	if rhs := m.Restarts; rhs != nil {
 		tmpContainer := make([]*Restart, len(rhs))
@@ -1187,6 +1188,9 @@ func (this *Lineage) EqualVT(that *Lineage) bool {
 		}
 	}
 	if this.Harmless != that.Harmless {
+		return false
+	}
+	if this.GivenUp != that.GivenUp {
 		return false
 	}
 	if !this.Informant.EqualVT(that.Informant) {
@@ -2716,6 +2720,18 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.GivenUp {
+		i--
+		if m.GivenUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Harmless {
 		i--
@@ -4663,6 +4679,9 @@ func (m *Lineage) SizeVT() (n int) {
 	}
 	if m.Harmless {
 		n += 2
+	}
+	if m.GivenUp {
+		n += 3
 	}
 	if m.Informant != nil {
 		l = m.Informant.SizeVT()
@@ -6904,6 +6923,26 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Harmless = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivenUp = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Informant", wireType)

@@ -56,9 +56,10 @@ type restorer struct {
 	backups, abandoned []map[*machine]*disk
 	// emptied says that some shard waits for good, by a known issue: no disk has a voter of it, and it has records or a learner.
 	emptied bool
-	// damaged, unless nil, was damaged in the last restore, and accepted is what the operator has last given up since.
-	damaged  *machine
-	dark     []*machine
+	// damaged, unless nil, was damaged in the last restore, and the dark stay off until the others have recovered from that.
+	damaged *machine
+	dark    []*machine
+	// accepted is what the operator has last given up.
 	accepted *wire.Lost
 	healedAt time.Duration
 	// foundedAnew says that the last restore left no voter of some shard.
@@ -232,7 +233,7 @@ func (r *restorer) copyOf(backup *disk) *disk {
 	return (&machine{world: r.world, disk: backup}).image()
 }
 
-// restoreSome sets some machines back. Often another's disk is damaged too, or its machine stays dark.
+// restoreSome sets some machines back. Often another's disk is damaged or emptied too, or its machine stays dark.
 func (r *restorer) restoreSome(again bool) {
 	if !r.await("the catalog", func() bool {
 		return r.altering == 0 && !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.joining })
@@ -250,12 +251,12 @@ func (r *restorer) restoreSome(again bool) {
 	}
 	r.putBack(chosen)
 	switch r.suspect = oneOf(r.schedule, r.machines...); r.rand.IntN(8) {
-	case 2:
-		r.empty(r.suspect)
 	case 0:
 		r.damage(r.suspect)
 	case 1:
 		r.darken(r.suspect)
+	case 2:
+		r.empty(r.suspect)
 	}
 	left := r.survey(&wire.Lost{})
 	r.foundedAnew = slices.ContainsFunc(left.view.Shards(), func(s *api.Shard) bool { return !left.held[s.Id] })
@@ -334,7 +335,7 @@ func (r *restorer) startAmidFaults() {
 	r.play(faults, 3)
 }
 
-// mend brings back a machine that the others have gone on without.
+// mend brings back the machines that the others have gone on without.
 func (r *restorer) mend() {
 	if r.gaveUp || r.foundedAnew {
 		r.abandoned, r.backups = append(r.abandoned, r.backups...), nil
@@ -377,7 +378,7 @@ func (r *restorer) damage(m *machine) {
 	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
 		r.acceptLoss(&wire.Lost{})
 	}
-	// A node says nothing of a replica that it has lost, if the catalog had dropped that. This is a known issue.
+	// A node says nothing of a replica that it has lost, if the catalog had dropped that. Its copy is gone either way.
 	left := r.survey(&wire.Lost{})
 	for id, t := range r.truths {
 		if !slices.ContainsFunc(left.view.Shard(id).GetMembers(), func(member *api.Member) bool { return member.Node == m.disk.node }) {
@@ -413,8 +414,8 @@ func (r *restorer) darken(m *machine) {
 func (r *restorer) bringBack(machines ...*machine) {
 	faults, had := r.faults, map[*machine][]storedCopy{}
 	astray := slices.ContainsFunc(machines, r.hasForked) // One may take another's view.
-	if astray {                                          // A store that is set aside is a lost disk, and a reboot beside that needs an operator.
-		faults = faults[:len(faults)-2]
+	if astray {
+		faults = faults[:len(faults)-2] // A store that is set aside is a lost disk, and a crash beside that needs an operator.
 	}
 	for _, m := range machines {
 		m.astray, m.replaying = astray, true
@@ -511,34 +512,40 @@ func (r *restorer) recovers() {
 	}
 }
 
-// followStatus gives up the nodes for which shards wait, as `status` says to. It refuses unless each wait has two histories that look alike: those
-// of operator.go, or else most voters may be old copies, and a node that is silent or has lost its log may have had a later group.
+// followStatus does what `status` tells an operator to.
 func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeless bool) {
 	for _, n := range r.view.Nodes() { // A restore may have taken the end of a drain.
 		if r.altering == 0 && n.State == api.Node_DRAINING && r.processOf(n.Id) != nil {
 			r.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: n.Name}}, nil)
 		}
 	}
-	if slices.ContainsFunc(r.machines, r.hasForked) {
-		for _, m := range r.machines {
-			if r.mayHaveAllies(m) {
-				r.say("%s is set aside by hand", m)
-				r.splitting = true
-				m.process.expel()
-			}
-		}
-		if slices.ContainsFunc(r.processes(), func(p *process) bool { return r.hasForked(p.machine) }) {
-			return "the fork does not end", false
+	for _, m := range r.machines {
+		if r.mayHaveAllies(m) {
+			r.say("%s is set aside by hand", m)
+			r.splitting = true
+			m.process.expel()
 		}
 	}
-	if r.now > r.healedAt+3*patience {
+	if slices.ContainsFunc(r.processes(), func(p *process) bool { return r.hasForked(p.machine) }) {
+		return "the fork does not end", false
+	}
+	if r.hasWaitedLong() {
 		left := r.survey(&wire.Lost{})
-		if r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool {
+		r.emptied = slices.ContainsFunc(r.view.Shards(), func(s *api.Shard) bool {
 			return !left.held[s.Id] && (s.Kind == api.Shard_BASE || left.commands[s.Id] > 0)
-		}); r.emptied {
-			return "", true
-		}
+		})
 	}
+	if r.emptied {
+		return "", true
+	}
+	return r.giveUpAwaited(reports), false
+}
+
+func (r *restorer) hasWaitedLong() bool { return r.now > r.healedAt+3*patience }
+
+// giveUpAwaited refuses unless each wait has two histories that look alike: those of operator.go, or else most voters may be old copies,
+// and a node that is silent, has lost its log or has another history may have had a later group. One that runs is stopped first.
+func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 	var stop *machine
 	lost := &wire.Lost{}
 	for _, report := range reports {
@@ -549,7 +556,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			switch p := r.processOf(node); {
 			case p != nil && !r.gapped[p.machine.disk.store] && !(p.machine.replaying && slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
-				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node), false
+				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node)
 			case p == nil:
 				lost.Nodes = append(lost.Nodes, node)
 			default:
@@ -560,7 +567,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 			lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
 		}
 	}
-	for _, s := range r.view.Shards() {
+	for _, s := range r.view.Shards() { // One that has no majority reports no wait.
 		silent := slices.DeleteFunc(slices.Clone(s.Members), func(m *api.Member) bool { return m.GivenUp || r.runs(m) })
 		for _, m := range silent {
 			if 2*len(silent) >= len(s.Members)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
@@ -570,7 +577,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 	}
 	slices.Sort(lost.Nodes)
 	switch lost.Nodes = slices.Compact(lost.Nodes); {
-	case stop != nil && r.now > r.healedAt+3*patience:
+	case stop != nil && r.hasWaitedLong():
 		r.dark = append(r.dark, stop)
 		r.say("%s is stopped", stop)
 		stop.crash(false)
@@ -583,5 +590,5 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 		}
 		r.declareLost(lost)
 	}
-	return "", false
+	return ""
 }

@@ -8,6 +8,8 @@
 //	go test ./internal/lab/sim -run Schedules -schedules 100000   # search
 //	go test ./internal/lab/sim -run Schedules -first 17 -print-trace    # tell what seed 17 does
 //
+// Restores have a search of their own, with -run RandomRestores -restores 10000.
+//
 // A schedule fails if
 //
 //   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);

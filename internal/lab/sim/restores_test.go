@@ -554,7 +554,7 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
-			case p != nil && !r.gapped[p.machine.disk.store] && !(p.machine.replaying && slices.Contains(report.OtherHistory, node)):
+			case p != nil && !r.gapped[p.machine.disk.store] && (!p.machine.replaying || !slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node)
 			case p == nil:

@@ -6,6 +6,8 @@
 
 **The fix.** A replica that has only just been removed still votes if no other is left, and as the leader it promotes itself again.
 
-**The test.** `TestALastCopyThatHasLoggedItsOwnRemovalServes`, which also kills it between the two entries.
+After a restore it also gives up voters that have all been deleted, which a random walk on real processes had found to be missing.
+
+**The tests.** `TestALastCopyThatHasLoggedItsOwnRemovalServes`, which also kills it between the two entries, and the scenario `removed-replica-gives-up-its-deleted-voters`.
 
 **The cost.** None.

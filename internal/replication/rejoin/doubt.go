@@ -166,15 +166,21 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 }
 
 // Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, and their nodes
-// have deleted them. That takes no operator, since nothing is left to wait for.
+// have deleted them. That takes no operator, since nothing is left to wait for. It is for a voter to do, or else for one that has only just been removed.
 func (s *State) Deleted(f Facts) []*api.Member {
-	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged || !contains(s.NewestGroup(f).Voting(), s.self) {
+	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
 		return nil
 	}
-	return slices.DeleteFunc(s.union(s.unlistedVoters(f), s.unlistedPromotees(f)...), func(v *api.Member) bool {
+	deleted := slices.DeleteFunc(s.union(s.unlistedVoters(f), s.unlistedPromotees(f)...), func(v *api.Member) bool {
 		a := s.recovery.answers[v.Replica]
 		return s.IsGivenUp(v.Replica) || a != nil && !a.Absent
 	})
+	group := s.NewestGroup(f)
+	left := func(v *api.Member) bool { return !s.IsGivenUp(v.Replica) && !contains(deleted, v.Replica) }
+	if contains(group.Voting(), s.self) || group.GetRemoved().GetReplica() == s.self && !slices.ContainsFunc(group.Voters, left) {
+		return deleted
+	}
+	return nil
 }
 
 // LostBy returns the members that a plan gives up. If that leaves no majority, a survivor that has missed a move may never learn

@@ -183,6 +183,12 @@ func TestStatusSaysThatEveryReplicaOfAShardIsEmpty(t *testing.T) {
 	if !says(empty) || says(Heard{}) {
 		t.Error("it is said of the wrong shards")
 	}
+	s := w.view().Shard(w.orders().Ranges[0].Shard).CloneVT()
+	member(s, 3).GivenUp = true
+	view := w.view().Apply(&api.Delta{Since: w.view().Version, Version: w.view().Version + 1, Shards: []*api.Shard{s}})
+	if !strings.Contains(strings.Join(Status(view, true, map[api.NodeID]Heard{1: empty, 2: empty}).Problems, "\n"), "Every replica of shard") {
+		t.Error("it is not said beside a member that was given up")
+	}
 }
 
 func TestThePlanNamesTheLastReplicaThatWasRemoved(t *testing.T) {

@@ -86,6 +86,18 @@ func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
 	}
 }
 
+// A later plan may list members that have the shard.
+func TestAShardBeginsAnewOnlyByTheLatestPlan(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		r := newRig(t, &api.Shard{Members: members(1)})
+		r.meta.Kind, r.set.standing.Confirmed = api.Shard_INDEX, confirmed
+		r.recoverAgain()
+		if r.foundAnew(); (r.meta.Founders != nil) != confirmed {
+			t.Errorf("its plan is confirmed: %t, and it has founded %v", confirmed, r.meta.Founders)
+		}
+	}
+}
+
 // Each side of a partition has given the other up. Neither merges the other's vector, so their exchange would never end.
 func TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)

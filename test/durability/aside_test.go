@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -181,10 +182,14 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	l.awaitStatus(healthy)
 	l.undrain("n4")
 	l.drain("n1") // So n4 gets a replica of every shard.
-	shelved := healthyWithNote("Node n4 has shelved 10 of its replicas", "ledgerline extract")
-	l.awaitStatus(shelved)
+	// It keeps the table's six shards in any case. The catalog and the index have no records, and go if their peers find them stale before the view has come.
+	notes := l.awaitStatus(healthyWithNote("Node n4 has shelved", "ledgerline extract")).Notes
+	shelved := regexp.MustCompile(`Node n4 has shelved ([6-9]|10) of its replicas`).FindString(strings.Join(notes, " "))
+	if shelved == "" {
+		t.Fatalf("the notes are %q", notes)
+	}
 	l.restart(d)
-	l.awaitStatus(shelved)
+	l.awaitStatus(healthyWithNote(shelved, "ledgerline extract"))
 	l.Terminate(d)
 	l.regain(lost, "--shelved "+l.Nodes()[d].Dir)
 }

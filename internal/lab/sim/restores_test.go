@@ -235,14 +235,16 @@ func (r *restorer) copyOf(backup *disk) *disk {
 
 // restoreSome sets some machines back. Often another's disk is damaged or emptied too, or its machine stays dark.
 func (r *restorer) restoreSome(again bool) {
-	if !r.await("the catalog", func() bool {
+	var chosen map[*machine]*disk
+	// The catalog may still wait for the operator, if the last restore has yet to be recovered from.
+	if r.wait(settleTimeout, func() bool {
 		return r.altering == 0 && !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.joining })
 	}) {
-		return
+		chosen = r.chooseBackups()
 	}
-	chosen := r.chooseBackups()
 	if len(chosen) == 0 {
 		r.recovers()
+		r.mend()
 		return
 	}
 	r.switchOff(chosen)

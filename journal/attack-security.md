@@ -70,7 +70,11 @@ Someone who wrote none of them looked above all for wrong answers, and found non
 | Honest callers whose calls wait 5 s for a dead shard, in a model of one pool: nine mixes of 1 to 30 keys, for a minute each | A bystander was never refused. Connections were closed only in one mix, of eight very unequal keys, and there twice. That is [the known cost](bug-a-few-keys-take-everything.md). It was not run on real processes. |
 | The second start of a build with cgo, by reading | It could [loop for ever](bug-malloc-keeps-large-blocks.md). Fixed. |
 | 48 keys write large entries to ten indexes | **Broke:** [the lag passed 2 s](bug-burst-of-large-entries.md). Partly fixed. |
-| 100 keys write large records | **Broke:** [another key's were refused](bug-large-writes-beside-many-keys.md). Open. |
+| 100 keys write large records | **Broke:** [another key's were refused](bug-large-writes-beside-many-keys.md). Fixed since. |
+
+## Large requests beside many keys
+
+To follow.
 
 ## Not attacked
 

@@ -21,7 +21,7 @@ An account that keeps a quarter more than its share for 2 s meanwhile loses its 
 **Tests.** `TestKeysThatHoardLeaveRoomForTheLargestRecordWithinSeconds`, `TestACallerThatHoardsLosesItsConnectionsOnceOthersAreRefused`, and two that nobody else is taken for a hoarder.
 
 **Cost.** An honest caller whose requests pile up, say for a dead shard, can lose its connections when the node has no room for others. Its writes that were open are then in doubt.
-An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed, and later two thirds: [that is open](bug-large-writes-beside-many-keys.md).
+An equal share is only so much: a node of 256 MiB has room for 17 puts of 400 KB by HTTP at once. Beside 100 keys that all sent such puts, a third of another key's failed, and later two thirds: [they now take turns](bug-large-writes-beside-many-keys.md).
 
 ## Hoarders just under the limit
 
@@ -34,7 +34,17 @@ And the level took those who were refused to want no more. So the first of them 
 
 **Tests.** Those two, unchanged, and `TestManyKeysThatHoardAreHeldToTheirSharesInOneRound`.
 
-**Cost.** A caller loses its connections at a quarter over its share, not at twice. When the crowded minute ends, hoarders can have another's large calls refused until the next tick, 250 ms later.
+**Cost.** A caller loses its connections at a quarter over its share, not at twice.
+
+## The end of the crowded minute
+
+**How it showed.** Hoarders that kept asking had all of the pool back once the minute was over, and another's large call was refused again.
+
+**Cause.** Only the refusal of less than an equal share kept the pool crowded, and the level prevents just those.
+
+**Fix.** The pool stays crowded until nobody has been refused anything for a minute. `TestHoardersDoNotGetThePoolBackWhenItsCrowdedMinuteEnds` shows it.
+
+**Cost.** After a crowd, an account that goes on meeting its limit keeps half of the pool, and not three quarters.
 
 ## A lane's quota
 

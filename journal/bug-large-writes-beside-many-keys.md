@@ -1,10 +1,18 @@
-# Many keys that send large writes keep out another's (open)
+# Many keys that sent large writes kept out another's
 
-**How it shows.** On three nodes of 256 MiB, 100 keys each kept one put of 390 KB open at each node by HTTP, and asked again at once when refused. Another key sent three such puts a second to each node.
-Of those, 82 of 115 failed, and 65 of 96 in a second run. So did 1 to 2% of that key's small calls. Most of the puts got `outcome_unknown`, since a body that is not read may be a retry. No node took over 246 MiB.
+**How it showed.** On three nodes of 256 MiB, 100 keys each kept one put of 390 KB open at each node by HTTP, and asked again at once when refused. Of another key's such puts, 82 of 115 failed.
+So did half of its gets of large records, and up to 4% of its small calls. Keys that read large records, or stalled their bodies, did the same.
 
-**Cause.** Such a node has room for 17 of these puts. None of the keys [hoards](bug-a-few-keys-take-everything.md), and a call that finds no room is refused at once. So what is given back goes to whoever asks most often.
+**Cause.** Such a node has room for 17 of these puts. None of the keys [hoards](bug-a-few-keys-take-everything.md), and a call that found no room was refused at once. So what was given back went to whoever asked most often.
 
-**Test.** `TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo` is an expected failure.
+**Fix.** The large requests of small accounts fill only half of the pool, and beyond that take turns at a reserve (`quota/queue.go`). The account that has had least goes next.
+There is a queue before a body is decoded, one before a shard, and one before a reply is serialized. With only one, nodes that pass requests to each other would wait in a cycle.
+A first version gave a body its turn before it was read. Then 100 keys that stalled theirs held each turn for 2 s, and nobody could tell them from others beforehand. So a message is read while it waits.
 
-**A fix** would have calls wait for room in a bounded queue, one for each account, in all three protocols. That has not been tried.
+**Outcome.** A key that sends no more large requests than each of the others gets through is served. One that sends more waits, and is refused after 4 s, as they are. [The attacks](attack-security.md#large-requests-beside-many-keys) have the figures.
+
+**Tests.** `TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo`, `TestSuchAKeyIsServedBesideMoreKeysThanCanWait`, `TestNobodyHoardsATurnWhileItsShardDoesNotAnswer`, and for the protocols `TestALargeCallWaitsForItsTurnAtAFullNode`,
+`TestALargeReplyWaitsForItsTurnAtAFullNode`, `TestALargeNativeRequestWaitsForItsTurnAndHoldsUpNoOther` and `TestALargeWriteToALocalShardWaitsForItsTurn`.
+
+**Cost.** A call of up to 32 KiB pays a comparison. At a full node a large one may wait 4 s at each stage, where it was refused at once, and a message that loses its place while it comes in costs its connection.
+Requests may hold 2.75 times their pool more, which is 46% of `--memory`, if all three queues are full at once.

@@ -45,6 +45,7 @@ func pass[Request interface {
 		return none, err
 	}
 	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
+	large := o.Size > limits.LargeMessage
 	if o.LargeLookup() {
 		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.
 		if _, err := s.throttle.Prepay(ctx, o.Size); err != nil {
@@ -52,7 +53,13 @@ func pass[Request interface {
 		}
 		o.Size = 0
 	}
+	if large {
+		limits.ReservationOf(ctx).SetAtShard(true)
+	}
 	reply, err := call(b.Gateway, ctx, req)
+	if large {
+		limits.ReservationOf(ctx).SetAtShard(false)
+	}
 	o.Err, _ = errors.AsType[*api.Error](err)
 	if query, ok := any(req).(*api.QueryRequest); ok {
 		o.Full, o.Page = query.Full, any(reply).(*api.QueryReply)

@@ -82,10 +82,14 @@ func must(t *testing.T, err error) {
 
 // listenAndServe returns a server, and its addresses for gRPC and for HTTP.
 func listenAndServe(t *testing.T) (*Server, [2]string) {
+	return serveWith(t, quota.NewPool(testMemory))
+}
+
+func serveWith(t *testing.T, memory *quota.Pool) (*Server, [2]string) {
 	log := slog.New(slog.DiscardHandler)
 	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
 	must(t, err)
-	s := New(Config{Transport: links, Log: log, Memory: quota.NewPool(testMemory)})
+	s := New(Config{Transport: links, Log: log, Memory: memory})
 	var listeners [2]net.Listener
 	for i := range listeners {
 		l, err := net.Listen("tcp", "127.0.0.1:0")

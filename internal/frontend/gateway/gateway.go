@@ -66,17 +66,28 @@ func (l local) ClusterTime() time.Time        { return l.Host.ClusterTime() }
 // Submit charges and counts a request as a client session would.
 func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond func(*api.NativeReply)) {
 	req, err := wire.FromNative(native)
-	memory := new(l.Memory.For(quota.Account(native.Account)))
-	if err == nil && !memory.Grow(limits.AtShard(native.SizeVT(), len(native.Query.GetFilter())+len(native.Query.GetTokens()))) {
-		err = limits.NoMemory()
-	}
 	if err != nil {
 		respond(&api.NativeReply{Error: err})
 		return
 	}
 	req.Account = native.Account
+	memory := new(l.Memory.For(quota.Account(native.Account)))
+	turn, ok := limits.ReserveAtShard(memory, native.SizeVT(), len(native.Query.GetFilter())+len(native.Query.GetTokens()))
+	if turn == nil {
+		l.submit(ok, memory, native.Shard, req, cancelled, respond)
+		return
+	}
+	id := native.Shard
+	turn.Then(func(granted bool) { l.submit(granted, memory, id, req, cancelled, respond) })
+}
+
+func (l local) submit(charged bool, memory *quota.Reservation, id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*api.NativeReply)) {
+	if !charged {
+		respond(&api.NativeReply{Error: limits.NoMemory()})
+		return
+	}
 	timer := l.Requests.Start(req)
-	l.Host.Submit(native.Shard, req, cancelled, func(reply *wire.Reply) {
+	l.Host.Submit(id, req, cancelled, func(reply *wire.Reply) {
 		memory.Release()
 		timer.Stop(reply.Error)
 		respond(reply.Native(0))

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -25,12 +26,16 @@ const (
 	Copies = 3
 	// RequestBytes is what a request at a shard takes besides its message.
 	RequestBytes = 2 << 10
+	// LargeMessage is the size above which a request may have to wait for its turn.
+	LargeMessage = 32 << 10
 	// fieldBytes is what a field can take once it is decoded.
 	fieldBytes = 128
 	freeFields = 64
 	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
 	MaxFields = 8192
 
+	// MaxRecordBytes is about the size of the largest request that is usual.
+	MaxRecordBytes = record.MaxBytes
 	// MaxRequestBytes is several times the largest record. A longer request is refused undecoded.
 	MaxRequestBytes = 2<<20 + 4<<10
 	// MaxMessageBytes is the longest message that is so much as skipped. A longer one ends its connection or stream.
@@ -38,7 +43,7 @@ const (
 )
 
 // NewPool returns a pool of memory in which some hundred greedy accounts still leave room for another's ordinary calls.
-func NewPool(bytes int) *quota.Pool { return quota.NewPool(bytes).WithSpare(bytes / 2) }
+func NewPool(bytes int) *quota.Pool { return quota.NewPool(bytes).WithSpare(bytes / 2).WithQueues() }
 
 // AtShard returns the memory that a request of some size holds until its shard has answered. The shard makes one copy: a command, or a plan.
 func AtShard(size, fields int) int { return RequestBytes + 2*size + fields*fieldBytes }
@@ -68,9 +73,33 @@ func ReservationOf(ctx context.Context) *quota.Reservation {
 	return &quota.Reservation{}
 }
 
-// ReserveReply returns the reply to a call that changed nothing, if the caller has room for it.
+// AwaitTurn reports whether a message that has now been read is granted its turn.
+func AwaitTurn(ctx context.Context, turn *quota.Turn, size int) bool {
+	turn.Arrived(size)
+	return turn.Wait(ctx)
+}
+
+// ReserveAtShard charges for a request that has been read. If it returns a turn, the shard must not get the request before that is granted.
+func ReserveAtShard(memory *quota.Reservation, size, fields int) (_ *quota.Turn, ok bool) {
+	if size <= LargeMessage {
+		return nil, memory.Grow(AtShard(size, fields))
+	}
+	return memory.GrowLarge(quota.Shard, AtShard(size, fields), size+fields*fieldBytes)
+}
+
+// ReserveReply returns the reply to a call that changed nothing, if the caller has room for it. For a large one it may wait.
 func ReserveReply[Reply Message](ctx context.Context, reply Reply) (none Reply, _ error) {
-	if !ReservationOf(ctx).Grow(Copies * reply.SizeVT()) {
+	memory, size := ReservationOf(ctx), reply.SizeVT()
+	var (
+		turn *quota.Turn
+		ok   bool
+	)
+	if size > LargeMessage {
+		turn, ok = memory.GrowLarge(quota.Reply, Copies*size, size)
+	} else {
+		ok = memory.Grow(Copies * size)
+	}
+	if !ok || turn != nil && !turn.Wait(ctx) {
 		return none, NoMemory()
 	}
 	return reply, nil

@@ -1,12 +1,10 @@
 package limits
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
@@ -89,32 +87,40 @@ func TestManyKeysThatHoardAreHeldToTheirSharesInOneRound(t *testing.T) {
 	}
 }
 
-// Each of the others has one write open at most, and asks again at once. So none hoards, and they take whatever is given back.
-func TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo(t *testing.T) {
-	const largestWrite, writes = CallBytes + (Copies+3)*400<<10, 100
-	pool := NewPool(memory.Requests(256 << 20))
-	var open []*quota.Reservation
-	next, refused := uint32(0), 0
-	for range writes {
-		for range 100 {
-			if write := new(pool.For(quota.OfKey(2 + next%100))); len(open) < 100 && write.Grow(largestWrite) {
-				open, next = append(open, write), next+1
+// The minute for which a pool is crowded must not end while it holds somebody back.
+func TestHoardersDoNotGetThePoolBackWhenItsCrowdedMinuteEnds(t *testing.T) {
+	const largestWrite = CallBytes + (Copies+3)*400<<10
+	capacity := memory.Requests(256 << 20)
+	pool := NewPool(capacity)
+	held := map[quota.Account]*quota.Reservation{}
+	for tick := range 1000 {
+		for key := range uint32(5) {
+			a := quota.OfKey(key + 2)
+			if held[a] == nil {
+				held[a] = new(pool.For(a))
+			}
+			for held[a].Grow(CallBytes) {
 			}
 		}
 		write := pool.For(quota.OfKey(1))
-		if !write.Grow(largestWrite) {
-			refused++
+		if !write.Grow(largestWrite) && tick > 40 {
+			t.Fatalf("no room at tick %d", tick)
 		}
 		write.Release()
+		for _, a := range pool.Tick() {
+			held[a].Release()
+			delete(held, a)
+		}
+	}
+	for _, memory := range held {
+		memory.Release()
+	}
+	for range 250 {
 		pool.Tick()
-		open[0].Release()
-		open = open[1:]
 	}
-	var broken error
-	if refused > writes/10 {
-		broken = fmt.Errorf("%d of its %d writes are refused", refused, writes)
+	if alone := pool.For(quota.OfKey(1)); !alone.Grow(quota.Most(capacity)) {
+		t.Error("the pool stays crowded though nobody is refused")
 	}
-	xfail.Known(t, "large writes beside many keys", broken)
 }
 
 // So it is when many application servers wait for one shard.

@@ -54,6 +54,7 @@ func Serve(ctx context.Context, conn *transport.ClientConn, cfg Config) {
 	defer end(nil)
 	r := &reader{conn: conn, session: newSession(cfg, conn.Outbox, conn.Put, end)}
 	defer r.leave()
+	defer r.dropArrival()
 	conn.Screen, conn.Written = r.screen, r.noteWritten
 	_ = conn.Serve(ctx, r.read)
 }
@@ -83,7 +84,8 @@ func (r *reader) read() (err error) {
 			r.buffered.Shrink(r.arriving)
 			r.arriving = 0
 		}
-		if err := r.receive(message); err != nil {
+		err = r.receive(message)
+		if r.dropArrival(); err != nil {
 			return err
 		}
 	}
@@ -93,13 +95,48 @@ func (r *reader) read() (err error) {
 // screen refuses a large message by its size alone, or reserves room for it.
 func (r *reader) screen(size int, start []byte) bool {
 	err := limits.CheckSize(size)
-	if err == nil && !r.buffered.Grow(size) {
+	if err == nil && !r.reserve(size) {
 		err = limits.NoMemory()
 	}
 	if err != nil {
 		r.turnAway(idOf(start), size, err)
+	}
+	return err == nil
+}
+
+func (r *reader) reserve(size int) bool {
+	switch {
+	case r.Gateway: // Nobody knows yet whose it is, and a gateway has one coming in at most.
+		r.buffered.Overdraw(size)
+	case size > limits.LargeMessage && r.buffered.WouldQueue(limits.AtShard(size, 0)):
+		return r.reserveArrival(size)
+	case !r.buffered.Grow(size):
 		return false
 	}
 	r.arriving = size
 	return true
+}
+
+// arrival is a large message that is coming in, and has to wait for its turn. The session's other requests do not wait for it.
+type arrival struct {
+	memory *quota.Reservation
+	turn   *quota.Turn
+}
+
+func (s *session) reserveArrival(size int) bool {
+	memory := new(s.Memory.For(s.Account))
+	// Only the session's end takes back a message that is half read.
+	turn, ok := memory.GrowArriving(quota.Shard, limits.AtShard(size, 0), size, func() { s.end(limits.NoMemory()) })
+	if ok {
+		s.arrival = arrival{memory, turn}
+	}
+	return ok
+}
+
+// dropArrival gives back what no request has taken over.
+func (s *session) dropArrival() {
+	if s.arrival.memory != nil {
+		s.arrival.memory.Release()
+		s.arrival = arrival{}
+	}
 }

@@ -43,6 +43,8 @@ type session struct {
 
 	// buffered is charged with the replies that are not yet sent, and a large message that is coming in.
 	buffered quota.Reservation
+	// arrival is charged with such a message instead, if that has to wait. It is the reader's.
+	arrival arrival
 	// queued counts the bytes that have gone into the outbox, and is under its lock.
 	queued int
 	// waitUntil, unless nil, is when the session may be read again.
@@ -77,8 +79,10 @@ type request struct {
 	write, full bool
 	account     quota.Account
 	memory      quota.Reservation
-	timer       metrics.Timer
-	cancelled   atomic.Bool
+	// arrived, unless nil, was charged with its message as that came in.
+	arrived   *quota.Reservation
+	timer     metrics.Timer
+	cancelled atomic.Bool
 }
 
 func newSession(cfg Config, out *outbox.Queue, enqueue func(int, func([]byte)), end context.CancelCauseFunc) *session {
@@ -172,15 +176,45 @@ func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fiel
 		r.account = quota.Account(native.Account)
 	}
 	req.Account, r.memory = uint64(r.account), s.Memory.For(r.account)
-	if !r.memory.Grow(limits.AtShard(size, fields)) {
+	turn, ok := r.reserve(fields)
+	if !ok {
+		r.release()
 		s.turnAway(r.id, size, limits.NoMemory())
 		return
 	}
 	s.mu.Lock()
 	s.open[r.id] = r
 	s.mu.Unlock()
+	id := native.Shard
 	r.timer = s.Requests.Start(req)
-	s.Host.Submit(native.Shard, req, r.abandoned, r.respond)
+	if turn == nil {
+		s.Host.Submit(id, req, r.abandoned, r.respond)
+		return
+	}
+	turn.Then(func(granted bool) {
+		if granted {
+			s.Host.Submit(id, req, r.abandoned, r.respond)
+		} else {
+			r.respond(&wire.Reply{Error: limits.NoMemory()})
+		}
+	})
+}
+
+func (r *request) reserve(fields int) (_ *quota.Turn, ok bool) {
+	a := r.session.arrival
+	if a.memory == nil {
+		return limits.ReserveAtShard(&r.memory, r.size, fields)
+	}
+	if r.arrived, r.session.arrival = a.memory, (arrival{}); a.turn != nil {
+		a.turn.Arrived(r.size)
+	}
+	return a.turn, r.memory.Grow(limits.AtShard(0, fields))
+}
+
+func (r *request) release() {
+	if r.memory.Release(); r.arrived != nil {
+		r.arrived.Release()
+	}
 }
 
 func (s *session) cancel(id uint64) {
@@ -200,7 +234,7 @@ func (r *request) respond(reply *wire.Reply) {
 		delete(s.open, r.id)
 	}
 	s.mu.Unlock()
-	r.memory.Release()
+	r.release()
 	outcome := limits.Outcome{Size: r.size, Write: r.write, Full: r.full, Page: reply.GetQuery(), Err: reply.Error}
 	waits := s.charge(s.Throttle.CostOf(r.account, outcome))
 	if waits {

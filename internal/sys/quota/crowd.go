@@ -10,7 +10,7 @@ import "slices"
 const (
 	// A refusal crowds the pool only if the account wanted no more than the capacity, divided by this. Two busy accounts do not.
 	wantDivisor = 8
-	// The pool is crowded for so many ticks after that.
+	// The pool is then crowded until nobody has been refused anything for so many ticks. Those whom the level holds back would take it all again.
 	crowdedTicks = 240
 	// An account hoards if it has held more than is tolerated for so many, in which others were still refused.
 	hoardTicks = 8
@@ -25,6 +25,8 @@ type crowding struct {
 	leastRefused int
 	// calm counts the ticks since somebody was refused less than an equal share.
 	calm int
+	// quiet counts those since anybody was refused.
+	quiet int
 	// above has the accounts that hold so much, and for how many ticks they have.
 	above map[Account]int
 }
@@ -37,15 +39,25 @@ func (p *Pool) Tick() (hoarders []Account) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, q := range p.queues {
+		hoarders = append(hoarders, p.tickQueue(q)...)
+	}
+	return append(hoarders, p.tickCrowd()...)
+}
+
+func (p *Pool) tickCrowd() (hoarders []Account) {
 	defer clear(p.wanting)
 	refused := p.leastRefused
 	if p.leastRefused = 0; refused == 0 && p.level == 0 {
 		return nil
 	}
+	if p.quiet++; refused > 0 {
+		p.quiet = 0
+	}
 	fair := p.fairShare(nil)
 	if p.calm++; refused > 0 && refused <= min(fair, p.capacity/wantDivisor) {
 		p.calm = 0
-	} else if p.level == 0 || p.calm > crowdedTicks {
+	} else if p.level == 0 || p.quiet > crowdedTicks {
 		p.crowding = crowding{}
 		return nil
 	}

@@ -7,6 +7,7 @@
 // But those that come in turn and keep what they have leave only 1/4^k. So a pool may have a spare
 // beyond its capacity, for accounts that hold little: each may have a 64th of what is free with that.
 // If even that leaves an account too little, the others are held to an equal share (crowd.go).
+// Large requests, which may be more than that, take turns (queue.go).
 // Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
 package quota
 
@@ -103,6 +104,7 @@ type Pool struct {
 	// wanting has those of them that were refused since the last tick.
 	wanting map[Account]bool
 	crowding
+	queues []*queue // by stage, or nil
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -116,13 +118,19 @@ func (p *Pool) WithSpare(spare int) *Pool {
 	return p
 }
 
-// allows reports whether an account may take n more, and notes a refusal.
-func (p *Pool) allows(a Account, n int) bool {
+// fits reports whether an account may take n more.
+func (p *Pool) fits(a Account, n int) bool {
 	held, free := p.held[a], p.capacity-p.used
 	fits := Fits(held, n, free) || p.spares(a, n)
 	if p.level > 0 {
-		fits = held+n <= p.level && (fits || n <= free+p.lent())
+		return held+n <= p.level && (fits || n <= free+p.lent())
 	}
+	return fits
+}
+
+// allows is fits, but notes a refusal.
+func (p *Pool) allows(a Account, n int) bool {
+	held, fits := p.held[a], p.fits(a, n)
 	if !fits && (p.leastRefused == 0 || held+n < p.leastRefused) {
 		p.leastRefused = held + n
 	}
@@ -141,7 +149,11 @@ func (p *Pool) spares(a Account, n int) bool {
 func (p *Pool) Used() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.used
+	used := p.used
+	for _, q := range p.queues {
+		used += q.used + q.waiting
+	}
+	return used
 }
 
 // Light reports whether an account holds far less than the others do.
@@ -171,6 +183,7 @@ type Reservation struct {
 	// These are under the pool's lock.
 	size     int
 	released bool
+	turn     *Turn
 }
 
 // For returns an empty reservation.
@@ -187,7 +200,11 @@ func (r *Reservation) Grow(n int) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fits := !r.released && p.allows(r.account, n)
+	return r.grow(n)
+}
+
+func (r *Reservation) grow(n int) bool {
+	fits := !r.released && r.pool.allows(r.account, n)
 	if fits {
 		r.add(n)
 	}
@@ -221,6 +238,9 @@ func (r *Reservation) Release() {
 	defer p.mu.Unlock()
 	r.add(-r.size)
 	r.released = true
+	if t := r.turn; t != nil {
+		t.queue.leave(t)
+	}
 }
 
 func (r *Reservation) add(n int) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -32,6 +31,8 @@ type truth struct {
 	leaders map[api.Term]*process // by term
 	term    api.Term              // the latest that had a leader
 	reached api.LSN               // the highest LSN of a change that any replica has applied, or any leader pushed
+	// written holds the last write of each key.
+	written map[string]*lastWrite
 	// altered says that a fault has made a replica differ.
 	altered bool
 	// replaced holds the nodes on which a running replica has ever taken another state.
@@ -41,8 +42,10 @@ type truth struct {
 	verdictAt uint64
 	// partial says that the log began before this truth did, so that commands have no digests.
 	partial bool
-	// witnessed is how many commands some disk that is left had applied, when others were set back.
+	// witnessed is how many commands of the line some disk that is left had, when others were set back.
 	witnessed uint64
+	// The ancestry outlasts a loss.
+	*ancestry
 	// lastLoss is the number of the latest disaster in which the shard may have lost writes, or 0.
 	lastLoss int
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
@@ -51,8 +54,14 @@ type truth struct {
 	leases
 }
 
+type lastWrite struct {
+	// version is the least that the record has had since.
+	version api.LSN
+	deleted bool
+}
+
 func newTruth() *truth {
-	return &truth{replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
+	return &truth{ancestry: &ancestry{parents: map[position]position{}, committed: map[[2]uint64]bool{}}, written: map[string]*lastWrite{}, replaced: map[api.NodeID]bool{}, entries: map[uint64]uint64{}, leaders: map[api.Term]*process{}, leases: leases{marks: map[mark]time.Duration{}, terms: map[api.LeaderID]api.Term{}, carrying: map[string]bool{}, hidden: map[api.LSN]func(){}}}
 }
 
 func (t *truth) leader() *process { return t.leaders[t.term] }
@@ -66,7 +75,9 @@ type watched struct {
 	kind    api.Shard_Kind
 	truth   *truth
 
-	commands, digest uint64
+	position
+	// replica is 0 until it has applied an entry.
+	replica api.ReplicaID
 
 	space kv.Space
 	// stray has the next save alter the state.
@@ -103,11 +114,12 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 	if replica >= replication.FirstCopyID {
 		return
 	}
-	p.machine.disk.used[replica] = true
-	if p.strays() || p.truths[id].partial && slices.Contains(p.writtenOff, replica) {
+	p.machine.disk.used[replica], p.replicas[id].replica = true, replica
+	p.truths[id].committed[[2]uint64{e.GetIndex(), digestOf(e)}] = true
+	if !p.replicas[id].counts() {
 		return
 	}
-	entries, digest := p.truths[id].entries, xxhash.Sum64(e.Data)*31+e.GetTerm()
+	entries, digest := p.truths[id].entries, digestOf(e)
 	if first, ok := entries[e.GetIndex()]; ok && first != digest && !p.truths[id].forked {
 		p.fail("replicas of shard %d differ at entry %d, on %s", id, e.GetIndex(), p.machine)
 	}
@@ -117,6 +129,20 @@ func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entr
 	entries[e.GetIndex()] = digest
 	p.watchVerdicts(id, e)
 	p.springTrap(id, e)
+}
+
+// counts reports whether what a replica applies must be of its shard's history.
+func (w *watched) counts() bool {
+	return w.replica != 0 && !w.process.strays() && (!w.truth.partial || w.process.writtenOff[w.replica] == 0)
+}
+
+// checkKept holds a replica to what a restore has left of its shard's history.
+func (w *watched) checkKept() {
+	if t := w.truth; w.counts() {
+		if shared := t.follow(w.position); shared < min(w.commands, t.witnessed) {
+			w.process.fail("shard %d has lost commands that a disk still has: %s has others after %d of %d", w.id, w.process.machine, shared, t.witnessed)
+		}
+	}
 }
 
 // checkDeleted finds a replica that a start would make again, empty. It would then
@@ -162,24 +188,23 @@ func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 	for i, command := range undecided {
 		undecided[i] = bytes.TrimSuffix(command, nextField)
 	}
-	return machine.ReadBeside(term, undecided)
+	return machine.ReadBeside(watchedTerm{term, w}, undecided)
 }
 
 func (w *watched) Apply(command []byte) any {
 	plain := w.readable(command)
-	w.digest = w.digest*31 + xxhash.Sum64(command)
-	t := w.truth
-	if t.partial {
-		w.commands++
+	t, before := w.truth, w.position
+	w.position = before.after(command)
+	t.parents[w.position] = before
+	if w.checkKept(); t.partial {
 		return w.apply(plain)
 	}
-	first := w.commands == uint64(len(t.digests))
+	first := before.commands == uint64(len(t.digests))
 	if first {
 		t.digests = append(t.digests, w.digest)
-	} else if t.digests[w.commands] != w.digest {
-		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, w.commands, w.process.machine)
+	} else if t.digests[before.commands] != w.digest {
+		w.process.fail("replicas of shard %d differ at command %d, on %s", w.id, before.commands, w.process.machine)
 	}
-	w.commands++
 	result := w.apply(plain)
 	if first && result == nil && w.kind == api.Shard_BASE {
 		w.noteDefinition(plain)
@@ -189,8 +214,24 @@ func (w *watched) Apply(command []byte) any {
 		for _, m := range commit.Mutations {
 			t.reached = max(t.reached, m.Version)
 		}
+		t.noteWrite(commit)
 	}
 	return result
+}
+
+// noteWrite learns a version only from a commit that changes an index.
+func (t *truth) noteWrite(c *wire.Commit) {
+	if c.Op == wire.Commit_ABORT {
+		return
+	}
+	write := &lastWrite{deleted: c.Op == wire.Commit_DELETE}
+	if earlier := t.written[string(c.Key)]; earlier != nil {
+		write.version = earlier.version + 1
+	}
+	for _, m := range c.Mutations {
+		write.version = m.Version
+	}
+	t.written[string(c.Key)] = write
 }
 
 func (w *watched) apply(command []byte) any {
@@ -212,6 +253,7 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	case number > t.term && w.commands < uint64(len(t.digests)):
 		p.fail("shard %d has lost commands: %s leads with %d of %d", w.id, p.machine, w.commands, len(t.digests))
 	}
+	w.checkKept()
 	t.leaders[number], t.term = p, max(t.term, number)
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
@@ -265,8 +307,12 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 	var reached api.LSN
 	var term api.Term
 	var terms map[api.LeaderID]api.Term
+	keys, written := req.GetRead().GetKeys(), map[string]*lastWrite{}
 	if t := w.process.truths[to]; t != nil && !t.forked {
 		reached, term, terms = t.reached, t.term, t.terms
+		for _, key := range keys {
+			written[string(key)] = t.written[string(key)]
+		}
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
 	losses := w.process.losses
@@ -277,7 +323,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			return t != nil && t.lastLoss > losses
 		}
 		if lostSince(to) {
-			reached, term = 0, 0
+			reached, term, written = 0, 0, nil
 		}
 		for i, id := range req.GetAggregate().GetShards() {
 			if lostSince(id) {
@@ -288,6 +334,13 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			w.process.stats.ReadsChecked++
 			if read.Lsn < reached {
 				w.process.fail("shard %d took a stale read of shard %d: at LSN %d, after %d was committed", w.id, to, read.Lsn, reached)
+			}
+			// At a standstill that LSN is only a bound, so each record is judged too.
+			for i, version := range read.Versions {
+				last := written[string(keys[i])]
+				if last != nil && version < last.version && (version != 0 || !last.deleted && last == w.process.truths[to].written[string(keys[i])]) {
+					w.process.fail("shard %d took a stale read of shard %d: version %d of a record, after %d was committed", w.id, to, version, last.version)
+				}
 			}
 		}
 		if feed := reply.GetFeed(); feed.GetCurrent() && feed.Through < reached {

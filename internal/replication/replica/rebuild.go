@@ -35,7 +35,7 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 // One that is damaged stays so, since it may seem stale only for what it has lost.
 func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
-	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
+	r.meta.Vector, r.meta.LoggedUnder, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, nil, 0, restarts
 	r.empty(r.meta.Kind == api.Shard_BASE)
 }
 
@@ -60,6 +60,24 @@ func (r *replica) empty(keep bool) {
 
 	s.reopen(r)
 	s.Counters.Rebuilds.Add(1)
+}
+
+// foundAnew begins a shard of which no node has anything, with this replica as its only voter. The others join it as new members do.
+// That is a restore of the shard's first state, so the replica then recovers as any old copy does.
+func (r *replica) foundAnew() {
+	if facts := r.facts(); !r.rejoin.MayFound(facts) || facts.PlanMayBeOld {
+		return
+	}
+	r.logger.Error("every replica of this shard is empty, and no other node has one, so it begins anew")
+	r.close()
+	r.markWhole()
+	r.meta.Founders = &wire.Group{Voters: []*api.Member{{Replica: r.id, Node: r.set.Self}}, Index: 1}
+	r.meta.Restarts, r.meta.NormalIn = nil, 0
+	term, vote, _ := r.log.HardState()
+	r.log.SetMeta(wire.Encode(r.meta))
+	r.log.Reset(1, 1)
+	r.log.SetHardState(max(term, 1), vote, 1)
+	r.set.reopen(r)
 }
 
 // reopen puts a new replica, which must recover, in the place of a closed one.

@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -94,7 +96,7 @@ func TestANodeThatWentOnJoinsTheNextCanvass(t *testing.T) {
 	}
 }
 
-// Both sides have given nodes up. The view has no API keys, so every key counts as revoked.
+// Both sides have given nodes up. The winner of a tie stops too if the other stays, since that may count a silent node more. The view has no API keys, so every key counts as revoked.
 func TestGiveUpsBreakOnlyATie(t *testing.T) {
 	for name, c := range map[string]struct {
 		rivals               int
@@ -104,7 +106,7 @@ func TestGiveUpsBreakOnlyATie(t *testing.T) {
 		"fewer, which gave up less":           {2, 1, 0, false, false},
 		"as many, which gave up less":         {3, 1, 0, true, true},
 		"as many, under a key that's revoked": {3, 1, 9, false, true},
-		"as many, which gave up more":         {3, 3, 0, false, false},
+		"as many, which gave up more":         {3, 3, 0, false, true},
 		"more, which gave up more":            {4, 3, 0, true, true},
 	} {
 		catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}, Eras: []*api.Era{{Id: 5, After: 43, First: 2 << 32}}}
@@ -120,4 +122,17 @@ func TestGiveUpsBreakOnlyATie(t *testing.T) {
 			t.Errorf("three nodes meet %s: set aside is %v, and outnumbered %v", name, setAside, a.outnumbered)
 		}
 	}
+}
+
+// An old disk of node 1 meets nodes 2 and 4. It counts node 3, whose store node 4 has replaced, and which may as well be alive and cut off.
+func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
+	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 50, Shards: []*api.Shard{catalog}})}}
+	waits := errors.New("it neither serves nor gives way")
+	a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { waits = nil }}).(*agent)
+	for _, rival := range []api.NodeID{2, 4} {
+		a.compare(rival, &wire.History{Eras: []*api.Era{{Id: 7, After: 43, First: 1000}}, Version: 1000, Led: true})
+	}
+	a.judgeFork()
+	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
 }

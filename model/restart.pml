@@ -11,7 +11,7 @@
  *
  * -DRESUMES lets a process that is catching up restart once under its marker. It asks again, but may go on by its stored target
  * instead of the missing answers. The code does that only for a current disk, and here any may.
- * -DREADS adds a read, and -DLED skips the election of term 1.
+ * -DREADS adds a read, -DFORGETS lets an empty twin drop its vector, and -DLED skips the election of term 1.
  * Each -DNO_* removes one rule, and must fail.
  */
 #ifndef N
@@ -260,6 +260,7 @@ inline crash(c) {
 }
 
 #define self n[me]
+bool forgot;
 #define withinScope(p) (n[p].phase != recovering || number(n[p].vector, id(p)) <= NUMBERS)
 #define backing(own)   (self.backers | (own -> bit(id(me)) : 0))
 
@@ -314,6 +315,10 @@ proctype process(byte me) provided (!over) {
 #endif
   :: d_step { self.phase == normal && vouched < VOUCHED -> vouched++; crash(me) }
   :: d_step { self.phase != off && reboots < REBOOTS -> reboots++; crash(me); recover(me) }
+#ifdef FORGETS
+  /* An old disk that holds nothing, and is still recovering, drops the vector that it took from a stale one (lineage.go). It has answered others meanwhile. */
+  :: d_step { me == TWIN && self.log == 0 && self.phase == recovering && !forgot -> forgot = true; self.vector = 0; recover(me) }
+#endif
 #ifdef RESUMES
   :: d_step { self.phase == catchingUp && !resumed ->
        resumed = true; round = target(me); crash(me); recover(me); self.holds = true;

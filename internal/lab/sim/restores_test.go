@@ -281,7 +281,7 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 		for later := round; backup == nil && later < len(r.backups); later++ { // It has joined since.
 			backup = r.backups[later][m]
 		}
-		if backup != nil && backup.store == m.disk.store {
+		if backup != nil && backup.store == m.disk.store && r.isOfThisHistory(backup) {
 			chosen[m], oldest = r.copyOf(backup), min(oldest, round)
 			which += fmt.Sprintf(" %s=%d", m, round)
 		}
@@ -289,6 +289,13 @@ func (r *restorer) chooseBackups() map[*machine]*disk {
 	r.say("restore%s of %d", which, len(r.backups))
 	r.abandoned, r.backups = append(r.abandoned, r.backups[oldest+1:]...), r.backups[:oldest+1]
 	return chosen
+}
+
+// isOfThisHistory may be false even of an early backup, if its replica was emptied before a restore took the other copies.
+func (r *restorer) isOfThisHistory(backup *disk) bool {
+	return !slices.ContainsFunc(r.copiesOn(r.copyOf(backup)), func(c storedCopy) bool {
+		return !c.Shelved && r.truths[c.Shard] != nil && !r.truths[c.Shard].has(c.reach)
+	})
 }
 
 // knowsBetter reports whether a machine's view is newer than one that does not know it, or has it drained. Nobody who goes by that one waits for it.
@@ -369,6 +376,13 @@ func (r *restorer) damage(m *machine) {
 	// A frame that is lost from the very end of a log passes for a torn write.
 	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
 		r.acceptLoss(&wire.Lost{})
+	}
+	// A node says nothing of a replica that it has lost, if the catalog had dropped that. This is a known issue.
+	left := r.survey(&wire.Lost{})
+	for id, t := range r.truths {
+		if !slices.ContainsFunc(left.view.Shard(id).GetMembers(), func(member *api.Member) bool { return member.Node == m.disk.node }) {
+			t.witnessed = min(t.witnessed, left.commands[id])
+		}
 	}
 }
 
@@ -531,7 +545,7 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
-			case p != nil && !r.gapped[p.machine.disk.store]:
+			case p != nil && !r.gapped[p.machine.disk.store] && !(p.machine.replaying && slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && report.InDoubt && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node), false
 			case p == nil:

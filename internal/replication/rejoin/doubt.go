@@ -16,7 +16,7 @@ func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
 	}
-	group, dropped := s.NewestGroup(f), s.droppedVoters(f)
+	group, dropped := s.NewestGroup(f), s.unlistedVoters(f)
 	doubtful := func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
 	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0
 }
@@ -86,6 +86,9 @@ const standIn api.ReplicaID = 1 << 61
 // IsStandIn reports whether a question is for whatever replica the node has.
 func IsStandIn(id api.ReplicaID) bool { return id&standIn != 0 }
 
+// StoodFor returns the last replica that the node of a stand-in is known to have had.
+func StoodFor(id api.ReplicaID) api.ReplicaID { return id &^ standIn }
+
 // maybeHandedTo returns the nodes that a replica in doubt asks for whatever they have: those that have lost a member since the newest group known.
 // The shard may have been through several groups since. One of those may be all that is left of its later writes, and neither this group nor the plan names it.
 // A node that is drained is awaited too. Otherwise its group could start a moment later, and go on beside this one.
@@ -100,7 +103,20 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}
 	}
+	for _, m := range f.Plan.GetMembers() {
+		if s.IsGivenUp(m.Replica) && !s.IsWrittenOff(m.Replica, f.Plan) && !f.Lost(m.Node) {
+			asked = append(asked, &api.Member{Replica: standIn | m.Replica, Node: m.Node})
+		}
+	}
 	return asked
+}
+
+// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. If it has, the history in which it was given may have been
+// abandoned, and that replica may serve. So it is asked like a former member. The catalog's own replicas hear the word before any plan has it.
+func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
+	unmarked := func(m *api.Member) bool { return m.Replica == replica && !m.GivenUp }
+	lost := plan.GetId() != api.CatalogShard && plan.GetVersion() > s.vector.of(replica).GetNonce() && slices.ContainsFunc(plan.GetMembers(), unmarked)
+	return s.IsGivenUp(replica) && !lost
 }
 
 // heardLearners returns the replicas without a vote that have answered one in doubt. One that the plan has dropped may be the latest copy all the same.
@@ -147,18 +163,6 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 		}
 	}
 	return promotees
-}
-
-// droppedVoters returns the unlisted voters that no log which has been heard of removes.
-func (s *State) droppedVoters(f Facts) []*api.Member {
-	return slices.DeleteFunc(s.unlistedVoters(f), func(v *api.Member) bool {
-		for _, c := range s.recovery.changes {
-			if slices.Contains(c.Removed, v.Replica) {
-				return true
-			}
-		}
-		return false
-	})
 }
 
 // Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, and their nodes

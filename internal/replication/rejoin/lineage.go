@@ -55,6 +55,16 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	return then.Number != givenUp && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
+// Misinformed reports whether an empty replica has its vector from a disk that is stale by what another knows for sure.
+// An empty replica has no history of its own, so that vector could otherwise supersede the one intact replica by its own abandoned past.
+func Misinformed(empty, other *wire.Lineage) bool {
+	from, restarts := empty.GetInformant(), other.GetRestarts()
+	if len(restarts) == 0 {
+		restarts = other.GetTold()
+	}
+	return from != nil && other.GetHarmless() && Stale(from.Replica, from.Lineage, &wire.Lineage{Restarts: restarts})
+}
+
 // Names reports whether another's last restart names an incarnation that a replica's disk has lived through.
 func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)
@@ -62,9 +72,11 @@ func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 }
 
 // NamesAnotherCopy reports whether another's last restart names an incarnation of a replica that its disk has not lived through.
+// A restart that this one has applied shows nothing, since it has been rebuilt in that history.
 func NamesAnotherCopy(replica api.ReplicaID, disk, other *wire.Lineage) bool {
-	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)
-	return then != nil && then.Number != givenUp && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
+	restart := lastOf(other.GetRestarts())
+	then := vector(restart.GetVector()).of(replica)
+	return then != nil && then.Number != givenUp && !includes(disk.Restarts, restart) && len(disk.Nonces) < maxNonces && !slices.Contains(disk.Nonces, then.Nonce)
 }
 
 // MayMend reports whether a replica may heed another's question or answer about lost entries. A hole may have swallowed the restart by which

@@ -147,3 +147,26 @@ func TestAReplicaThatWasGivenUpCondemnsNobody(t *testing.T) {
 		w.settle("after the restore")
 	}
 }
+
+// A node's disk goes back, under a marker that shows it, to when it had an earlier replica of the shard. The other two reboot, and rightly wait.
+func TestAGiveUpReachesAReplicaThatADamagedForerunnerKeepsFromBeingMade(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 4)
+	id, _, followers := w.baseShardWith()
+	m, old := followers[0], followers[0].copyDisk()
+	w.drain(m, 4*time.Second)
+	w.sleep(5 * time.Second)
+	w.drain(followers[1], time.Hour)
+	w.await("the move back", func() bool { return !w.view.Holders()[followers[1].disk.node] })
+	w.rest()
+	if !slices.Contains(w.holders(id), m) {
+		t.Fatal("the shard has not moved back")
+	}
+	m.crash(false)
+	for _, other := range w.othersThan(m) {
+		other.reboot()
+	}
+	m.disk, old.used = old, map[api.ReplicaID]bool{}
+	m.boot()
+	w.settle("after the give-up")
+}

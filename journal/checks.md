@@ -243,6 +243,32 @@ Four evasions were taken out. Only seed 2005796 has come of that.
 | The same, for copies (`99a3b73`) | It was **looser**: those schedules passed with a verdict that calls every replica a copy. Now the simulation must have seen that replica's state replaced, and two of them fail. |
 | `TestWhichDisksAreStale` | Right, and stricter than before. It failed for 10 of 12 faults in `Stale`. Two new cases are for the others: a replica that was given up, and a disk that has forgotten much, but not the restart in question. |
 
+### Random restores
+
+`TestRandomRestoresKeepWhatSomeDiskHas` backs machines up amid moves, give-ups, replaced disks and changes of the catalog, and restores any of them, up to three times in a row. Often another disk is damaged or emptied, or a machine stays dark.
+A shard must keep the most that any disk still has, by a reading of their logs and states. Only what was given up, what passes for a torn write, the promises' silent node, and a damaged replica that the catalog had dropped do not count. The schedules' restores are now judged likewise.
+It was widened between runs, so a seed replays only at its commit. Every failure was traced.
+
+| Seeds | Failed | By the test's own error | By the store's |
+|---|--:|--:|---|
+| About 8,000, in six runs, before `Shard.removals` | about 40 | most | [A rebuilt replica disowned its history](bug-rebuilt-replica-disowns-its-history.md). [An abandoned give-up](bug-abandoned-give-up.md). [A last copy that is a learner](bug-last-copy-is-a-learner.md). |
+| 3,000 from 30,000, and 3,000 from 40,000 | 18 | about half | A voter was not in doubt, an unlisted replica went on the word of a disk that was not used, and a last copy removed itself. All three are fixed. |
+| 2,250 from 50,000 | 6 | 1 | [An era fell short](bug-era-falls-short.md), twice. [A first group waited](bug-first-group-invites-no-answer.md). An old group was elected, which is fixed. A joint group's needless wait. |
+| 500 from 60,000, and 2,390 from 70,000 at `02196f61` | 3 | 0 | [A give-up took a dropped voter](bug-give-up-takes-a-dropped-voter.md). The learner, and the joint group. |
+| 600 from 1, at `b7759633` | 1 | 0 | [A replica that was given up condemned the rest.](bug-given-up-replica-condemns.md) |
+| 2,500 from 80,000, at `d8b7ee7a` | 2 | 1 | **Open**, seed 81976: voters took their newest group from a damaged learner's answer, which did not count, and never caught up. Nothing is lost. |
+
+The earlier fuzzer passed 999 of 1,000 seeds without damage at `20a87c4e`. Its one loss, after give-ups, and its failures with damage were not traced, since its checks were not exact. This test replaces it. Seed 336 is still not traced.
+
+| Schedules | Commit | Failed |
+|---|---|---|
+| 1,000 from 4,000,000 | `20a87c4e` | none |
+| 800 from 4,001,000, and 400 from 4,002,000 | just before `a3beb36f` and `02196f61` | none |
+| 400 from 4,003,000 | `b7759633` | 4003000, once the operator no longer excused [a joint group's needless wait](bug-60-zone-lost-during-a-move.md). It does again, and counts it apart. |
+| 2,500 from 4,004,000 | `2a116493` | 4004289: [a give-up missed a replica](bug-give-up-misses-a-blocked-replica.md). 4004946: the simulation's error. Its backups listed a lost store, and it played no operator. |
+
+Chaos with only `lost-majority` passed three runs of three at `d8b7ee7a`, under the race detector. Each took about two minutes, so CI has those faults only in the simulation.
+
 ### Tests of processes on a busy machine
 
 Each package that starts processes ran whole, with the race detector, about four at a time, on 32 cores that others also used. The load was 100 to 750, mostly over 200.

@@ -111,6 +111,9 @@ func (w *world) restoreMidMove() {
 // returnLaterBackup restores every machine, and once they have gone on restores one of them again, from a backup of the history that they left.
 // That history may have had reboots of its own, and another machine may reboot beside it.
 func (w *world) returnLaterBackup() {
+	if slices.ContainsFunc(w.view.Nodes(), func(n *api.Node) bool { return w.view.Holders()[n.Id] && w.processOf(n.Id) == nil }) {
+		w.rest() // Backups that still list a lost store rightly wait for it, and no operator acts here.
+	}
 	backups, m := w.copyDisks(w.machines), oneOf(w.schedule, w.machines...)
 	for _, other := range w.othersThan(nil)[:w.rand.IntN(3)] {
 		other.reboot()

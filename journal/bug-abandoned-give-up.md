@@ -12,3 +12,6 @@ All are restored to before the give-up, and go on. When the copy returns its vie
 **Test.** `TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp` fails without either part.
 
 **Cost.** If a restore of the catalog has lost a give-up, and the survivors have rebooted, the dead node must be given up again.
+
+**The catalog** was left out at first, since its replicas take the word before any plan has it. On real processes such a disk then led alone, in 7 random runs of 64, and no table could be made any more.
+For the catalog the word is lost once an era has begun that does not count it. `TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp` shows it. A survivor that had missed an era needs the word twice.

@@ -9,6 +9,9 @@ Their 60 later writes were shelved, the new key worked everywhere, and `status` 
 If the cut heals before that era, a replica of a catalog that works takes no give-up of itself from a vector or from another's report. The node that took the word goes with its era, and is counted like any other.
 The first version had that node set its store aside at once, and remembered a word for ever. [An attack](attack-restores.md#a-third-attack) showed that this emptied healthy nodes.
 
+A later attack, on four nodes, found two more ways. A healthy node that the thief's canvass had bound was deaf to its own catalog, and so took the era after all: it now ends the binding when it disowns the era.
+And a restart between the word and its era hid whose word it was: the node now stores that. `TestANodeThatDisownsAnEraIsNoLongerBoundForIt` and `TestAnEraNamesWhoseWordBeganItAlsoAfterARestart` show them.
+
 **What is left.** Nodes that have no working catalog of their own still obey. A rightful give-up by credentials that were revoked later looks the same to them.
 
 **The test.** `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` and `TestWhoTakesAnEraThatARevokedKeyHasBegun`.

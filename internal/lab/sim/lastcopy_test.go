@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -61,6 +62,56 @@ func TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp(t *testing.T) {
 		w.sleep(5 * time.Second)
 		load.stopped = true
 		w.settle("beside the later backup")
+	}
+}
+
+// The same for the catalog. The later backup was made between the operator's word and the era.
+func TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _ := worldWithTables(t, seed, 3)
+		last, monday := w.machines[2], w.copyDisks(w.machines)
+		lost := &wire.Lost{}
+		for _, m := range w.machines[:2] {
+			m.crash(true)
+			lost.Nodes = append(lost.Nodes, m.disk.node)
+		}
+		last.process.do(func() { last.process.host.GiveUp(lost) })
+		w.sleep(20 * time.Millisecond)
+		tuesday := last.copyDisk()
+		w.putBack(monday)
+		w.bootAll(monday)
+		w.sleep(8 * time.Second)
+		last.crash(true)
+		last.disk, last.replaying = tuesday, true
+		last.boot()
+		w.sleep(5 * time.Second)
+		if w.settle("beside the later backup") && shard.Era(last.process.host.View().Version) != 0 {
+			w.fail("the catalog has gone on by the word of an abandoned history")
+		}
+	}
+}
+
+// The process restarts between the operator's word and the era.
+func TestAnEraNamesWhoseWordBeganItAlsoAfterARestart(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	last, lost := w.machines[2], &wire.Lost{Account: 77}
+	for _, m := range w.machines[:2] {
+		m.crash(true)
+		lost.Nodes = append(lost.Nodes, m.disk.node)
+	}
+	last.reboot() // Its canvass then listens for two seconds.
+	w.sleep(100 * time.Millisecond)
+	last.process.do(func() { last.process.host.GiveUp(lost) })
+	w.sleep(100 * time.Millisecond)
+	last.crash(false)
+	last.boot()
+	w.machines[0].boot() // The canvass needs them now.
+	w.machines[1].boot()
+	var eras []*api.Era
+	if w.await("the era", func() bool { eras = last.process.host.View().History().Eras; return len(eras) > 0 }) && eras[0].GivenUpBy != lost.Account {
+		w.fail("the era names account %d", eras[0].GivenUpBy)
 	}
 }
 

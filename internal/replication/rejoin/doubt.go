@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -112,11 +113,16 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 }
 
 // IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. If it has, the history in which it was given may have been
-// abandoned, and that replica may serve. So it is asked like a former member. The catalog's own replicas hear the word before any plan has it.
+// abandoned, and that replica may serve. So it is asked like a former member. The catalog's own replicas hear the word before any plan has it,
+// so for them only an era that does not count it shows that.
 func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
 	unmarked := func(m *api.Member) bool { return m.Replica == replica && !m.GivenUp }
-	lost := plan.GetId() != api.CatalogShard && plan.GetVersion() > s.vector.of(replica).GetNonce() && slices.ContainsFunc(plan.GetMembers(), unmarked)
-	return s.IsGivenUp(replica) && !lost
+	given := s.vector.of(replica).GetNonce()
+	passed := plan.GetVersion() > given
+	if plan.GetId() == api.CatalogShard {
+		passed = slices.ContainsFunc(plan.Eras, func(e *api.Era) bool { return e.First > given }) && shard.Era(plan.Version) < s.CountGivenUp()
+	}
+	return s.IsGivenUp(replica) && (!passed || !slices.ContainsFunc(plan.GetMembers(), unmarked))
 }
 
 // heardLearners returns the replicas without a vote that have answered one in doubt. One that the plan has dropped may be the latest copy all the same.

@@ -38,7 +38,7 @@ func TestAGiveUpWhoseReplicasHaveLeftNamesNobody(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)
 	r.beginTerm()
 	for node, want := range map[api.NodeID]uint64{3: 5, 4: 0} {
-		if r.set.word = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
+		if r.set.Word = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
 			t.Errorf("after a word on node %d, the era names account %d", node, r.term.GivenUpBy())
 		}
 	}

@@ -217,12 +217,13 @@ func (a *agent) unbind() {
 
 // Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
 func (a *agent) Excuse(lost *wire.Lost) {
-	a.word = &wire.Lost{Account: lost.Account}
+	word := &wire.Lost{Account: lost.Account} // It names only the catalog's replicas, since a node may return and get another.
 	for _, m := range a.env.View().Shard(api.CatalogShard).GetMembers() {
 		if lost.Includes(m) {
-			a.word.Replicas = append(a.word.Replicas, m.Replica)
+			word.Replicas = append(word.Replicas, m.Replica)
 		}
 	}
+	a.env.StoreWord(word)
 	for _, node := range lost.Nodes {
 		a.excused[node] = true
 	}

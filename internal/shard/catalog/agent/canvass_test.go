@@ -7,12 +7,14 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // viewer is as much of a node as an agent needs to take a view.
 type viewer struct {
 	shard.AgentEnv
 	view *topology.View
+	word *wire.Lost
 }
 
 func (v *viewer) View() *topology.View         { return v.view }
@@ -20,6 +22,8 @@ func (v *viewer) SetView(view *topology.View)  { v.view = view }
 func (*viewer) Now() time.Duration             { return 0 }
 func (*viewer) SetStanding(*shard.Standing)    {}
 func (*viewer) InheritedBinding() []api.NodeID { return nil }
+func (v *viewer) StoreWord(word *wire.Lost)    { v.word = word }
+func (v *viewer) Word() *wire.Lost             { return v.word }
 func (*viewer) Offload(_, _ func())            {}
 
 func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {

@@ -136,3 +136,17 @@ func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
 	a.judgeFork()
 	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
 }
+
+// It was bound by the canvass of the node that took the word. Deaf to its own catalog, it would soon take the era after all.
+func TestANodeThatDisownsAnEraIsNoLongerBoundForIt(t *testing.T) {
+	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
+	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}
+	a := New(node, Config{Node: &api.Node{Id: 4}}).(*agent)
+	a.ledUntil = rivalTime
+	a.bind([]api.NodeID{3, 4})
+	next := catalog.CloneVT()
+	next.Eras = []*api.Era{{Id: 7, After: 43, First: 2 << 32, GivenUpBy: 9}}
+	if a.hearNews(3, &api.Delta{Version: 2 << 32, Shards: []*api.Shard{next}}); a.heeded != nil || node.view.Version != 43 {
+		t.Errorf("it heeds only %v, at version %d", a.heeded, node.view.Version)
+	}
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -63,6 +64,20 @@ func TestNoStateIsDiscardedInADispute(t *testing.T) {
 		r.applied.Consistency = &api.Consistency{NoMajority: disputed}
 		if r.term.considerDiscard(3, &wire.Discard{From: 3, Rows: 1}); r.term.follower(3).proving == disputed {
 			t.Errorf("there is a dispute: %t, and the leader is about to let a state go: %t", disputed, disputed)
+		}
+	}
+}
+
+// The leader's answer names an entry that a majority has. A follower whose log reaches that may be of the majority.
+func TestAFollowerDiscardsOnlyIfTheProofWasCommittedWithoutIt(t *testing.T) {
+	for committed, discards := range map[uint64]bool{2: false, 3: true} {
+		r := foundedBy(t, 1, 2, 3)
+		r.logs(2, nil)
+		r.log.SetHardState(2, 0, 2)
+		r.startRaft()
+		r.set.discarding.roomAt = -time.Minute
+		if r.discard(&wire.Discard{Run: r.set.Run, Committed: committed}); r.closed != discards {
+			t.Errorf("its log ends at 2, and for a proof at %d it discards its state: %t", committed, r.closed)
 		}
 	}
 }

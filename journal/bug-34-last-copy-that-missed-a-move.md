@@ -4,7 +4,7 @@
 
 **Cause.** The operator can name only the members that the catalog lists, and its log still had a former one.
 
-**Fix.** A give-up that leaves no majority also takes the voters that the catalog has dropped. Only a replica that the plan lists does that, and only then, or a stale one could lead alone.
+**Fix.** The survivor recovers, and gives up the voters that the catalog has dropped once their nodes say that they have deleted them ([`Deleted`](bug-deleted-voters-are-awaited.md)).
 
 **Tests.** `TestALastCopyThatHasMissedAMoveServes`.
 

@@ -296,6 +296,30 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 
 `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It is unchanged.
 
+### Each fix, taken out again
+
+Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.
+For the 97 earlier ones that name a new Go test, each test ran at its own commit without that commit's product code. That failed a test of 69. The others did not build so, or had their fix in another commit, and were undone by hand.
+**Each of these entries has a test that was seen to fail,** also the six on disks and the backlog's. Eight earlier ones name no such test and were left out, among them bugs 1 and 3 and two of Python's. The fixes made after `20a87c4e` were left out too, but for the rule on former holders.
+
+These parts **survived** the tests that their entries name. Each has a test now that fails without it, most of them in `replica` and `rejoin`.
+
+| Rule | What could be taken out |
+|---|---|
+| Joint groups | The old voters' majority for rounds and leases, and after a restart. The spare answer: the scenarios took a bare `sealed` for a process, so none of six had a sealed group. |
+| `Deleted` | All four guards: the latest plan, every answer, no damage, and a vote |
+| `Passed`, `NamesAnotherCopy` | That a current disk's uncommitted tail does not count, nor a restart that it has logged; the use of the latter |
+| Former holders | That empty replicas wait; that a shard begins anew only by the latest plan; a group that still lists the removed member; that a leader ends the wait for a newer group |
+| Mending | The equal vector |
+| Keeping | The shelving of a given-up replica, whose test now finds it stale first; keeping damaged files for one that leaves, is shelved or goes on alone |
+| Discards | That the follower's log ends before the proof; that none is allowed in a dispute |
+| Demotion, leases | The seal; that nothing is sent meanwhile; both rules on late votes |
+| Others | An earlier give-up names nobody; an unlisted replica asks its own voters; the report of an empty replica; five queues that forget ended requests |
+
+Still without a test are an index shard's queue of early requests, and the limit on a client's dial.
+`TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` failed without its fix at `20a87c4e`, and no longer a few commits later, so a unit test holds that rule too. Bug 34's first fix had become redundant, and is gone.
+Eighteen new planted bugs were all caught, 17 of them by the test that they name. The [model of uneven backups](restore-models.md#backups-of-uneven-age-and-holes) broke the rule four times.
+
 ### What the round cost in speed
 
 `ledgerline bench steady --rate R --duration 15s` on an idle machine of 32 cores, three runs of each commit in turn. These are medians, with their ranges. No answer was wrong.

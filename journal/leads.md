@@ -87,7 +87,7 @@ Beside the 61 listed bugs of 9fffcf1 there were leads without a script, and case
 | A scene of `TestRaces` took 167 s. | [Fixed](bug-slow-scene-of-testraces.md). |
 | The other changes of tests since 7519856 | No bug: they were found as strict, or concern no promise. |
 | Some rules have no test. | Each now has one: the three [of leases](leader-leases.md), the two of demotion (`TestADemotionIsSealed`, `TestANewLeaderSendsNoEntriesToAReplicaWhoseVoteIsUndecided`), and that on vectors from a replica that was given up (`TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer`). |
-| Some rules have no model. | No bug. Old majorities [have models](restore-models.md) now. Damage, and give-ups beside old disks, are still held only by the simulation and by `rejoin`'s scenarios. |
+| Some rules have no model. | No bug. Old majorities [have models](restore-models.md) now. So has the mending of holes. Other damage, and give-ups beside old disks, are still held only by the simulation and by `rejoin`'s scenarios. |
 | Chaos restored no majority, and damages one disk at a time. | It now restores two of three (`restored-majority`). Two damaged disks are left to the simulation and to directed tests. |
 | A page of the journal called seeds 19969 and 1988 open. | [Mended](planted-bugs.md). |
 | The documents named tests that were gone. | Fixed, and held by `TestEveryTestThatADocumentNamesExists`. |

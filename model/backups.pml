@@ -156,7 +156,8 @@ inline weigh() {
 /* This is replica.advanceRejoin. */
 inline advance() {
   weigh();
-  lost = (inDoubt && self.has & at[newest].voters -> unlisted & ~gone & ~answered : 0);
+  lost = (inDoubt -> unlisted & ~gone & ~answered : 0);
+  if :: self.has & at[newest].voters || self.has == at[newest].removed && !(at[newest].voters & ~gone & ~lost) :: else -> lost = 0 fi;
 #ifdef NO_ANSWERS_BEFORE_GIVING_UP
   if :: lost -> missing = 0 :: else fi;
 #endif

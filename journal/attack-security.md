@@ -74,25 +74,26 @@ Someone who wrote none of them looked above all for wrong answers, and found non
 
 ## Large requests beside many keys
 
-The author of [the queues](bug-large-writes-beside-many-keys.md) ran these for 10 s each, once, on a machine at a load of 140 to 200. Records had 390 KB. Another key meanwhile made small calls,
-and each second at each node a large put by each protocol, a large get and a large update. A cell gives how many of its large calls failed, of 114 to 150, and of its small ones, of 3,400 to 9,000.
+The author of [the queues](bug-large-writes-beside-many-keys.md) ran these for 10 s each, once, on a machine at a load of 45 to 80. Records had 390 KB. Another key meanwhile made small calls,
+and each second at each node a large put by each protocol, a large get and a large update. A cell gives how many of its large calls failed, of 123 to 150, and of its small ones, of 4,000 to 9,600.
 
 | Attack | HTTP | gRPC | Native | Peak |
 |---|---|---|---|---|
-| 100 keys put | 0, 0 | 1, 0 | 0, 0 | 239 |
-| The same before the fix, at a load of 60 to 90 | 92 of 178, 222 | | 39 of 120, 17 | 210 |
-| One key puts on 32 connections | 0, 0 | 0, 0 | 0, 0 | 213 |
-| Strangers put | 0, 0 | 0, 0 | 0, 0 | 206 |
-| 100 keys put, and hang up after 60 ms | 0, 0 | 0, 0 | 0, 0 | 258 |
-| 100 keys get from one shard | 2, 14 | 5, 19 | 0, 2 | 221 |
-| 100 keys query for whole records | 1, 4 | 1, 11 | 1, 9 | 222 |
-| 100 keys get, and read no replies | | | 2, 9 | 240 |
-| 200 keys stall their puts, by HTTP and the native protocol | 0, 0 | | | 251 |
-| 400 keys put, by all three | 2, 0 | | | 325 |
-| 150 keys put by all three, while the nodes are paused in turn | 5 of 104, 0 | | | 269 |
+| 100 keys put | 0, 0 | 4, 3 | 3, 5 | 251 |
+| The same before the fix | 92 of 178, 222 | | 39 of 120, 17 | 210 |
+| One key puts on 32 connections | 0, 0 | 0, 0 | 0, 0 | 219 |
+| Strangers put | 0, 0 | 0, 0 | 0, 0 | 201 |
+| 100 keys put, and hang up after 60 ms | 0, 0 | 0, 0 | 0, 0 | 246 |
+| 100 keys get from one shard | 15, 88 | 2, 2 | 2, 2 | 199 |
+| 100 keys query for whole records | 1, 2 | 2, 4 | 2, 9 | 208 |
+| 100 keys get, and read no replies | | | 3, 10 | 198 |
+| 200 keys stall their puts, by HTTP and the native protocol together | 0, 0 | | | 224 |
+| 400 keys put, by all three together | 21, 0 | | | 313 |
+| 150 keys put by all three, while the nodes are paused in turn | 0, 0 | | | 272 |
 
-The gets filled the lane of their shard, which then refused some of everybody's calls. In the queries and the unread replies, the pool had no room for a moment.
-In earlier runs, in which the nodes got less of their CPUs, the other key asked for more than each attacker got through. Up to a tenth of its large puts by HTTP and gRPC were then refused beside 100 keys, and a third beside 400.
+The gets filled the lane of their shard, which refused the other key too. Most other refusals were for memory, and [that is open](bug-large-writes-beside-many-keys.md#what-is-left).
+An earlier round at a load of 140 to 200 peaked at 325, but counted gRPC's own errors as successes. When the nodes got so little CPU that the other key asked for more than each attacker got through,
+up to a sixth of its large puts by HTTP and gRPC were refused beside 100 keys, and a third beside 400.
 
 ## Not attacked
 

@@ -1,10 +1,12 @@
 package limits
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
@@ -121,6 +123,33 @@ func TestHoardersDoNotGetThePoolBackWhenItsCrowdedMinuteEnds(t *testing.T) {
 	if alone := pool.For(quota.OfKey(1)); !alone.Grow(quota.Most(capacity)) {
 		t.Error("the pool stays crowded though nobody is refused")
 	}
+}
+
+// A shard charges an update eight times the record, and cannot wait for that.
+func TestALargeUpdateHasRoomBesideAHundredKeysThatHoldTheirShares(t *testing.T) {
+	pool := NewPool(memory.Requests(256 << 20))
+	held := map[quota.Account]*quota.Reservation{}
+	var broken error
+	for tick := range 60 {
+		for key := range uint32(100) {
+			a := quota.OfKey(key + 2)
+			if held[a] == nil {
+				held[a] = new(pool.For(a))
+			}
+			for held[a].Grow(CallBytes) {
+			}
+		}
+		update := pool.For(quota.OfKey(1))
+		if !update.Grow(8*MaxRecordBytes) && tick > 40 {
+			broken = errors.New("the update is refused after ten seconds")
+		}
+		update.Release()
+		for _, a := range pool.Tick() {
+			held[a].Release()
+			delete(held, a)
+		}
+	}
+	xfail.Known(t, "large updates beside many keys", broken)
 }
 
 // So it is when many application servers wait for one shard.

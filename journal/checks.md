@@ -300,7 +300,7 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.
 For the 97 earlier ones that name a new Go test, each test ran at its own commit without that commit's product code. That failed a test of 69. The others did not build so, or had their fix in another commit, and were undone by hand.
-**Each of these entries has a test that was seen to fail,** also the six on disks and the backlog's. Eight earlier ones name no such test and were left out, among them bugs 1 and 3 and two of Python's. The fixes made after `20a87c4e` were left out too, but for the rule on former holders.
+**Each of these entries that has a fix has a test that was seen to fail,** also the six on disks and the backlog's. Eight earlier ones name no such test and were left out, among them bugs 1 and 3 and two of Python's. The fixes made after `20a87c4e` were left out too, but for the rule on former holders.
 
 These parts **survived** the tests that their entries name. Each has a test now that fails without it, most of them in `replica` and `rejoin`.
 

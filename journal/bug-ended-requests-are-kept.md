@@ -8,6 +8,6 @@ A latch's queue also kept every finished write, with its record, in the front of
 **Fix.** At each tick every such queue forgets what has ended: latches, barriers, hidden changes, prefetches, large, unleased and coalesced pages, and requests that came early.
 A write that outlasts its caller, or is hidden with a large record, is charged anew (`sweep` in `base/bounds.go`). The three attacks then peaked at 232, 185 and 182 MiB.
 
-**Tests.** `scenarios/ended_test.go`. The queues of barriers, prefetches, unleased and coalesced pages and early requests were mended on reading. They have unit tests, but for an index shard's early requests.
+**Tests.** `scenarios/ended_test.go`. The queues of barriers, prefetches, unleased and coalesced pages and early requests were mended on reading. They have unit tests.
 
 **Cost.** A look at each open write at each tick.

@@ -8,6 +8,6 @@ It was found and first mended in [the refused work](refused-work.md).
 
 **The fix.** A node owes a word for anything that it is sent, so a silent connection is ended and dialled again. A dial ends after 2 s, before TCP's pauses grow (`dispatch/link.go`).
 
-**The test** is `TestANodeOwesAWordAlsoForATryThatIsWithdrawn`. No test holds the dial's limit.
+**The test** is `TestANodeOwesAWordAlsoForATryThatIsWithdrawn`. `TestADialEndsBeforeItsPausesGrow` holds the dial's limit.
 
 **The cost** is a ping to a node whose withdrawn try is the last thing sent to it. A node that takes over 2 s to accept a connection cannot be reached.

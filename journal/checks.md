@@ -316,7 +316,7 @@ These parts **survived** the tests that their entries name. Each has a test now 
 | Demotion, leases | The seal; that nothing is sent meanwhile; both rules on late votes |
 | Others | An earlier give-up names nobody; an unlisted replica asks its own voters; the report of an empty replica; five queues that forget ended requests |
 
-Still without a test are an index shard's queue of early requests, and the limit on a client's dial.
+An index shard's queue of early requests and the limit on a client's dial had no test at all, and have one now.
 `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` failed without its fix at `20a87c4e`, and no longer a few commits later, so a unit test holds that rule too. Bug 34's first fix had become redundant, and is gone.
 Eighteen new planted bugs were all caught, 17 of them by the test that they name. The [model of uneven backups](restore-models.md#backups-of-uneven-age-and-holes) broke the rule four times.
 

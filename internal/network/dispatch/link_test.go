@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -32,5 +33,22 @@ func TestANodeOwesAWordAlsoForATryThatIsWithdrawn(t *testing.T) {
 	defer l.mu.Unlock()
 	if l.hangUp != nil && !l.owes() {
 		t.Error("nobody watches the connection")
+	}
+}
+
+// TCP's pauses between its attempts double, so a dial that went on would find a mended network only much later.
+func TestADialEndsBeforeItsPausesGrow(t *testing.T) {
+	patience := make(chan time.Duration, 1)
+	d := New(Config{Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+		deadline, _ := ctx.Deadline()
+		patience <- time.Until(deadline)
+		return nil, net.ErrClosed
+	}})
+	defer d.Close()
+	if _, err := d.openFramed(context.Background(), "nowhere", 1); err == nil {
+		t.Fatal("it has connected")
+	}
+	if left := <-patience; left < -time.Minute || left > 2*time.Second {
+		t.Errorf("the dial may take %v", left)
 	}
 }

@@ -256,7 +256,7 @@ It was widened between runs, so a seed replays only at its commit. Every failure
 | 2,250 from 50,000 | 6 | 1 | [An era fell short](bug-era-falls-short.md), twice. [A first group waited](bug-first-group-invites-no-answer.md). An old group was elected, which is fixed. A joint group's needless wait. |
 | 500 from 60,000, and 2,390 from 70,000 at `02196f61` | 3 | 0 | [A give-up took a dropped voter](bug-give-up-takes-a-dropped-voter.md). The learner, and the joint group. |
 | 600 from 1, at `b7759633` | 1 | 0 | [A replica that was given up condemned the rest.](bug-given-up-replica-condemns.md) |
-| 2,500 from 80,000, at `d8b7ee7a` | 2 | 1 | **Open**, seed 81976: voters took their newest group from a damaged learner's answer, which did not count, and never caught up. Nothing is lost. |
+| 2,500 from 80,000, at `d8b7ee7a` | 2 | 1 | Seed 81976: voters took their newest group from a damaged learner's answer, which did not count, and never caught up. Nothing was lost. A fix came later, and that seed was not replayed with it. |
 
 The earlier fuzzer passed 999 of 1,000 seeds without damage at `20a87c4e`. Its one loss, after give-ups, and its failures with damage were not traced, since its checks were not exact. This test replaces it. Seed 336 is still not traced.
 

@@ -380,13 +380,6 @@ func (r *restorer) damage(m *machine) {
 	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
 		r.acceptLoss(&wire.Lost{})
 	}
-	// A node says nothing of a replica that it has lost, if the catalog had dropped that. Its copy is gone either way.
-	left := r.survey(&wire.Lost{})
-	for id, t := range r.truths {
-		if !slices.ContainsFunc(left.view.Shard(id).GetMembers(), func(member *api.Member) bool { return member.Node == m.disk.node }) {
-			t.witnessed = min(t.witnessed, left.commands[id])
-		}
-	}
 }
 
 // empty gives a machine a new disk. The operator gives the old one up if need be.

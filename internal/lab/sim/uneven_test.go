@@ -260,6 +260,30 @@ func TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing(t *testing.T) 
 	w.serves("after the give-up")
 }
 
+// The same where it is set back to when it held them, and has lost their states.
+func TestAFormerHolderThatHasLostItsStateDoesNotSayThatItHadNothing(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	monday := w.copyDisks(w.machines)
+	later, _ := w.joinMachines(2)
+	w.drain(later[1], time.Hour) // It keeps the latest view.
+	w.drainAll(w.machines[:1], 10*time.Second)
+	monday[later[0]] = later[0].copyDisk()
+	for _, space := range monday[later[0]].engine.Spaces() {
+		monday[later[0]].engine.Drop(space)
+	}
+	w.sleep(10 * time.Second)
+	w.drainAll(later[:1], time.Hour)
+	w.putBack(monday)
+	w.bootAll(monday)
+	w.sleep(10 * time.Second)
+	w.mustWaitFor(api.CatalogShard, later[0])
+	later[0].crash(false)
+	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{later[0].disk.node}})
+	w.giveUp(later[0])
+	w.serves("after the give-up")
+}
+
 // Everything moves to three newcomers, which are then set back to before they had it. The other nodes still have the latest view.
 func TestShardsWhoseReplicasAreAllEmpty(t *testing.T) {
 	t.Parallel()

@@ -138,7 +138,8 @@ func (s *State) FindsNoCopy(f Facts) bool { return s.heardAll(f) && s.NewestGrou
 
 // MayFound reports whether this is the one replica that may begin such a shard anew, as from a backup of its first state.
 func (s *State) MayFound(f Facts) bool {
-	return f.Derived && s.FindsNoCopy(f) && !slices.ContainsFunc(f.Plan.GetMembers(), func(m *api.Member) bool { return m.Replica < s.self && !s.IsGivenUp(m.Replica) })
+	earlier := func(m *api.Member) bool { return m.Replica < s.self && !s.IsGivenUp(m.Replica) }
+	return f.Derived && s.FindsNoCopy(f) && contains(f.Plan.GetMembers(), s.self) && !slices.ContainsFunc(f.Plan.GetMembers(), earlier)
 }
 
 // Answerers returns the nodes whose answers a recovering replica goes by.
@@ -215,6 +216,16 @@ func (s *State) ToFetchFrom(f Facts) (lender api.ReplicaID) {
 		}
 	}
 	return lender
+}
+
+// ForgetLost drops what a replica in doubt has heard, if some of that came from a node that has died and been given up since.
+// The group that it showed may be of no other disk, and nobody would ever go on by it.
+func (s *State) ForgetLost(f Facts) {
+	lost := func(m *api.Member) bool { return f.Lost(m.Node) && f.Down(m.Node) }
+	if s.phase == Recovering && !f.PlanMayBeOld && slices.ContainsFunc(s.recovery.met, lost) && s.inDoubt(f) {
+		s.recovery.met = slices.DeleteFunc(s.recovery.met, lost)
+		s.forgetAnswers()
+	}
 }
 
 // Met notes who has sent a question or an answer. It is asked while this replica is in doubt, since it may be of a group that no other disk remembers.

@@ -40,9 +40,9 @@ func (s *Set) Follow(saved *topology.View) {
 	s.fill()
 }
 
-// dispensable reports whether a replica holds nothing, or has been written off. Its own removal is not enough, since the others may have been set back to before that.
+// dispensable reports whether a replica holds nothing and has lost nothing, or has been written off. Its own removal is not enough, since the others may have been set back to before that.
 func (r *replica) dispensable() bool {
-	return r.applied.Group.Index == 0 || r.rejoin.Phase() == rejoin.GivenUp
+	return r.applied.Group.Index == 0 && !r.meta.Damaged || r.rejoin.Phase() == rejoin.GivenUp
 }
 
 // isOutdone reports whether an answer shows a group that does without this replica, and a log that has all of this one's.

@@ -84,6 +84,19 @@ The last fixes of all were attacked at `3172be7f`, in the simulation or by readi
 | The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
 | `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
 
+The fixes after `20a87c4e`, but for those of the restore rule, were attacked as they landed.
+
+| Fix | How | Result |
+|---|---|---|
+| An index shard at a standstill | By reading, and 400 schedules in which new index leaders could not commit for up to 1.6 s. 20,000 queries met a standstill. | No wrong answer. One schedule failed for an unhealthy lag in its audit, as that delay can cause; it was not traced. |
+| Scans that guess, and repeat rounds | 400 schedules with rounds of one to three rows and random guesses, which repeated 18,000 rounds | passed |
+| The same beside other accounts | Rounds counted for six mixes of sizes | **failed**: [a page of 917 rounds](bug-page-of-too-many-rounds.md) |
+| `MayMend` | A rebuild, and then two abandoned disks | **failed**: [writes were denied](bug-rebuilt-replica-forgets-its-history.md) |
+| The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
+| Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
+| Early request ids, turns for large entries, `missing_through`, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
+| A drained node's lease | By reading | It goes by one clock, and a deposed leader of the catalog renews it without a barrier. So after a suspension, or beside such a leader, that node may take a revoked key for up to 3 s more. No replica does. Not staged. |
+
 ### Changed tests
 
 | Test | Verdict |

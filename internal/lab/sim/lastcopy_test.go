@@ -63,3 +63,87 @@ func TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp(t *testing.T) {
 		w.settle("beside the later backup")
 	}
 }
+
+// The lost branch has had three eras, and only one replica's log shows that: its backup was made before its node had saved the view.
+func TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 5)
+	var keeper *machine
+	for _, m := range w.holders(w.view.TableNamed(orders).Ranges[0].Shard) {
+		if !slices.Contains(w.holders(api.CatalogShard), m) {
+			keeper = m
+		}
+	}
+	backups := w.copyDisks(w.machines)
+	for range 3 {
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.rest()
+	}
+	view := backups[keeper].view
+	backups[keeper] = keeper.copyDisk()
+	backups[keeper].view = view
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.rest()
+	w.addIndex()
+	w.settle("with a new index")
+}
+
+// A voter that has since been dropped has the latest backup. Two of the three members are given up, and it is not.
+func TestAGiveUpSparesADroppedVoterThatStillHasItsCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w, load := worldWithTables(t, seed, 4)
+		id, last, followers := w.baseShardWith()
+		backups, dropped := w.copyDisks([]*machine{last}), followers[0]
+		load.startClients()
+		w.sleep(2 * time.Second)
+		load.stopped = true
+		backups[dropped] = dropped.copyDisk()
+		w.drain(dropped, time.Hour)
+		w.await("the move", func() bool { return !w.view.Holders()[dropped.disk.node] })
+		w.rest()
+		lost := &wire.Lost{}
+		for _, m := range w.view.Shard(id).Members {
+			if m.Node != last.disk.node {
+				lost.Replicas = append(lost.Replicas, m.Replica)
+			}
+		}
+		last.parted, dropped.parted = id, id
+		w.putBack(backups)
+		w.acceptLoss(lost)
+		w.truths[id].forked = true
+		w.bootAll(backups)
+		w.declareLost(lost)
+		w.await("the give-up", func() bool { return !w.givingUp })
+		w.sleep(2 * time.Second)
+		last.parted, dropped.parted = 0, 0
+		w.serves("after the give-up")
+	}
+}
+
+// The third replica has a restart that the two backups lack, and has been given up. The shard can go on only from the backups.
+func TestAReplicaThatWasGivenUpCondemnsNobody(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, third, followers := w.baseShardWith()
+		backups := w.copyDisks(followers)
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.rest()
+		view := third.disk.view
+		w.giveUpReplicas(id, func(m *machine) bool { return m == third })
+		w.await("the third to hear of it", func() bool { return third.disk.view.Version > view.Version })
+		w.putBack(backups)
+		for _, m := range followers { // They have the era, and not the give-up.
+			m.disk.view = view
+		}
+		w.bootAll(backups)
+		w.sleep(5 * time.Second)
+		w.settle("after the restore")
+	}
+}

@@ -95,7 +95,7 @@ The fixes after `20a87c4e`, but for those of the restore rule, were attacked as 
 | The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
 | Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
 | Early request ids, turns for large entries, `missing_through`, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
-| A drained node's lease | By reading | It goes by one clock, and a deposed leader of the catalog renews it without a barrier. So after a suspension, or beside such a leader, that node may take a revoked key for up to 3 s more. No replica does. Not staged. |
+| A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
 
 ### Changed tests
 

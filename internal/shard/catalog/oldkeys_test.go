@@ -50,7 +50,7 @@ func TestRebootedNodesDoNotVouchForEachOthersKeys(t *testing.T) {
 
 // acceptsAKey is what the node's host would say.
 func (n *fakeNode) acceptsAKey() bool {
-	return n.keysConfirmed && !n.standing.Lapsed(n.Now) && len(n.view.APIKeys()) > 0
+	return n.keysConfirmed && !n.standing.Lapsed(n.Now, n.Wall) && len(n.view.APIKeys()) > 0
 }
 
 // worldWithADrainedNode has a key, and a node that was drained while it was off.
@@ -190,4 +190,36 @@ func TestTheCatalogMakesNoChangeForRevokedCredentials(t *testing.T) {
 		t.Fatal("the thief has a key")
 	}
 	w.must(ask(uint64(quota.OfCertificate("good").At(7)), create("successor")))
+}
+
+// A suspended machine's monotonic clock stops.
+func TestADrainedNodeThatWasSuspendedAcceptsNoKeyWhenItWakes(t *testing.T) {
+	w, drained := worldWithADrainedNode(t)
+	drained.restart()
+	w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) && drained.acceptsAKey() })
+	if drained.ahead += time.Hour; drained.acceptsAKey() {
+		t.Fatal("it accepts a key that may have been revoked meanwhile")
+	}
+	w.until("its next heartbeat", drained.acceptsAKey)
+}
+
+// The former leader was frozen, and is the only one that the drained node reaches.
+func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
+	w, drained := worldWithADrainedNode(t)
+	drained.restart()
+	w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
+	deposed := w.leader
+	drained.stop()
+	w.failOver()
+	w.do(w.revokeKey("shop"))
+	for _, n := range w.nodes {
+		n.stop()
+	}
+	w.leader = deposed
+	drained.restart()
+	for range 100 {
+		if w.run(shard.TickInterval); drained.acceptsAKey() {
+			t.Fatal("the revoked key is accepted")
+		}
+	}
 }

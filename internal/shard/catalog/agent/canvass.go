@@ -235,7 +235,7 @@ func (a *agent) publish() {
 	s := &shard.Standing{Confirmed: a.confirmed, Led: a.led(), Heeded: a.heeded, Rivals: slices.Sorted(maps.Keys(a.rivals))}
 	// The catalog takes a node whose disk hangs for silent.
 	if s.Drained = a.env.View().Drained(a.Node.Id); s.Drained && !a.env.DiskStuck() {
-		s.LeaseUntil = a.keys.leaseUntil
+		s.LeaseUntil, s.WallLeaseUntil = a.keys.leaseUntil, a.keys.wallLeaseUntil
 	}
 	if c := a.canvass; c != nil && a.confirmed {
 		s.Canvassed = true

@@ -17,7 +17,8 @@ import (
 const drainedLease = 3 * time.Second
 
 type keyDoubt struct {
-	leaseUntil time.Duration
+	leaseUntil     time.Duration
+	wallLeaseUntil time.Time
 	// vouched is the version of such a view, or 0.
 	vouched uint64
 	askAt   time.Duration

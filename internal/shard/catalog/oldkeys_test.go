@@ -205,21 +205,29 @@ func TestADrainedNodeThatWasSuspendedAcceptsNoKeyWhenItWakes(t *testing.T) {
 
 // The former leader was frozen, and is the only one that the drained node reaches.
 func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
-	w, drained := worldWithADrainedNode(t)
-	drained.restart()
-	w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
-	deposed := w.leader
-	drained.stop()
-	w.failOver()
-	w.do(w.revokeKey("shop"))
-	for _, n := range w.nodes {
-		n.stop()
-	}
-	w.leader = deposed
-	drained.restart()
-	for range 100 {
-		if w.run(shard.TickInterval); drained.acceptsAKey() {
-			t.Fatal("the revoked key is accepted")
+	for _, missedTheDrain := range []bool{false, true} {
+		w, drained := worldWithADrainedNode(t)
+		drained.restart()
+		w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
+		deposed := w.leader
+		if missedTheDrain {
+			w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: "n4"}}))
+			w.failOver()
+			w.do(w.drain("n4"))
+			w.until("the catalog to note it again", func() bool { return w.view().OutOfUse(4) })
+		}
+		drained.stop()
+		w.failOver()
+		w.do(w.revokeKey("shop"))
+		for _, n := range w.nodes {
+			n.stop()
+		}
+		w.leader = deposed
+		drained.restart()
+		for range 100 {
+			if w.run(shard.TickInterval); drained.acceptsAKey() {
+				t.Fatal("the revoked key is accepted")
+			}
 		}
 	}
 }

@@ -5,7 +5,7 @@ A minute later the damaged segment is dropped. After its next restart the node s
 
 **Cause.** Each start worked the doubt out from the gaps that it found, and nothing stored it.
 
-**Fix.** The node's meta keeps it (`missing_through`). It covers every replica until the catalog has confirmed a view, and from the next start on only the ids up to the highest in that view.
+**Fix.** The node's meta keeps it (`missing_through`). It covers every replica until the catalog has confirmed a view, and then only the ids up to the highest in that view.
 
 **Tests.** `TestADrainedNodeKnowsThatItsOldGapTookNothing`, which now restarts that node, and `TestAGapCastsNoDoubtOnReplicasThatAreMadeLater`.
 

@@ -94,7 +94,8 @@ The fixes after `20a87c4e`, but for those of the restore rule, were attacked as 
 | `MayMend` | A rebuild, and then two abandoned disks | **failed**: [writes were denied](bug-rebuilt-replica-forgets-its-history.md) |
 | The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
 | Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
-| Early request ids, turns for large entries, `missing_through`, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
+| `missing_through` | A schedule, whose timing another fix had shifted | **failed**: [a needless wait](bug-gap-doubts-later-replicas.md) |
+| Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
 | A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
 
 ### Changed tests

@@ -36,7 +36,9 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		reply.Delta = l.machine.since(heartbeat.Version)
 	}
 	// The answer renews a drained node's lease (agent/keys.go), which a deposed leader must not. One may have missed the drain too.
-	if view := l.machine.view; view.Drained(heartbeat.Node) || heartbeat.Version > view.Version && heartbeat.Replicas == 0 {
+	view := l.machine.view
+	behind := 0 < view.Version && view.Version < heartbeat.Version
+	if view.Drained(heartbeat.Node) || behind && heartbeat.Replicas == 0 {
 		l.term.Barrier(r, func() { answer(r, reply) })
 		return
 	}

@@ -35,10 +35,10 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	if heartbeat.Version < l.machine.view.Version {
 		reply.Delta = l.machine.since(heartbeat.Version)
 	}
-	// The answer renews a drained node's lease (agent/keys.go), which a deposed leader must not. One may have missed the drain too.
+	// The answer renews a drained node's lease on its keys (agent/keys.go), which a deposed leader must not. One may have missed the drain too.
 	view := l.machine.view
 	behind := 0 < view.Version && view.Version < heartbeat.Version
-	if view.Drained(heartbeat.Node) || behind && heartbeat.Replicas == 0 {
+	if view.Drained(heartbeat.Node) && len(view.APIKeys()) > 0 || behind && heartbeat.Replicas == 0 {
 		l.term.Barrier(r, func() { answer(r, reply) })
 		return
 	}

@@ -320,7 +320,38 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 | `84a66b31` | Every reproduction | 120 of 121 passed, with those of bugs 52 and 60. `late_snapshot_answer_crashes_the_follower` cannot be staged since its fix. |
 | `84a66b31` | 8,000 schedules from seed 3,000,000 | One **failed,** 3004986, by the test's error: it timed an absence by true time, and the leader's clock was slow. It passes with that mended. |
 
-`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It is unchanged.
+`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It was [changed later](#tests-of-processes-again).
+
+### Tests of processes, again
+
+Each package ran whole, one at a time, with the race detector and `-parallel 4`, on eight CPUs that two others kept busy. The machine's load was 50 to 160.
+Each run took the latest commit, from `e6bc6a70` to `c44dc8da`. **None reached twenty runs:** one of each takes half an hour there.
+
+| Package | Runs | Failed |
+|---|--:|--:|
+| `test/durability` | 4 | **1** |
+| `test/hostile` | 3 | 0 |
+| `test`, `test/process` | 2 each | 0 |
+| `test/bench`, `test/cli`, `test/client`, `client`, `examples/quillmart`, `frontend/console` | 1 each | 0 |
+
+| Failure, new or from above | Cause | Now |
+|---|---|---|
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad`, and probably once in three more runs, which were cut off | The test was wrong to demand ten shelved replicas. If its peers' answers come before the view, the node keeps only those that have records. | It takes six to ten, the same after a restart, and still every record. That is **looser** for the catalog and the index. 15 runs of 15 passed, one of them with six. |
+| `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | It slept for 8 of the 10 s before a demotion. | It resets the links and sleeps for 1 s. It still fails if a replica trusts its disk. |
+| `TestANodeWhoseReadsHangCountsAsDown` | Its three nodes take 0.11 of a core when idle, with the race detector. Given just that much, beside busy loops, 100 writes took 18 to 36 s instead of 0.6, and the test did not end in 170 s. | Unchanged. The other timeouts of `durability` at loads over 500 fit this, but were **not each traced**. |
+| `overloaded` in `test/hostile` | The shop sends 1,000 lookups a second however slow the node, so after a stall it has over 256 open, and is itself the overload. With no attacker, and nodes stopped for 300 ms of every 310, 58 of 3,000 were refused. None was at 200 ms or at 500. | Unchanged |
+| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority`, suspected of a race | None showed in 16 runs, nor in 32 without the race detector that healed from 0 to 2.25 s after the word. | Unchanged |
+
+The audit's lag of 2.7 s and the write that was `unavailable` in a rolling restart did not recur, and are **not traced**.
+
+| Test that readers had found looser | Now |
+|---|---|
+| Chaos's `CompareReplicas` | It trusts a copy only if that node has logged a snapshot of the shard since a clean check of all of it. A verdict that calls every replica a copy passed before, and fails now, in one run each. |
+| Chaos's operator, for five replicas | Reboots count only since the shard was last seen whole (`TestFiveReplicasMayWaitForALostDiskOnlyIfTwoOthersRebootedTogether`). Seed 35103, with only reboots and lost disks, passed with two give-ups. |
+| `TestADiskIsLostWhileAnotherNodeIsDown` | One write that takes 9 s fails it. It still stages again if 100 take that long together. |
+| `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | As it was at first. [The client was at fault.](bug-call-gives-up-on-the-catalog.md) |
+
+The simulation's tests now run once in CI, side by side, without the race detector. With it they took 726 s, and without it 25 s on eight CPUs, with 40 schedules. They passed once side by side with it too.
 
 ### Each fix, taken out again
 

@@ -84,6 +84,20 @@ The last fixes of all were attacked at `3172be7f`, in the simulation or by readi
 | The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
 | `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
 
+The fixes after `20a87c4e`, but for those of the restore rule, were attacked as they landed.
+
+| Fix | How | Result |
+|---|---|---|
+| An index shard at a standstill | By reading, and 400 schedules in which new index leaders could not commit for up to 1.6 s. 20,000 queries met a standstill. | No wrong answer. One schedule failed for an unhealthy lag in its audit, as that delay can cause; it was not traced. |
+| Scans that guess, and repeat rounds | 400 schedules with rounds of one to three rows and random guesses, which repeated 18,000 rounds | passed |
+| The same beside other accounts | Rounds counted for six mixes of sizes | **failed**: [a page of 917 rounds](bug-page-of-too-many-rounds.md) |
+| `MayMend` | A rebuild, and then two abandoned disks | **failed**: [writes were denied](bug-rebuilt-replica-forgets-its-history.md) |
+| The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
+| Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
+| `missing_through` | A schedule, whose timing another fix had shifted | **failed**: [a needless wait](bug-gap-doubts-later-replicas.md) |
+| Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
+| A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
+
 ### Changed tests
 
 | Test | Verdict |
@@ -320,7 +334,38 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 | `84a66b31` | Every reproduction | 120 of 121 passed, with those of bugs 52 and 60. `late_snapshot_answer_crashes_the_follower` cannot be staged since its fix. |
 | `84a66b31` | 8,000 schedules from seed 3,000,000 | One **failed,** 3004986, by the test's error: it timed an absence by true time, and the leader's clock was slow. It passes with that mended. |
 
-`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It is unchanged.
+`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It was [changed later](#tests-of-processes-again).
+
+### Tests of processes, again
+
+Each package ran whole, one at a time, with the race detector and `-parallel 4`, on eight CPUs that two others kept busy. The machine's load was 50 to 160.
+Each run took the latest commit, from `e6bc6a70` to `c44dc8da`. **None reached twenty runs:** one of each takes half an hour there.
+
+| Package | Runs | Failed |
+|---|--:|--:|
+| `test/durability` | 4 | **1** |
+| `test/hostile` | 3 | 0 |
+| `test`, `test/process` | 2 each | 0 |
+| `test/bench`, `test/cli`, `test/client`, `client`, `examples/quillmart`, `frontend/console` | 1 each | 0 |
+
+| Failure, new or from above | Cause | Now |
+|---|---|---|
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad`, and probably once in three more runs, which were cut off | The test was wrong to demand ten shelved replicas. If its peers' answers come before the view, the node keeps only those that have records. | It takes six to ten, the same after a restart, and still every record. That is **looser** for the catalog and the index. 15 runs of 15 passed, one of them with six. |
+| `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | It slept for 8 of the 10 s before a demotion. | It resets the links and sleeps for 1 s. It still fails if a replica trusts its disk. |
+| `TestANodeWhoseReadsHangCountsAsDown` | Its three nodes take 0.11 of a core when idle, with the race detector. Given just that much, beside busy loops, 100 writes took 18 to 36 s instead of 0.6, and the test did not end in 170 s. | Unchanged. The other timeouts of `durability` at loads over 500 fit this, but were **not each traced**. |
+| `overloaded` in `test/hostile` | The shop sends 1,000 lookups a second however slow the node, so after a stall it has over 256 open, and is itself the overload. With no attacker, and nodes stopped for 300 ms of every 310, 58 of 3,000 were refused. None was at 200 ms or at 500. | Unchanged |
+| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority`, suspected of a race | None showed in 16 runs, nor in 32 without the race detector that healed from 0 to 2.25 s after the word. | Unchanged |
+
+The audit's lag of 2.7 s and the write that was `unavailable` in a rolling restart did not recur, and are **not traced**.
+
+| Test that readers had found looser | Now |
+|---|---|
+| Chaos's `CompareReplicas` | It trusts a copy only if that node has logged a snapshot of the shard since a clean check of all of it. A verdict that calls every replica a copy passed before, and fails now, in one run each. |
+| Chaos's operator, for five replicas | Reboots count only since the shard was last seen whole (`TestFiveReplicasMayWaitForALostDiskOnlyIfTwoOthersRebootedTogether`). Seed 35103, with only reboots and lost disks, passed with two give-ups. |
+| `TestADiskIsLostWhileAnotherNodeIsDown` | One write that takes 9 s fails it. It still stages again if 100 take that long together. |
+| `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | As it was at first. [The client was at fault.](bug-call-gives-up-on-the-catalog.md) |
+
+The simulation's tests now run once in CI, side by side, without the race detector. With it they took 726 s, and without it 25 s on eight CPUs, with 40 schedules. They passed once side by side with it too.
 
 ### Each fix, taken out again
 

@@ -6,7 +6,8 @@ A base shard then stayed empty, with all three copies shelved.
 **Cause.** A stale disk gives way to whoever has the restart, unless it knows that one to be given up. It learns that from a crash vector, which it takes only from its own history.
 
 **Fix.** A replica says with its lineage that it has been given up, and nobody empties itself for such a one.
+It may not have heard of that itself. So a table's replica gives way to a disk that may be old only once its own view is confirmed.
 
-**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody`.
+**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody` and `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody`.
 
-**Cost.** One field in format 3. It does not help if that replica has yet to hear of its give-up itself.
+**Cost.** One field in format 3. A replica of the catalog cannot wait for a confirmed view, so its log may still go back further than it must (restore seed 510841 at `0e9a009e`). The catalog itself then goes on from the nodes' views.

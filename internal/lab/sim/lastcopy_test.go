@@ -199,6 +199,49 @@ func TestAReplicaThatWasGivenUpCondemnsNobody(t *testing.T) {
 	}
 }
 
+// The same where it has yet to hear of that, and the three meet before they reach the catalog.
+func TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody(t *testing.T) {
+	t.Parallel()
+	for seed, staged := uint64(0), 0; staged < 2; seed++ {
+		w, load := worldWithTables(t, seed, 8)
+		catalog := w.holders(api.CatalogShard)
+		at := slices.IndexFunc(w.view.Shards(), func(s *api.Shard) bool {
+			return s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(catalog, m) })
+		})
+		if at < 0 {
+			continue
+		}
+		staged++
+		id := w.view.Shards()[at].Id
+		holders := w.holders(id)
+		load.startClients()
+		w.sleep(time.Second)
+		load.stopped = true
+		backups := w.copyDisks(holders[:2])
+		for _, m := range holders {
+			m.reboot()
+		}
+		w.rest()
+		backups[holders[2]] = holders[2].copyDisk()
+		for _, m := range holders {
+			m.crash(true)
+		}
+		w.giveUpReplicas(id, func(m *machine) bool { return m == holders[2] })
+		w.sleep(time.Second)
+		w.putBack(backups)
+		for _, m := range w.othersThan(nil) {
+			if backups[m] == nil {
+				m.freeze(time.Second)
+			}
+		}
+		w.bootAll(backups)
+		if w.sleep(5 * time.Second); holders[0].hasShelved(id) || holders[1].hasShelved(id) {
+			w.fail("a copy that the shard needs is shelved")
+		}
+		w.await("the shard to serve", func() bool { return w.termOf(id) != 0 })
+	}
+}
+
 // A node's disk goes back, under a marker that shows it, to when it had an earlier replica of the shard. The other two reboot, and rightly wait.
 func TestAGiveUpReachesAReplicaThatADamagedForerunnerKeepsFromBeingMade(t *testing.T) {
 	t.Parallel()

@@ -101,10 +101,17 @@ func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
 	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
 	old.boot()
 	abandoned.boot()
-	w.await("the old replica to be emptied", func() bool { return old.hasShelved(id) })
-	meta, _, _ := old.process.stored(id)
-	if len(meta.Restarts) > 0 {
-		w.fail("%s holds others to the restarts of %s, whose history was abandoned", old, abandoned)
+	w.await("the old replica of the catalog to be emptied", func() bool {
+		_, group, _ := old.process.stored(api.CatalogShard)
+		return group.GetIndex() == 0
+	})
+	for _, s := range w.view.Shards() {
+		if meta, _, _ := old.process.stored(s.Id); len(meta.GetRestarts()) > 0 {
+			w.fail("%s holds others to the restarts of %s, whose history was abandoned", old, abandoned)
+		}
+	}
+	if w.sleep(time.Second); old.hasShelved(id) {
+		w.fail("a table's replica has given way to an old disk before its view was confirmed")
 	}
 }
 

@@ -13,9 +13,18 @@ import (
 )
 
 // The newcomer has every write, and the catalog has heard that it votes. It has yet to hear that itself when the others are lost.
+// Only some seeds show the bug, and which they are shifts with any change.
 func TestALastCopyThatHasMissedItsPromotionServes(t *testing.T) {
 	t.Parallel()
-	w, _ := worldWithTables(t, 1, 3)
+	var stopped error
+	for seed := uint64(1); seed <= 16 && stopped == nil; seed++ {
+		stopped = loseAllButTheNewcomer(t, seed)
+	}
+	xfail.Known(t, "a last copy that takes itself for a learner does not go on", stopped)
+}
+
+func loseAllButTheNewcomer(t *testing.T, seed uint64) (stopped error) {
+	w, _ := worldWithTables(t, seed, 3)
 	id, _, followers := w.baseShardWith()
 	var last *machine
 	w.atStepOfMove(id, followers[0], 1, func(to *machine) { last = to })
@@ -31,11 +40,10 @@ func TestALastCopyThatHasMissedItsPromotionServes(t *testing.T) {
 	w.giveUpReplicas(id, func(m *machine) bool { return m != last })
 	w.sleep(2 * time.Second)
 	last.parted = 0
-	var stopped error
 	if w.sleep(20 * time.Second); !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }) {
 		stopped = errors.New("the shard has no leader")
 	}
-	xfail.Known(t, "a last copy that takes itself for a learner does not go on", stopped)
+	return stopped
 }
 
 // In the abandoned history the other two replicas were given up. The later backup has heard that from a crash vector, and its saved view does not show it.

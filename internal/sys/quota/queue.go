@@ -169,10 +169,7 @@ func (q *queue) start(a Account) int {
 // advance grants the turns that there is room for, and then refuses those for whom there is no room to wait. A newcomer has yet to be read.
 func (q *queue) advance(newcomer *Turn) {
 	for t := q.first(); t != nil && (q.used == 0 || q.used+t.size <= q.reserve); t = q.first() {
-		q.now = max(q.now, q.start(t.owner.account))
-		q.had[t.owner.account] = q.now + t.size/grantDivisor
-		t.granted = true
-		q.endWait(t)
+		q.grant(t)
 		q.holders, q.used, t.ticks = append(q.holders, t), q.used+t.size, 0
 	}
 	for q.waiting > q.lobby || len(q.waiters) > maxWaiters {
@@ -181,6 +178,13 @@ func (q *queue) advance(newcomer *Turn) {
 			go t.abort() // It may take the pool's lock.
 		}
 	}
+}
+
+func (q *queue) grant(t *Turn) {
+	q.now = max(q.now, q.start(t.owner.account))
+	q.had[t.owner.account] = q.now + t.size/grantDivisor
+	t.granted = true
+	q.endWait(t)
 }
 
 // first returns the waiter that is to be served next, or nil.
@@ -236,6 +240,12 @@ func (p *Pool) tickQueue(q *queue) (hoarders []Account) {
 			q.leave(t)
 		case !t.atShard:
 			hoarders = append(hoarders, a)
+		}
+	}
+	// Nobody can end the turns that wait for a dead shard. If only such are left, those who wait ask the pool, which a refusal crowds.
+	if !slices.ContainsFunc(q.holders, func(t *Turn) bool { return t.ticks <= hoardTicks || !t.atShard }) {
+		for t := q.first(); t != nil && t.owner.grow(t.size); t = q.first() {
+			q.grant(t)
 		}
 	}
 	for _, t := range slices.Clone(q.waiters) {

@@ -149,7 +149,8 @@ func TestNobodyHoardsATurnWhileItsShardDoesNotAnswer(t *testing.T) {
 		}
 		turn, _ := new(p.For(OfKey(1))).GrowLarge(stage, largeCall, message)
 		for range waitTicks + 1 {
-			if hoarders := p.Tick(); len(hoarders) > 0 {
+			// Account 0 does: it keeps the whole pool.
+			if hoarders := p.Tick(); slices.ContainsFunc(hoarders, Account.IsKey) {
 				t.Fatalf("%v hoard", hoarders)
 			}
 		}
@@ -174,5 +175,32 @@ func TestARequestThatLeavesItsQueueTakesNoTurn(t *testing.T) {
 	holders[0].Release()
 	if lost.Wait(t.Context()) || !turn.Wait(t.Context()) {
 		t.Error("the turn goes to the wrong request")
+	}
+}
+
+// One key keeps all that it may of the pool, and the calls of another keep every turn while they wait for a dead shard.
+func TestTurnsThatWaitForADeadShardKeepNobodyOut(t *testing.T) {
+	for _, stage := range []Stage{Body, Shard} {
+		p := NewPool(testCapacity).WithSpare(testCapacity / 2).WithQueues()
+		new(p.For(OfKey(2))).Grow(Most(testCapacity))
+		for range testCapacity / reserveDivisor / largeCall {
+			r := new(p.For(OfKey(3)))
+			r.GrowLarge(stage, largeCall, message)
+			r.SetAtShard(true)
+		}
+		for range hoardTicks {
+			p.Tick()
+		}
+		before, r := p.Used(), new(p.For(OfKey(1)))
+		turn, _ := r.GrowLarge(stage, largeCall, message)
+		if hoarders := p.Tick(); len(hoarders) > 0 {
+			t.Errorf("%v hoard", hoarders)
+		}
+		if turn.decided.Err() == nil || !turn.granted || p.Used() != before+largeCall {
+			t.Error("a request waits, though the pool has room for it")
+		}
+		if r.Release(); p.Used() != before {
+			t.Errorf("%d bytes are never given back", p.Used()-before)
+		}
 	}
 }

@@ -84,6 +84,20 @@ The last fixes of all were attacked at `3172be7f`, in the simulation or by readi
 | The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
 | `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
 
+The fixes after `20a87c4e`, but for those of the restore rule, were attacked as they landed.
+
+| Fix | How | Result |
+|---|---|---|
+| An index shard at a standstill | By reading, and 400 schedules in which new index leaders could not commit for up to 1.6 s. 20,000 queries met a standstill. | No wrong answer. One schedule failed for an unhealthy lag in its audit, as that delay can cause; it was not traced. |
+| Scans that guess, and repeat rounds | 400 schedules with rounds of one to three rows and random guesses, which repeated 18,000 rounds | passed |
+| The same beside other accounts | Rounds counted for six mixes of sizes | **failed**: [a page of 917 rounds](bug-page-of-too-many-rounds.md) |
+| `MayMend` | A rebuild, and then two abandoned disks | **failed**: [writes were denied](bug-rebuilt-replica-forgets-its-history.md) |
+| The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
+| Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
+| `missing_through` | A schedule, whose timing another fix had shifted | **failed**: [a needless wait](bug-gap-doubts-later-replicas.md) |
+| Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
+| A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
+
 ### Changed tests
 
 | Test | Verdict |
@@ -243,6 +257,32 @@ Four evasions were taken out. Only seed 2005796 has come of that.
 | The same, for copies (`99a3b73`) | It was **looser**: those schedules passed with a verdict that calls every replica a copy. Now the simulation must have seen that replica's state replaced, and two of them fail. |
 | `TestWhichDisksAreStale` | Right, and stricter than before. It failed for 10 of 12 faults in `Stale`. Two new cases are for the others: a replica that was given up, and a disk that has forgotten much, but not the restart in question. |
 
+### Random restores
+
+`TestRandomRestoresKeepWhatSomeDiskHas` backs machines up amid moves, give-ups, replaced disks and changes of the catalog, and restores any of them, up to three times in a row. Often another disk is damaged or emptied, or a machine stays dark.
+A shard must keep the most that any disk still has, by a reading of their logs and states. Only what was given up, what passes for a torn write, the promises' silent node, and a damaged replica that the catalog had dropped do not count. The schedules' restores are now judged likewise.
+It was widened between runs, so a seed replays only at its commit. Every failure was traced.
+
+| Seeds | Failed | By the test's own error | By the store's |
+|---|--:|--:|---|
+| About 8,000, in six runs, before `Shard.removals` | about 40 | most | [A rebuilt replica disowned its history](bug-rebuilt-replica-disowns-its-history.md). [An abandoned give-up](bug-abandoned-give-up.md). [A last copy that is a learner](bug-last-copy-is-a-learner.md). |
+| 3,000 from 30,000, and 3,000 from 40,000 | 18 | about half | A voter was not in doubt, an unlisted replica went on the word of a disk that was not used, and a last copy removed itself. All three are fixed. |
+| 2,250 from 50,000 | 6 | 1 | [An era fell short](bug-era-falls-short.md), twice. [A first group waited](bug-first-group-invites-no-answer.md). An old group was elected, which is fixed. A joint group's needless wait. |
+| 500 from 60,000, and 2,390 from 70,000 at `02196f61` | 3 | 0 | [A give-up took a dropped voter](bug-give-up-takes-a-dropped-voter.md). The learner, and the joint group. |
+| 600 from 1, at `b7759633` | 1 | 0 | [A replica that was given up condemned the rest.](bug-given-up-replica-condemns.md) |
+| 2,500 from 80,000, at `d8b7ee7a` | 2 | 1 | Seed 81976: voters took their newest group from a damaged learner's answer, which did not count, and never caught up. Nothing was lost. A fix came later, and that seed was not replayed with it. |
+
+The earlier fuzzer passed 999 of 1,000 seeds without damage at `20a87c4e`. Its one loss, after give-ups, and its failures with damage were not traced, since its checks were not exact. This test replaces it. Seed 336 is still not traced.
+
+| Schedules | Commit | Failed |
+|---|---|---|
+| 1,000 from 4,000,000 | `20a87c4e` | none |
+| 800 from 4,001,000, and 400 from 4,002,000 | just before `a3beb36f` and `02196f61` | none |
+| 400 from 4,003,000 | `b7759633` | 4003000, once the operator no longer excused [a joint group's needless wait](bug-60-zone-lost-during-a-move.md). It does again, and counts it apart. |
+| 2,500 from 4,004,000 | `2a116493` | 4004289: [a give-up missed a replica](bug-give-up-misses-a-blocked-replica.md). 4004946: the simulation's error. Its backups listed a lost store, and it played no operator. |
+
+Chaos with only `lost-majority` passed three runs of three at `d8b7ee7a`, under the race detector. Each took about two minutes, so CI has those faults only in the simulation.
+
 ### Tests of processes on a busy machine
 
 Each package that starts processes ran whole, with the race detector, about four at a time, on 32 cores that others also used. The load was 100 to 750, mostly over 200.
@@ -294,7 +334,38 @@ with three replicas and with five, in one run of each. Without the rewriting of 
 | `84a66b31` | Every reproduction | 120 of 121 passed, with those of bugs 52 and 60. `late_snapshot_answer_crashes_the_follower` cannot be staged since its fix. |
 | `84a66b31` | 8,000 schedules from seed 3,000,000 | One **failed,** 3004986, by the test's error: it timed an absence by true time, and the leader's clock was slow. It passes with that mended. |
 
-`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It is unchanged.
+`TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` has about 1.5 s to spare before a voter is demoted, and failed once in 17 runs at a load of 700. It was [changed later](#tests-of-processes-again).
+
+### Tests of processes, again
+
+Each package ran whole, one at a time, with the race detector and `-parallel 4`, on eight CPUs that two others kept busy. The machine's load was 50 to 160.
+Each run took the latest commit, from `e6bc6a70` to `c44dc8da`. **None reached twenty runs:** one of each takes half an hour there.
+
+| Package | Runs | Failed |
+|---|--:|--:|
+| `test/durability` | 4 | **1** |
+| `test/hostile` | 3 | 0 |
+| `test`, `test/process` | 2 each | 0 |
+| `test/bench`, `test/cli`, `test/client`, `client`, `examples/quillmart`, `frontend/console` | 1 each | 0 |
+
+| Failure, new or from above | Cause | Now |
+|---|---|---|
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad`, and probably once in three more runs, which were cut off | The test was wrong to demand ten shelved replicas. If its peers' answers come before the view, the node keeps only those that have records. | It takes six to ten, the same after a restart, and still every record. That is **looser** for the catalog and the index. 15 runs of 15 passed, one of them with six. |
+| `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | It slept for 8 of the 10 s before a demotion. | It resets the links and sleeps for 1 s. It still fails if a replica trusts its disk. |
+| `TestANodeWhoseReadsHangCountsAsDown` | Its three nodes take 0.11 of a core when idle, with the race detector. Given just that much, beside busy loops, 100 writes took 18 to 36 s instead of 0.6, and the test did not end in 170 s. | Unchanged. The other timeouts of `durability` at loads over 500 fit this, but were **not each traced**. |
+| `overloaded` in `test/hostile` | The shop sends 1,000 lookups a second however slow the node, so after a stall it has over 256 open, and is itself the overload. With no attacker, and nodes stopped for 300 ms of every 310, 58 of 3,000 were refused. None was at 200 ms or at 500. | Unchanged |
+| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority`, suspected of a race | None showed in 16 runs, nor in 32 without the race detector that healed from 0 to 2.25 s after the word. | Unchanged |
+
+The audit's lag of 2.7 s and the write that was `unavailable` in a rolling restart did not recur, and are **not traced**.
+
+| Test that readers had found looser | Now |
+|---|---|
+| Chaos's `CompareReplicas` | It trusts a copy only if that node has logged a snapshot of the shard since a clean check of all of it. A verdict that calls every replica a copy passed before, and fails now, in one run each. |
+| Chaos's operator, for five replicas | Reboots count only since the shard was last seen whole (`TestFiveReplicasMayWaitForALostDiskOnlyIfTwoOthersRebootedTogether`). Seed 35103, with only reboots and lost disks, passed with two give-ups. |
+| `TestADiskIsLostWhileAnotherNodeIsDown` | One write that takes 9 s fails it. It still stages again if 100 take that long together. |
+| `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | As it was at first. [The client was at fault.](bug-call-gives-up-on-the-catalog.md) |
+
+The simulation's tests now run once in CI, side by side, without the race detector. With it they took 726 s, and without it 25 s on eight CPUs, with 40 schedules. They passed once side by side with it too.
 
 ### Each fix, taken out again
 
@@ -316,7 +387,7 @@ These parts **survived** the tests that their entries name. Each has a test now 
 | Demotion, leases | The seal; that nothing is sent meanwhile; both rules on late votes |
 | Others | An earlier give-up names nobody; an unlisted replica asks its own voters; the report of an empty replica; five queues that forget ended requests |
 
-Still without a test are an index shard's queue of early requests, and the limit on a client's dial.
+An index shard's queue of early requests and the limit on a client's dial had no test at all, and have one now.
 `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` failed without its fix at `20a87c4e`, and no longer a few commits later, so a unit test holds that rule too. Bug 34's first fix had become redundant, and is gone.
 Eighteen new planted bugs were all caught, 17 of them by the test that they name. The [model of uneven backups](restore-models.md#backups-of-uneven-age-and-holes) broke the rule four times.
 

@@ -235,14 +235,16 @@ func (r *restorer) copyOf(backup *disk) *disk {
 
 // restoreSome sets some machines back. Often another's disk is damaged or emptied too, or its machine stays dark.
 func (r *restorer) restoreSome(again bool) {
-	if !r.await("the catalog", func() bool {
+	var chosen map[*machine]*disk
+	// The catalog may still wait for the operator, if the last restore has yet to be recovered from.
+	if r.wait(settleTimeout, func() bool {
 		return r.altering == 0 && !slices.ContainsFunc(r.machines, func(m *machine) bool { return m.joining })
 	}) {
-		return
+		chosen = r.chooseBackups()
 	}
-	chosen := r.chooseBackups()
 	if len(chosen) == 0 {
 		r.recovers()
+		r.mend()
 		return
 	}
 	r.switchOff(chosen)
@@ -377,13 +379,6 @@ func (r *restorer) damage(m *machine) {
 	// A frame that is lost from the very end of a log passes for a torn write.
 	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
 		r.acceptLoss(&wire.Lost{})
-	}
-	// A node says nothing of a replica that it has lost, if the catalog had dropped that. Its copy is gone either way.
-	left := r.survey(&wire.Lost{})
-	for id, t := range r.truths {
-		if !slices.ContainsFunc(left.view.Shard(id).GetMembers(), func(member *api.Member) bool { return member.Node == m.disk.node }) {
-			t.witnessed = min(t.witnessed, left.commands[id])
-		}
 	}
 }
 

@@ -206,6 +206,39 @@ A last reader, who had made none of them, took these.
 | `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored`, `TestADeposedLeaderHasNotPassedARestartThatCommittedLate` | Only added. Each fails at two seeds without the fix, and passes with it. |
 | The wider `links` of a machine | As strict, by reading. Schedules still have six machines at most. |
 
+### Changed tests, since `20a87c4e`
+
+A reader who had made none of the changes went through the whole diff. A verdict that names no run or fault is by reading, as are all those on tests of processes.
+
+| Test | Verdict |
+|---|---|
+| `test.sh` | No test is left out, and a failure passes through both new pipes. It is **looser** in that the simulation's directed tests no longer run under the race detector. Each has one goroutine. |
+| Tests that are gone | Two expected failures. `TestShardsWhoseReplicasAreAllEmpty` and `TestARevocationWaitsForANodeThatWasDrainedWhileItWasOff` demand more than they did. The second bug remains after a give-up, and has an expected failure for that. |
+| Four scenarios of `rejoin`, such as `sealed-demotion-spares-an-answer` | They were **looser**: they ended at "catching up", and all scenarios passed with a replica that needs an entry beyond its newest group. They now go on to "normal", and that fault fails. |
+| The other scenarios of `rejoin`, and their harness | As strict. One waits for more replicas, and one for just the former holder, as the rule now does. A bare `sealed` now takes effect. |
+| `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Stricter: it demands the wait before the give-up. It still catches `dropped-replica-is-harmless`. |
+| `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` | It demands the wait too, but is **looser**: it passes without its fix. Its old history cannot be staged now that the shard waits. A unit test of `replica` fails without that fix. |
+| `putBack`, and `acceptLoss` in two tests | Stricter: logs and machines that are down count, and digests are compared. It no longer counts what a running replica has applied and not synced. That demanded less in none of 97 restores. `acceptLoss` waives only what the machine that is given up alone had. |
+| The simulation's `excuse`, `mostMayBeOld` | As strict in schedules, but that a catalog of which no running node has a group now counts as old. The needless wait of a joint group is only counted apart. |
+| `serves`, the check for stale reads, `rebootBesideLost` | Stricter: every shard must commit, each record's version is judged, and only a slow leader lengthens the wait. |
+| `forgetPromotion` | Its **workload** is back. That one rest allows as many intents as there are writes under way, and the last allows none. |
+| `returnLaterBackup` | Its **timing** changed after seed 4004946 failed. It first rests if a lost store is still listed, since the wait for that is right and this fault has no operator. No check changed. |
+| Random restores | Stricter: an excuse for damage is gone. A catalog that waits between two restores gets the operator, and must then recover. |
+| The plants `canvass-skips-the-given-up`, `lost-branch-not-fenced`, `old-majority-trusts-its-view` | The same bugs, caught by seeds 61, 1 and 4. |
+| Chaos's `CompareReplicas` and operator | Stricter: a copy needs a logged snapshot, the audit helps nobody, and fewer reboots count as together. |
+| `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | Its **timing** changed from 8 s to 1 s, and the links are reset instead of timing out. The history and the demands are the same. |
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` | **Looser** for the catalog and the index, which a stale replica drops by design. The count must still outlast a restart, and every lost record be extracted. |
+| `TestADiskIsLostWhileAnotherNodeIsDown`, `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | Stricter: no write may stall for 9 s, and no get may be unavailable. |
+| `TestWhileTheCatalogIsDown` | As strict. Its calls have 5 s where they had 20, and must give the same answers. |
+| `TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo` | Stricter: no refusal at all. Its calls are smaller, and it passes with the former size too. It builds its own pool, but a test of `frontend` fails if the node's has no queues. |
+| `TestNobodyHoardsATurnWhileItsShardDoesNotAnswer` | As strict for every key. Only the account that fills the pool may now be called a hoarder. |
+| `TestARemovedVoterStaysUntilItsRemovalIsSealed`, the tests of gaps, and three that were expected to fail | Stricter: the same histories, and more demands. |
+| The tests of `YieldsTo`, of the plan's removals and of a new replica's promise; `model/restart.pml` | As strict. They follow a new signature, field or rig, and the model's new steps are behind flags. |
+
+**Expected failures.** Those of the simulation were run with 10 to 30 other seeds, and those of other packages without processes 20 times. Two hung on their one seed, so that any change could have failed CI:
+`TestALastCopyThatHasMissedItsPromotionServes` did not show its bug at 4 seeds of 10, and `TestAVoterRebootsBesideADeadMoverOfAJointGroup` staged a wait that the operator excuses otherwise at 1 of 30.
+Each now tries several seeds, and passed with 40 and 60 other sets of them.
+
 ### The other runs of this round
 
 | What | Commit | Result |

@@ -10,7 +10,9 @@ The older groups had gone on by then, without the later writes, and for an insta
 Any replica without a vote that answers may lend its entries. One that hears of no group [does not go on](bug-every-replica-is-empty.md). A removed replica goes only when a member shows a log as long as its own.
 A node's word that it has nothing else counts only after its replica's answer, which may be lost, and not at all if damage may have taken a log. A give-up now also covers a node that had answered, since it voids the answers.
 
-**The tests.** `TestAGroupOnDrainedMachinesIsWaitedFor`, `TestShardsWhoseReplicasAreAllEmpty`, `TestADrainedNodeKnowsThatItsOldGapTookNothing`, `TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing`, `TestANodesWordThatItHasNothingElseFollowsItsReplicas`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
+At first a node was also awaited for a replica that the group knew to be removed or given up, which failed 2 schedules of 3,500.
+
+**The tests.** `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAGroupOnDrainedMachinesIsWaitedFor`, `TestShardsWhoseReplicasAreAllEmpty`, `TestADrainedNodeKnowsThatItsOldGapTookNothing`, `TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing`, `TestANodesWordThatItHasNothingElseFollowsItsReplicas`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
 
 **The cost.** After a restore across a move, a shard waits for a drained node that held it meanwhile, until that starts or is given up. It no longer waits for nodes that never held it. A power cut waits for nobody new.
 A plan grows by about 15 bytes for each node that the shard has left, in format 3. A removed replica is deleted a round trip later.

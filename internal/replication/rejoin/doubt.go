@@ -99,7 +99,10 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 	}
 	group := s.NewestGroup(f)
 	for _, r := range f.Plan.GetRemovals() {
-		known := group.GetPlacementVersion() >= r.Version && !contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica)
+		known := group.GetPlacementVersion() >= r.Version || slices.Contains(group.GetFormer(), r.Replica)
+		if contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica) {
+			known = s.IsGivenUp(r.Replica) // Its node has had no later one.
+		}
 		if !known && r.Node != f.Node && !f.Lost(r.Node) {
 			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}

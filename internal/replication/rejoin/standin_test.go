@@ -25,6 +25,29 @@ func TestTheGroupOfANodeThatIsGivenUpIsForgotten(t *testing.T) {
 	}
 }
 
+// The plan may note a removal under a later version than the log made it by.
+func TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone(t *testing.T) {
+	self, gone := &api.Member{Replica: 1, Node: 1}, &api.Member{Replica: 2, Node: 2}
+	for name, c := range map[string]struct {
+		group            *wire.Group
+		givenUp, awaited bool
+	}{
+		"a voter":                {&wire.Group{Voters: []*api.Member{self, gone}}, false, true},
+		"one that is given up":   {&wire.Group{Voters: []*api.Member{self, gone}}, true, false},
+		"one that is removed":    {&wire.Group{Voters: []*api.Member{self}, Former: []api.ReplicaID{2}}, false, false},
+		"one that it never knew": {&wire.Group{Voters: []*api.Member{self}}, true, true},
+	} {
+		plan := &api.Shard{Members: []*api.Member{self}, Version: 9, Removals: []*api.Removal{{Replica: 2, Node: 2, Version: 8}}}
+		s := Resume(1, nil)
+		if s.Recover(Start{}); c.givenUp {
+			s.GiveUp(2, 0)
+		}
+		if asked := s.maybeHandedTo(Facts{Node: 1, Group: c.group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); (len(asked) > 0) != c.awaited {
+			t.Errorf("for %s it awaits %v", name, asked)
+		}
+	}
+}
+
 // A node answers twice: for the replica that it has, and then that it has nothing else. The first may be lost.
 func TestANodesWordThatItHasNothingElseFollowsItsReplicas(t *testing.T) {
 	const self, kept = 5, 2

@@ -14,8 +14,11 @@ In a second history all other nodes died, and nothing was given up or revoked. T
 So until it hears an intact node, the key has there what needs no majority: the status, metrics, schemas and, for an admin, `give-up`.
 We considered letting only a node with a working shard vouch. That leaves the key valid at the node itself, and takes valid keys from the rebooted half of a cluster that is down.
 
+`certs revoke` passes over a drained node too, without naming it or waiting for its 3 s to end. While that node hears no other, the certificate reaches there what a rescue needs, and the list of tables.
+The command could fail for each such node, but then it would for as long as a drained machine is off.
+
 **Tests.** `TestARevocationWaitsForANodeThatWasDrainedWhileItWasOff`, `TestANodeThatKnowsOfItsDrainIsPassedOverAndAcceptsNoRevokedKey`, `TestANodeThatWasAMemberAgainMustLearnOfItsNextDrainToo`,
-`TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestAReplicaJudgesCredentialsAgain`. `TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey` is expected to fail.
+`TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestAReplicaJudgesCredentialsAgain`. `TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey` is expected to fail, and so is the last check of the fourth.
 
 **Cost.** A dead node that is drained must also be given up, or revocations fail and name it, though all other nodes refuse the key. A drained node takes no key while the catalog is down.
 A revocation may wait 3.5 s for one after the catalog's election, and `drain` a second longer. A field of a node, in format 3.

@@ -98,6 +98,21 @@ The fixes after `20a87c4e`, but for those of the restore rule, were attacked as 
 | Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
 | A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
 
+### Attacks on the queues for large requests, and on revocations beside drained nodes
+
+These ran on real processes of 256 MiB, with the first row's fix, once each unless a count is given. Another caller meanwhile made small calls and large puts.
+
+| Attack | Result |
+|---|---|
+| Large puts wait for a dead shard: one caller's beside one that stalls bodies, or those of 20 or 100 callers | **failed** before [the fix](bug-turns-at-a-dead-shard.md), in all three forms: no large put to a live shard was served. With 100 it still fails. |
+| 100 keys get large records and read no replies, by gRPC and by HTTP; 100 put by gRPC and hang up; 60 pipeline native puts and cancel them | held: no other call was refused, and no node passed 247 MiB |
+| 100 keys put while the nodes are paused in turn, four times | Every other large put was served, within 258 MiB. Up to 0.7% of the small calls were `overloaded`, and up to 0.5% in three runs before the fix. [That is known](bug-large-writes-beside-many-keys.md#what-is-left). |
+| With the race detector: 60 callers write large records whole, in chunks, slowly or with a hang-up, while nodes stop; ten wait for a dead shard | held: no race. In the first, each write took effect once, and all memory was given back. |
+| A key is revoked while a drained node is cut off, and also paused, killed or rebooted; or after its drain was undone behind the cut | held: that node served no call once the command had succeeded. In the last case the command failed, as it should. |
+| A certificate is revoked while a drained node is cut off | **failed**: the command succeeded at once, and the certificate still got the status and the tables' list there until the cut healed, but no record. [It is open](bug-drained-node-vouches.md). |
+
+The crowded minute was only read, and nothing was found.
+
 ### Changed tests
 
 | Test | Verdict |

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
@@ -93,4 +95,9 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	if code, _ := s.http(alice, 3, "GET /metrics", ""); code != http.StatusServiceUnavailable {
 		t.Errorf("the revoked certificate got %d", code)
 	}
+	var broken error
+	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code == http.StatusOK {
+		broken = errors.New("a revoked certificate is shown the status")
+	}
+	xfail.Known(t, "a drained node that a revocation has passed over lets the certificate rescue it", broken)
 }

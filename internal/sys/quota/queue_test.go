@@ -2,8 +2,11 @@ package quota
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // These are about those of a node of 256 MiB, and of a put of the largest record by HTTP.
@@ -203,4 +206,35 @@ func TestTurnsThatWaitForADeadShardKeepNobodyOut(t *testing.T) {
 			t.Errorf("%d bytes are never given back", p.Used()-before)
 		}
 	}
+}
+
+func TestAKeyIsServedBesideAHundredWhoseLargeWritesWaitForADeadShard(t *testing.T) {
+	p := NewPool(testCapacity).WithSpare(testCapacity / 2).WithQueues()
+	waiting := map[Account]*Reservation{}
+	seldom := &caller{account: OfKey(1), nextAt: 2 * hoardTicks * stepsPerTick}
+	for tick := range 4 * waitTicks {
+		for key := range uint32(100) {
+			a := OfKey(key + 2)
+			if r := waiting[a]; r != nil && (r.turn == nil || r.turn.granted || r.turn.decided.Err() == nil) {
+				continue
+			}
+			r := new(p.For(a))
+			if _, ok := r.GrowLarge(Body, largeCall, message); ok {
+				r.SetAtShard(true)
+				waiting[a] = r
+			}
+		}
+		seldom.step(p, tick*stepsPerTick)
+		for _, a := range p.Tick() {
+			if r := waiting[a]; r != nil {
+				r.Release()
+				delete(waiting, a)
+			}
+		}
+	}
+	var broken error
+	if seldom.refused > 0 {
+		broken = fmt.Errorf("%d of its writes are served and %d refused", seldom.served, seldom.refused)
+	}
+	xfail.Known(t, "very many large writes that wait for a dead shard keep out those to live shards", broken)
 }

@@ -218,6 +218,7 @@ A reader who had made none of the changes went through the whole diff. A verdict
 | The other scenarios of `rejoin`, and their harness | As strict. One waits for more replicas, and one for just the former holder, as the rule now does. A bare `sealed` now takes effect. |
 | `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Stricter: it demands the wait before the give-up. It still catches `dropped-replica-is-harmless`. |
 | `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` | It demands the wait too, but is **looser**: it passes without its fix. Its old history cannot be staged now that the shard waits. A unit test of `replica` fails without that fix. |
+| `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk` | As strict. It stages the emptying in the catalog, and demands that a table's replica waits. It still fails if an emptied replica keeps an old disk's restarts. |
 | `putBack`, and `acceptLoss` in two tests | Stricter: logs and machines that are down count, and digests are compared. It no longer counts what a running replica has applied and not synced. That demanded less in none of 97 restores. `acceptLoss` waives only what the machine that is given up alone had. |
 | The simulation's `excuse`, `mostMayBeOld` | As strict in schedules, but that a catalog of which no running node has a group now counts as old. The needless wait of a joint group is only counted apart. |
 | `serves`, the check for stale reads, `rebootBesideLost` | Stricter: every shard must commit, each record's version is judged, and only a slow leader lengthens the wait. |

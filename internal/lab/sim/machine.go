@@ -82,6 +82,8 @@ type process struct {
 	format  uint32 // the newest that it knows
 	host    *host.Host
 	logs    *raftlog.Store
+	// shelved holds the replicas that it has found shelved, which replay their logs at each start and take no part.
+	shelved map[api.ReplicaID]bool
 	// replicas holds the machine that was last opened for each shard.
 	replicas map[api.ShardID]*watched
 	outboxes map[api.NodeID]*outbox
@@ -189,6 +191,7 @@ func (m *machine) start(run uint64) {
 	m.process, m.dark, m.homes[d.node] = p, false, m
 	d.hasLog = true
 	p.checkDeleted(d)
+	p.noteShelved(d)
 	states := appliedBySpace(d)
 	defer p.upgradeIfStopped()
 	p.host = host.New(host.Config{

@@ -377,7 +377,8 @@ func (r *restorer) damage(m *machine) {
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
 	// A frame that is lost from the very end of a log passes for a torn write.
-	if harm.do(); harm.name == "log" && len(r.openLogs(m.image()).Damage()) == 0 {
+	found := r.openLogs(m.image()).Damage()
+	if harm.do(); harm.name == "log" && slices.Equal(r.openLogs(m.image()).Damage(), found) {
 		r.acceptLoss(&wire.Lost{})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	replication "github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -110,8 +111,20 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	return w
 }
 
+// noteShelved passes over one that the saved view lists, since the node takes that back.
+func (p *process) noteShelved(d *disk) {
+	p.shelved = map[api.ReplicaID]bool{}
+	view := new(topology.View).Apply(d.view)
+	for _, l := range p.logs.Logs() {
+		if meta, id := (&wire.ReplicaMeta{}), api.ReplicaID(l.ID()); id != 0 {
+			wire.MustDecode(meta, l.Meta())
+			p.shelved[id] = meta.Shelved && membership.Find(view.Shard(meta.Shard).GetMembers(), id) == nil
+		}
+	}
+}
+
 func (p *process) applying(id api.ShardID, replica api.ReplicaID, e *raftpb.Entry) {
-	if replica >= replication.FirstCopyID {
+	if replica >= replication.FirstCopyID || p.shelved[replica] {
 		return
 	}
 	p.machine.disk.used[replica], p.replicas[id].replica = true, replica

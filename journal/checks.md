@@ -22,6 +22,8 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `2c1e1d71` | 270202 | 8, then stopped | 476,937 | **failed** again, in five parts of about 2 cores each, at a load of 800 to 990. None of the 8 healed in time. No answer was wrong. Given less CPU still, neither this commit nor `a8517e6` could make the tables, so that comparison showed nothing. |
 | `6767fbea` | 270202 | 33 | 1,863,486 | held, by the unchanged check, once other work had been cut back and the run had a larger share of the CPU. The load was still 120 to 600. |
 | `3172be7f` | 270203 | 33 | 1,710,597 | held, by the unchanged check, at a load of about 20 when it began and ended. Its runner ran short simulations beside it, on up to 6 cores. |
+| `20a87c4e` | 270301 | 33 | 1,672,431 | 31 held, and 2 **broke** a rule. No write was lost, and no row was wrong. In `mixed` one filtered page stopped early, after 64 rounds that a large record had made small; that is mended. `disks` did not heal: it set a node back to a store that had since been replaced, while two others rebooted. That is a lost disk beside a reboot, whose wait the list allows, and `status` named the node. |
+| `bbe71ee1` | 270302 | 33 | 1,648,039 | No promise was broken, and 32 held. `rebuild` **could not be staged**: in its second round the index did not fall off the change log, for a reason that was not found. Run again, that plan held twice in two, as it did at `20a87c4e`. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -83,6 +85,27 @@ The last fixes of all were attacked at `3172be7f`, in the simulation or by readi
 | `MayMendFrom`: two logs are damaged in a loss of power, and the third replica is current but behind | **failed** in 11 seeds of 40, by [that fix](bug-mended-from-an-abandoned-history.md). The third counted as the better lender and had nothing to lend, so the shard waited. All 40 pass if a log that ends before the hole counts as no lender. |
 | The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
 | `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
+
+### Attacks on forks, copies and give-ups
+
+These ran on real processes, from `20a87c4e` to `4fb38752`, once each unless a count is given. The attacker wrote no code of the store. Each failed case was run again after its fix, and passed, but for the lost signal and the seed that left no copy.
+
+| History | Result |
+|---|---|
+| After a rescue, two lost machines run again, and a revoked certificate gives the rescued node up there | **failed**: three live nodes set their stores aside for two, and 30 of 30 writes were denied |
+| Two sides give each other up, and a node of the larger dies before the cut heals | **failed**, by the fix of the row above: both sides went on taking writes |
+| A revoked certificate gives two of four nodes up, at one that is cut off | **failed** in 2 runs of 3: a healthy node was bound to the thief's side, and all stopped. If the one that was cut off restarted first, two catalogs went on, in 2 of 2. |
+| Copies start beside running originals: with the same advertised address, after the originals have moved, or while those are silent for 1.5 s | **failed**: the originals stood by. No write was lost. |
+| Images of machines that were still waiting for `init` start beside their originals | **failed**: 14 of 30 writes were denied |
+| A backup from just after a give-up returns, when a restore has abandoned that | **failed** in 7 seeds of 64: its catalog went on alone beside the live one. In 22 others a reboot beside it made for a wait. The 14 such waits that were followed up ended with every write, once that node was given up. |
+| Two rebooted logs have different holes, and the third replica has compacted those entries | **failed**: they did not mend each other, and `status` advised a give-up that would lose writes |
+| Replicas rotate over seven nodes, all go back to backups of uneven age, and one or two stay dark | **failed** in 2 seeds of 46: the only copy had just been removed, or no copy was left, and `status` gave no reason |
+| SIGTERM reaches a node just as it restarts itself for damage | **failed** once, in a walk: the signal was lost |
+| 117 random walks of about five minutes under a checked load: restores crossed with moves, five replicas, demotions, full disks, damage, wrong clocks, drops, give-ups, and in 8 of them revoked keys | No write was lost, no answer was wrong, and no intact store was set aside. 111 passed. 3 ended at a shard whose replicas were all empty, before such an index began anew. 2 ended by errors of the script, and 1 by that signal. |
+| Standstills, with gets, logins and pages with tokens, while nodes die, pause and restart in turn; 8 runs | passed |
+| A shard's last voter is given up, when one was demoted and the other given up before | Not staged: the survivor rightly took no write without the demoted one |
+
+The router's probes were only read. The walks' data was 40 MB at most, and their kills lost no unsynced write.
 
 ### Changed tests
 

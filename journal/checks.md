@@ -24,6 +24,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `3172be7f` | 270203 | 33 | 1,710,597 | held, by the unchanged check, at a load of about 20 when it began and ended. Its runner ran short simulations beside it, on up to 6 cores. |
 | `20a87c4e` | 270301 | 33 | 1,672,431 | 31 held, and 2 **broke** a rule. No write was lost, and no row was wrong. In `mixed` one filtered page stopped early, after 64 rounds that a large record had made small; that is mended. `disks` did not heal: it set a node back to a store that had since been replaced, while two others rebooted. That is a lost disk beside a reboot, whose wait the list allows, and `status` named the node. |
 | `bbe71ee1` | 270302 | 33 | 1,648,039 | No promise was broken, and 32 held. `rebuild` **could not be staged**: in its second round the index did not fall off the change log, for a reason that was not found. Run again, that plan held twice in two, as it did at `20a87c4e`. |
+| `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
@@ -85,6 +86,20 @@ The last fixes of all were attacked at `3172be7f`, in the simulation or by readi
 | `MayMendFrom`: two logs are damaged in a loss of power, and the third replica is current but behind | **failed** in 11 seeds of 40, by [that fix](bug-mended-from-an-abandoned-history.md). The third counted as the better lender and had nothing to lend, so the shard waited. All 40 pass if a log that ends before the hole counts as no lender. |
 | The same with one damaged log, which has the longest tail | passed at 40 seeds, though the mending may come 2 s later. An earlier staging failed at 6 of 50, with and without the rule. It could also damage entries that no other log had. |
 | `NamesAnotherCopy`, `hasPassed` and `Names`; the era of a give-up that a node took; probes by an untried way; the limit for hoarders | No flaw was found, by a short reading only. |
+
+The fixes after `20a87c4e`, but for those of the restore rule, were attacked as they landed.
+
+| Fix | How | Result |
+|---|---|---|
+| An index shard at a standstill | By reading, and 400 schedules in which new index leaders could not commit for up to 1.6 s. 20,000 queries met a standstill. | No wrong answer. One schedule failed for an unhealthy lag in its audit, as that delay can cause; it was not traced. |
+| Scans that guess, and repeat rounds | 400 schedules with rounds of one to three rows and random guesses, which repeated 18,000 rounds | passed |
+| The same beside other accounts | Rounds counted for six mixes of sizes | **failed**: [a page of 917 rounds](bug-page-of-too-many-rounds.md) |
+| `MayMend` | A rebuild, and then two abandoned disks | **failed**: [writes were denied](bug-rebuilt-replica-forgets-its-history.md) |
+| The kept target, and `MayMend` beside reboots | 4,000 simulated mixes of rebuilds, restarts, reboots, full disks and one restored disk. A target was resumed 370 times. | No write was denied, and one rebuilt machine beside restarts of processes always healed. 486 mixes of several faults ended in a wait, against 493 at `20a87c4e`. [`status` named nobody](bug-kept-target-names-nobody.md) for a kept target. |
+| Turns for large requests | Real processes under the race detector, with the queues made to begin and overflow sooner. 240 accounts wrote 300 KB by HTTP, also chunked, slowly and hanging up, while nodes paused and stopped. | passed: each of 3,413 writes took effect once, and no memory stayed reserved. gRPC and clients' sessions were only read. |
+| `missing_through` | A schedule, whose timing another fix had shifted | **failed**: [a needless wait](bug-gap-doubts-later-replicas.md) |
+| Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
+| A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
 
 ### Attacks on forks, copies and give-ups
 

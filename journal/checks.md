@@ -101,6 +101,21 @@ The fixes after `20a87c4e`, but for those of the restore rule, were attacked as 
 | Early request ids, turns for large entries, `shelveFormerSpace`, the informant, the wait for the catalog | By reading | Nothing found |
 | A drained node's lease | A suspension, and a deposed leader of the catalog | **failed** in both: [it took a revoked key](bug-drained-node-lease.md) |
 
+### Attacks on the queues for large requests, and on revocations beside drained nodes
+
+These ran on real processes of 256 MiB, with the first row's fix, once each unless a count is given. Another caller meanwhile made small calls and large puts.
+
+| Attack | Result |
+|---|---|
+| Large puts wait for a dead shard: one caller's beside one that stalls bodies, or those of 20 or 100 callers | **failed** before [the fix](bug-turns-at-a-dead-shard.md), in all three forms: no large put to a live shard was served. With 100 it still fails. |
+| 100 keys get large records and read no replies, by gRPC and by HTTP; 100 put by gRPC and hang up; 60 pipeline native puts and cancel them | held: no other call was refused, and no node passed 247 MiB |
+| 100 keys put while the nodes are paused in turn, four times | Every other large put was served, within 258 MiB. Up to 0.7% of the small calls were `overloaded`, and up to 0.5% in three runs before the fix. [That is known](bug-large-writes-beside-many-keys.md#what-is-left). |
+| With the race detector: 60 callers write large records whole, in chunks, slowly or with a hang-up, while nodes stop; ten wait for a dead shard | held: no race. In the first, each write took effect once, and all memory was given back. |
+| A key is revoked while a drained node is cut off, and also paused, killed or rebooted; or after its drain was undone behind the cut | held: that node served no call once the command had succeeded. In the last case the command failed, as it should. |
+| A certificate is revoked while a drained node is cut off | **failed**: the command succeeded at once, and the certificate still got the status and the tables' list there until the cut healed, but no record. [It is open](bug-drained-node-vouches.md). |
+
+The crowded minute was only read, and nothing was found.
+
 ### Attacks on forks, copies and give-ups
 
 These ran on real processes, from `20a87c4e` to `4fb38752`, once each unless a count is given. The attacker wrote no code of the store. Each failed case was run again after its fix, and passed, but for the lost signal and the seed that left no copy.
@@ -229,6 +244,40 @@ A last reader, who had made none of them, took these.
 | `rebootBesideLost` | Its **timing** changed after seed 3004986 failed at `84a66b31`. The test was wrong to time an absence by true time: the leader's clock ran at 75%, and had counted 9.7 s of 13. That seed passes there with the test's change alone. It is the same where no clock is slow. It waits a third longer where any is, even one that leads nothing, and no check changed. So the promised ten seconds are those of the nodes' clocks. |
 | `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored`, `TestADeposedLeaderHasNotPassedARestartThatCommittedLate` | Only added. Each fails at two seeds without the fix, and passes with it. |
 | The wider `links` of a machine | As strict, by reading. Schedules still have six machines at most. |
+
+### Changed tests, since `20a87c4e`
+
+A reader who had made none of the changes went through the whole diff. A verdict that names no run or fault is by reading, as are all those on tests of processes.
+
+| Test | Verdict |
+|---|---|
+| `test.sh` | No test is left out, and a failure passes through both new pipes. It is **looser** in that the simulation's directed tests no longer run under the race detector. Each has one goroutine. |
+| Tests that are gone | Two expected failures. `TestShardsWhoseReplicasAreAllEmpty` and `TestARevocationWaitsForANodeThatWasDrainedWhileItWasOff` demand more than they did. The second bug remains after a give-up, and has an expected failure for that. |
+| Four scenarios of `rejoin`, such as `sealed-demotion-spares-an-answer` | They were **looser**: they ended at "catching up", and all scenarios passed with a replica that needs an entry beyond its newest group. They now go on to "normal", and that fault fails. |
+| The other scenarios of `rejoin`, and their harness | As strict. One waits for more replicas, and one for just the former holder, as the rule now does. A bare `sealed` now takes effect. |
+| `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Stricter: it demands the wait before the give-up. It still catches `dropped-replica-is-harmless`. |
+| `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` | It demands the wait too, but is **looser**: it passes without its fix. Its old history cannot be staged now that the shard waits. A unit test of `replica` fails without that fix. |
+| `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk` | As strict. It stages the emptying in the catalog, and demands that a table's replica waits. It still fails if an emptied replica keeps an old disk's restarts. |
+| `putBack`, and `acceptLoss` in two tests | Stricter: logs and machines that are down count, and digests are compared. It no longer counts what a running replica has applied and not synced. That demanded less in none of 97 restores. `acceptLoss` waives only what the machine that is given up alone had. |
+| The simulation's `excuse`, `mostMayBeOld` | As strict in schedules, but that a catalog of which no running node has a group now counts as old. The needless wait of a joint group is only counted apart. |
+| `serves`, the check for stale reads, `rebootBesideLost` | Stricter: every shard must commit, each record's version is judged, and only a slow leader lengthens the wait. |
+| `forgetPromotion` | Its **workload** is back. That one rest allows as many intents as there are writes under way, and the last allows none. |
+| `returnLaterBackup` | Its **timing** changed after seed 4004946 failed. It first rests if a lost store is still listed, since the wait for that is right and this fault has no operator. No check changed. |
+| Random restores | Stricter: an excuse for damage is gone. A catalog that waits between two restores gets the operator, and must then recover. |
+| The plants `canvass-skips-the-given-up`, `lost-branch-not-fenced`, `old-majority-trusts-its-view` | The same bugs, caught by seeds 61, 1 and 4. |
+| Chaos's `CompareReplicas` and operator | Stricter: a copy needs a logged snapshot, the audit helps nobody, and fewer reboots count as together. |
+| `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | Its **timing** changed from 8 s to 1 s, and the links are reset instead of timing out. The history and the demands are the same. |
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` | **Looser** for the catalog and the index, which a stale replica drops by design. The count must still outlast a restart, and every lost record be extracted. |
+| `TestADiskIsLostWhileAnotherNodeIsDown`, `TestAClientLivesThroughTwoRestoresFromTheSameBackup` | Stricter: no write may stall for 9 s, and no get may be unavailable. |
+| `TestWhileTheCatalogIsDown` | As strict. Its calls have 5 s where they had 20, and must give the same answers. |
+| `TestAKeyThatSeldomWritesALargeRecordIsServedBesideAHundredThatAlwaysDo` | Stricter: no refusal at all. Its calls are smaller, and it passes with the former size too. It builds its own pool, but a test of `frontend` fails if the node's has no queues. |
+| `TestNobodyHoardsATurnWhileItsShardDoesNotAnswer` | As strict for every key. Only the account that fills the pool may now be called a hoarder. |
+| `TestARemovedVoterStaysUntilItsRemovalIsSealed`, the tests of gaps, and three that were expected to fail | Stricter: the same histories, and more demands. |
+| The tests of `YieldsTo`, of the plan's removals and of a new replica's promise; `model/restart.pml` | As strict. They follow a new signature, field or rig, and the model's new steps are behind flags. |
+
+**Expected failures.** Those of the simulation were run with 10 to 30 other seeds, and those of other packages without processes 20 times. Two hung on their one seed, so that any change could have failed CI:
+`TestALastCopyThatHasMissedItsPromotionServes` did not show its bug at 4 seeds of 10, and `TestAVoterRebootsBesideADeadMoverOfAJointGroup` staged a wait that the operator excuses otherwise at 1 of 30.
+Each now tries several seeds, and passed with 40 and 60 other sets of them.
 
 ### The other runs of this round
 

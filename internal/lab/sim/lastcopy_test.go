@@ -13,9 +13,18 @@ import (
 )
 
 // The newcomer has every write, and the catalog has heard that it votes. It has yet to hear that itself when the others are lost.
+// Only some seeds show the bug, and which they are shifts with any change.
 func TestALastCopyThatHasMissedItsPromotionServes(t *testing.T) {
 	t.Parallel()
-	w, _ := worldWithTables(t, 1, 3)
+	var stopped error
+	for seed := uint64(1); seed <= 16 && stopped == nil; seed++ {
+		stopped = loseAllButTheNewcomer(t, seed)
+	}
+	xfail.Known(t, "a last copy that takes itself for a learner does not go on", stopped)
+}
+
+func loseAllButTheNewcomer(t *testing.T, seed uint64) (stopped error) {
+	w, _ := worldWithTables(t, seed, 3)
 	id, _, followers := w.baseShardWith()
 	var last *machine
 	w.atStepOfMove(id, followers[0], 1, func(to *machine) { last = to })
@@ -31,11 +40,10 @@ func TestALastCopyThatHasMissedItsPromotionServes(t *testing.T) {
 	w.giveUpReplicas(id, func(m *machine) bool { return m != last })
 	w.sleep(2 * time.Second)
 	last.parted = 0
-	var stopped error
 	if w.sleep(20 * time.Second); !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }) {
 		stopped = errors.New("the shard has no leader")
 	}
-	xfail.Known(t, "a last copy that takes itself for a learner does not go on", stopped)
+	return stopped
 }
 
 // In the abandoned history the other two replicas were given up. The later backup has heard that from a crash vector, and its saved view does not show it.
@@ -196,6 +204,49 @@ func TestAReplicaThatWasGivenUpCondemnsNobody(t *testing.T) {
 		w.bootAll(backups)
 		w.sleep(5 * time.Second)
 		w.settle("after the restore")
+	}
+}
+
+// The same where it has yet to hear of that, and the three meet before they reach the catalog.
+func TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody(t *testing.T) {
+	t.Parallel()
+	for seed, staged := uint64(0), 0; staged < 2; seed++ {
+		w, load := worldWithTables(t, seed, 8)
+		catalog := w.holders(api.CatalogShard)
+		at := slices.IndexFunc(w.view.Shards(), func(s *api.Shard) bool {
+			return s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(catalog, m) })
+		})
+		if at < 0 {
+			continue
+		}
+		staged++
+		id := w.view.Shards()[at].Id
+		holders := w.holders(id)
+		load.startClients()
+		w.sleep(time.Second)
+		load.stopped = true
+		backups := w.copyDisks(holders[:2])
+		for _, m := range holders {
+			m.reboot()
+		}
+		w.rest()
+		backups[holders[2]] = holders[2].copyDisk()
+		for _, m := range holders {
+			m.crash(true)
+		}
+		w.giveUpReplicas(id, func(m *machine) bool { return m == holders[2] })
+		w.sleep(time.Second)
+		w.putBack(backups)
+		for _, m := range w.othersThan(nil) {
+			if backups[m] == nil {
+				m.freeze(time.Second)
+			}
+		}
+		w.bootAll(backups)
+		if w.sleep(5 * time.Second); holders[0].hasShelved(id) || holders[1].hasShelved(id) {
+			w.fail("a copy that the shard needs is shelved")
+		}
+		w.await("the shard to serve", func() bool { return w.termOf(id) != 0 })
 	}
 }
 

@@ -2,8 +2,11 @@ package quota
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // These are about those of a node of 256 MiB, and of a put of the largest record by HTTP.
@@ -149,7 +152,8 @@ func TestNobodyHoardsATurnWhileItsShardDoesNotAnswer(t *testing.T) {
 		}
 		turn, _ := new(p.For(OfKey(1))).GrowLarge(stage, largeCall, message)
 		for range waitTicks + 1 {
-			if hoarders := p.Tick(); len(hoarders) > 0 {
+			// Account 0 does: it keeps the whole pool.
+			if hoarders := p.Tick(); slices.ContainsFunc(hoarders, Account.IsKey) {
 				t.Fatalf("%v hoard", hoarders)
 			}
 		}
@@ -175,4 +179,62 @@ func TestARequestThatLeavesItsQueueTakesNoTurn(t *testing.T) {
 	if lost.Wait(t.Context()) || !turn.Wait(t.Context()) {
 		t.Error("the turn goes to the wrong request")
 	}
+}
+
+// One key keeps all that it may of the pool, and the calls of another keep every turn while they wait for a dead shard.
+func TestTurnsThatWaitForADeadShardKeepNobodyOut(t *testing.T) {
+	for _, stage := range []Stage{Body, Shard} {
+		p := NewPool(testCapacity).WithSpare(testCapacity / 2).WithQueues()
+		new(p.For(OfKey(2))).Grow(Most(testCapacity))
+		for range testCapacity / reserveDivisor / largeCall {
+			r := new(p.For(OfKey(3)))
+			r.GrowLarge(stage, largeCall, message)
+			r.SetAtShard(true)
+		}
+		for range hoardTicks {
+			p.Tick()
+		}
+		before, r := p.Used(), new(p.For(OfKey(1)))
+		turn, _ := r.GrowLarge(stage, largeCall, message)
+		if hoarders := p.Tick(); len(hoarders) > 0 {
+			t.Errorf("%v hoard", hoarders)
+		}
+		if turn.decided.Err() == nil || !turn.granted || p.Used() != before+largeCall {
+			t.Error("a request waits, though the pool has room for it")
+		}
+		if r.Release(); p.Used() != before {
+			t.Errorf("%d bytes are never given back", p.Used()-before)
+		}
+	}
+}
+
+func TestAKeyIsServedBesideAHundredWhoseLargeWritesWaitForADeadShard(t *testing.T) {
+	p := NewPool(testCapacity).WithSpare(testCapacity / 2).WithQueues()
+	waiting := map[Account]*Reservation{}
+	seldom := &caller{account: OfKey(1), nextAt: 2 * hoardTicks * stepsPerTick}
+	for tick := range 4 * waitTicks {
+		for key := range uint32(100) {
+			a := OfKey(key + 2)
+			if r := waiting[a]; r != nil && (r.turn == nil || r.turn.granted || r.turn.decided.Err() == nil) {
+				continue
+			}
+			r := new(p.For(a))
+			if _, ok := r.GrowLarge(Body, largeCall, message); ok {
+				r.SetAtShard(true)
+				waiting[a] = r
+			}
+		}
+		seldom.step(p, tick*stepsPerTick)
+		for _, a := range p.Tick() {
+			if r := waiting[a]; r != nil {
+				r.Release()
+				delete(waiting, a)
+			}
+		}
+	}
+	var broken error
+	if seldom.refused > 0 {
+		broken = fmt.Errorf("%d of its writes are served and %d refused", seldom.served, seldom.refused)
+	}
+	xfail.Known(t, "very many large writes that wait for a dead shard keep out those to live shards", broken)
 }

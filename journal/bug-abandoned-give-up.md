@@ -15,3 +15,10 @@ All are restored to before the give-up, and go on. When the copy returns its vie
 
 **The catalog** was left out at first, since its replicas take the word before any plan has it. On real processes such a disk then led alone, in 7 random runs of 64, and no table could be made any more.
 For the catalog the word is lost once an era has begun that does not count it. `TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp` shows it. A survivor that had missed an era needs the word twice.
+
+## What is left
+
+The fix goes by the plan's members, and a removal does not say whether its replica was given up. So once the live history has moved those replicas away, the abandoned word passes for a rightful one.
+If their successors are then restored to before they came, the abandoned disk leads, and the former holders shelve their copies of the live history.
+It did so in all 17 simulated runs that were staged. Since `b33e3676` it does not wait for the former holders either, but the end was the same before.
+`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` is expected to fail. A mark on the removal might mend it, and has not been tried.

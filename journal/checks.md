@@ -279,6 +279,25 @@ A reader who had made none of the changes went through the whole diff. A verdict
 `TestALastCopyThatHasMissedItsPromotionServes` did not show its bug at 4 seeds of 10, and `TestAVoterRebootsBesideADeadMoverOfAJointGroup` staged a wait that the operator excuses otherwise at 1 of 30.
 Each now tries several seeds, and passed with 40 and 60 other sets of them.
 
+### The last changes, by someone who had not written them
+
+| Changed test | Verdict |
+|---|---|
+| The simulation does not count what a shelved replica replays | Looser only for a replica that takes no part. Restore 530252 was an error of the test: it passes with this change alone. |
+| Nor a torn write beside older damage | Restore 530408 was an error of the test: the lost sector lay in the log's last frame. But the change at `e23f1e28` **excuses nothing**, since it compares errors by identity. The seed passed because a further copy of the disk shifted it. Unshifted it fails again, and passes once the errors' texts are compared. |
+| Four scenarios of rejoining | Stricter: they only gained steps. |
+| `TestALastCopyThatHasMissedItsPromotionServes` | As strict: the same staging, and a fix must now pass 16 seeds. |
+| `TestAVoterRebootsBesideADeadMoverOfAJointGroup` | A little looser: a wait that the operator takes for a right one no longer fails it, and four such would pass for a fix. |
+| `TestNobodyHoardsATurnWhileItsShardDoesNotAnswer` | As strict for those who hold turns, who are all keys. Only the account that fills the pool may now hoard, as it does. |
+
+| Fix | Attack | Result |
+|---|---|---|
+| No wait for a replica that is known to have gone | An abandoned give-up of replicas that the live history has moved | **failed**: the abandoned disk led without them in 15 runs of 19, and in none before. With or without the change [its history prevails](bug-abandoned-give-up.md#what-is-left). That is open. |
+| The same | By reading | A last copy that promotes itself again stays in `former`, so a group from before that would not await its node. Not staged. |
+| A drained node's lease | By reading | A deposed leader that has missed the drain passes no barrier if the node still reports a replica. Not staged. |
+| All of them | 100 random restores from 770000, at `942265ed` | **failed** once, with no wrong answer. In 770064 a shard has a leader and two voters, but its empty learner never takes their vector, so its moves do not end. It fails without either of the last two changes to rejoining too. The cause was not found, and it has no test. |
+| Giving way only by a confirmed view, a rebuilt replica's history, pages of many rounds, the narrowed gap, the queues' fallback | By reading | Nothing found |
+
 ### The other runs of this round
 
 | What | Commit | Result |

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -377,8 +379,8 @@ func (r *restorer) damage(m *machine) {
 	harm := oneOf(r.schedule, action{"log", func() { r.harmLog(m.disk) }}, action{"log", func() { r.harmLog(m.disk) }}, action{"engine", func() { r.harmEngine(m.disk) }})
 	r.say("damage the %s of %s", harm.name, m)
 	// A frame that is lost from the very end of a log passes for a torn write.
-	found := r.openLogs(m.image()).Damage()
-	if harm.do(); harm.name == "log" && slices.Equal(r.openLogs(m.image()).Damage(), found) {
+	found := fmt.Sprint(r.openLogs(&disk{files: m.disk.files.CrashClone(vfs.CrashCloneCfg{}), hasLog: m.disk.hasLog}).Damage())
+	if harm.do(); harm.name == "log" && fmt.Sprint(r.openLogs(m.image()).Damage()) == found {
 		r.acceptLoss(&wire.Lost{})
 	}
 }

@@ -21,4 +21,4 @@ For the catalog the word is lost once an era has begun that does not count it. `
 The fix goes by the plan's members, and a removal does not say whether its replica was given up. So once the live history has moved those replicas away, the abandoned word passes for a rightful one.
 If their successors are then restored to before they came, the abandoned disk leads, and the former holders shelve their copies of the live history.
 It did so in all 17 simulated runs that were staged. Since `b33e3676` it does not wait for the former holders either, but the end was the same before.
-`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` is expected to fail. A mark on the removal might mend it, and has not been tried.
+`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` is expected to fail. A mark on the removal, read by `IsWrittenOff`, brought the wait back and mended 4 staged runs of 6. In the others the former holders were given up all the same, probably by a vector that the empty members passed on. That is not finished, and has not landed.

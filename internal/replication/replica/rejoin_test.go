@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -107,6 +108,22 @@ func TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer(t *testing.T) {
 		r.receiveVector(api.NodeID(from), &wire.CrashVector{From: from, To: r.id, Lineage: &wire.Lineage{Harmless: true}}, 0)
 		if len(r.node.sent) != want {
 			t.Errorf("replica %d got %d answers", from, len(r.node.sent))
+		}
+	}
+}
+
+// It was told of a history that has been abandoned since. The present one's voters are no longer listed, so they do not pass for harmless.
+func TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan(t *testing.T) {
+	for behind, taken := range map[uint64]bool{1: false, 0: true} {
+		r := newRig(t, &api.Shard{Members: members(1, 4)})
+		r.set.standing = &shard.Standing{Confirmed: true}
+		r.meta.Restarts = []*wire.Restart{{Id: 5, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 77}}}}
+		answer := &wire.RejoinAnswer{
+			From: 2, To: r.id, Current: true, Lineage: &wire.Lineage{}, Vector: []*wire.Incarnation{{Replica: 2, Number: 2}},
+			Group: &wire.Group{Voters: members(2), Index: 15, PlacementVersion: r.plan().Version - behind},
+		}
+		if r.receive(2, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}}); (r.rejoin.Latest(2) != nil) != taken {
+			t.Errorf("the vector of a group that is %d versions behind: taken is not %v", behind, taken)
 		}
 	}
 }

@@ -182,6 +182,7 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 	case *wire.Envelope_RejoinQuery:
 		r.answerRejoin(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
+		r.forgetToldHistory(body.RejoinAnswer)
 		if a := body.RejoinAnswer; a.To == r.id && !r.eitherIsMisinformed(from, a.From, a.Lineage) && r.sharesHistory(from, a.From, a.Lineage) && !r.leftBehind(a) {
 			r.rejoinAnswered(from, body.RejoinAnswer)
 		}

@@ -27,8 +27,8 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
-One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds now end only a page that has left some row out.
-Such a page would still break the saved rule, but none was seen. The check exercises 55 of the 90 promises, and leaves the rest to other tests.
+One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds then ended only a page that had left some row out, which seed 270301 met. They [now do so](bug-page-of-too-many-rounds.md) only once half of its time is spent too.
+Such a page would still break the saved rule, but none has been seen. The check exercises 55 of the 90 promises, and leaves the rest to other tests.
 
 ### Attacks on the rule for restores
 
@@ -459,6 +459,17 @@ The audit's lag of 2.7 s and the write that was `unavailable` in a rolling resta
 
 The simulation's tests now run once in CI, side by side, without the race detector. With it they took 726 s, and without it 25 s on eight CPUs, with 40 schedules. They passed once side by side with it too.
 
+### The whole, after the third batch of fixes
+
+| Commit | What ran | Result |
+|---|---|---|
+| `86f86059` | The reproductions in `safety`, `guards` and `mended` | 68 of 68 passed. |
+| `9fa3d6ed` | Those in `stalls`, `security` and `clients` | 52 of 53 passed. `late_snapshot_answer_crashes_the_follower` cannot be staged since its fix. |
+| `2a116493` | CI, in a fresh clone, on 20 busy cores | Passed, in 17.6 minutes. |
+| `f63e5631` | 3,500 schedules from seed 5,000,000 | Two **failed:** the catalog [awaited a node needlessly](bug-later-group-on-drained-nodes.md). Both pass with that mended. |
+| `0e9a009e` to `3ebdc8de`, and just before | 5,000 random restores from seed 500,000 | Four **failed.** Two were the system's ([one](bug-old-group-goes-on-without-doubt.md), [two](bug-given-up-replica-condemns.md)), and the second is mended only for tables. Two were errors of the test. |
+| `33e94de0` | Every reproduction | 120 of 121 passed, and the same one could not be staged. Its copy passed at `9268ff43`. |
+
 ### Each fix, taken out again
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.
@@ -506,6 +517,15 @@ The same after the second batch of fixes:
 | 50,000 | `aa62e78f` | 183 (182–184) | 4.8 (4.5–5.1) | 23 (22–23) |
 
 The old code's first run was disturbed by its host, and is the top of each range. By the other two, a call now takes 5 to 8% more CPU, and the tails are a tenth to a quarter longer.
+
+The same after the third batch. The host was busy throughout, so the ranges overlap, and this shows only that nothing large has changed. At 50,000, one run of the new code had 64 sign-ups refused as `overloaded`.
+
+| Rate | Commit | CPU, µs a call | Login p99, ms | Write p99, ms |
+|--:|---|--:|--:|--:|
+| 12,000 | `9fffcf1` | 482 (472–513) | 4.1 (3.3–4.5) | 23 (20–24) |
+| 12,000 | `33e94de0` | 484 (452–511) | 3.4 (2.4–9.2) | 19 (13–54) |
+| 50,000 | `9fffcf1` | 208 (200–223) | 15 (7.4–22) | 87 (46–134) |
+| 50,000 | `33e94de0` | 214 (214–215) | 15 (12–15) | 96 (75–99) |
 
 ## The check of `067629a`
 

@@ -20,6 +20,7 @@ At first a bound node took only an era that followed the very version that it ha
 - One listed node that stays dark then stops every shard, until it returns or is given up. It must be given up again after each power cut, until it is drained.
   The two histories: in one it has been dead throughout, and in the other it came back, took writes, and these disks are backups from before that. They hold the same bytes.
 - A shard whose majority has rebooted cannot serve while the catalog is down.
+- After a restore across a move, a shard [waits for each node that held it meanwhile](bug-later-group-on-drained-nodes.md), even a drained one.
 - A frame is 2 to 16 bytes longer. When an era begins, a node drops its peers' frames for a round trip.
 - A new replica waits for its node to save the view, and a dropped one for a member's answer.
 
@@ -30,6 +31,7 @@ At first a bound node took only an era that followed the very version that it ha
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
   The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. `TestOwnDisksOutrankSnapshotsThatWereStartedByMistake` is expected to fail.
   A copy [does not start](bug-backup-beside-its-original.md) beside an original that answers.
+- A voter that the catalog has dropped asks every member when it reboots, even beside a current majority. That is more than it needs. `TestADroppedVoterDoesNotWaitForALearnerThatIsDown` is expected to fail.
 - A forked disk counts stores that have been replaced since as its silent allies, and waits if that makes a tie. The two histories: they are gone, or they run behind a cut and have taken writes. `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` is expected to fail.
 
 ## Tests that the rule changed

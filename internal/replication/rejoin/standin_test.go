@@ -1,9 +1,11 @@
 package rejoin
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -63,4 +65,23 @@ func TestANodesWordThatItHasNothingElseFollowsItsReplicas(t *testing.T) {
 	if s.Answered(&wire.RejoinAnswer{From: standIn | kept, Vector: s.Vector(), Absent: true}, f); !s.MayFound(f) {
 		t.Error("the shard does not begin anew")
 	}
+}
+
+// After a restore the catalog has dropped a voter that its group still needs. It reboots, and both other voters are current.
+func TestADroppedVoterDoesNotWaitForALearnerThatIsDown(t *testing.T) {
+	voters, learner := []*api.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}, &api.Member{Replica: 4, Node: 4}
+	f := Facts{
+		Node: 1, Group: &wire.Group{Voters: voters, Index: 1}, Plan: &api.Shard{Members: []*api.Member{voters[1], voters[2], learner}, Version: 9},
+		Lost: func(api.NodeID) bool { return false }, Down: func(node api.NodeID) bool { return node == learner.Node },
+	}
+	s := Resume(1, nil)
+	s.Recover(Start{})
+	for _, v := range voters[1:] {
+		s.Answered(&wire.RejoinAnswer{From: v.Replica, Vector: s.Vector(), Current: true, Group: f.Group}, f)
+	}
+	var waits error
+	if awaited := s.WaitingFor(f); len(awaited) > 0 {
+		waits = fmt.Errorf("it waits for %v", awaited)
+	}
+	xfail.Known(t, "a dropped voter that has rebooted waits for a learner", waits)
 }

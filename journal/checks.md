@@ -25,6 +25,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `20a87c4e` | 270301 | 33 | 1,672,431 | 31 held, and 2 **broke** a rule. No write was lost, and no row was wrong. In `mixed` one filtered page stopped early, after 64 rounds that a large record had made small; that is mended. `disks` did not heal: it set a node back to a store that had since been replaced, while two others rebooted. That is a lost disk beside a reboot, whose wait the list allows, and `status` named the node. |
 | `bbe71ee1` | 270302 | 33 | 1,648,039 | No promise was broken, and 32 held. `rebuild` **could not be staged**: in its second round the index did not fall off the change log, for a reason that was not found. Run again, that plan held twice in two, as it did at `20a87c4e`. |
 | `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
+| `9268ff43` | 270304 | 33 | 1,661,193 | held, by the unchanged check. This one was run by an author of the fixes. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds then ended only a page that had left some row out, which seed 270301 met. They [now do so](bug-page-of-too-many-rounds.md) only once half of its time is spent too.
@@ -469,6 +470,7 @@ The simulation's tests now run once in CI, side by side, without the race detect
 | `f63e5631` | 3,500 schedules from seed 5,000,000 | Two **failed:** the catalog [awaited a node needlessly](bug-later-group-on-drained-nodes.md). Both pass with that mended. |
 | `0e9a009e` to `3ebdc8de`, and just before | 5,000 random restores from seed 500,000 | Four **failed.** Two were the system's ([one](bug-old-group-goes-on-without-doubt.md), [two](bug-given-up-replica-condemns.md)), and the second is mended only for tables. Two were errors of the test. |
 | `33e94de0` | Every reproduction | 120 of 121 passed, and the same one could not be staged. Its copy passed at `9268ff43`. |
+| `33e94de0` | The planted bugs | The first 78 of 182 were caught, and the run was then stopped for time. |
 
 ### Each fix, taken out again
 

@@ -122,6 +122,34 @@ func TestANodeThatWasAMemberAgainMustLearnOfItsNextDrainToo(t *testing.T) {
 	w.pending(w.revokeKey("shop"), "node n4 may accept")
 }
 
+// The old disk is from before the revocation, but late enough to show that the other node was given up.
+func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T) {
+	w := newWorld(t, 4)
+	w.do(w.createKey("shop"))
+	w.run(5 * time.Second)
+	restored, lost := w.nodes[2], w.nodes[3]
+	lost.stop()
+	w.must(w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{4}}}}).Error)
+	w.run(time.Minute)
+	backup := w.view()
+	w.do(w.drain("n4"))
+	w.run(time.Minute)
+	w.do(w.revokeKey("shop"))
+
+	w.leader = silent{}
+	w.nodes[0].stop()
+	w.nodes[1].stop()
+	restored.view, restored.saved, restored.keysConfirmed = backup, backup.Whole(), false
+	restored.restart()
+	lost.restart()
+	w.run(time.Minute)
+	if restored.acceptsAKey() {
+		t.Error("the node with the old disk accepts the key")
+	}
+	w.nodes[0].restart()
+	w.until("a member to vouch", func() bool { return restored.keysConfirmed })
+}
+
 // No fix is possible: both nodes see the same as if all others had died before the drain, and keys must work then.
 // And some word must end the wait for a machine that is dead.
 func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {

@@ -50,16 +50,23 @@ func (a *agent) confirmKeys() {
 	}
 }
 
-// vouchForKeys leaves out a node that is being drained, for which a revocation does not wait once it is silent.
+// mayVouch leaves out a node that is given up, replaced or being drained, since a revocation may not have waited for it.
+func mayVouch(n *api.Node) bool {
+	return n != nil && !n.GivenUp && (n.State == api.Node_ACTIVE || n.State == api.Node_AWAY)
+}
+
 func (a *agent) vouchForKeys(to api.NodeID, run uint64) {
-	view := a.env.View()
-	if self := view.Node(a.Node.Id); a.env.KeysConfirmed() && self != nil && (self.State == api.Node_ACTIVE || self.State == api.Node_AWAY) {
+	if view := a.env.View(); a.env.KeysConfirmed() && mayVouch(view.Node(a.Node.Id)) {
 		a.tell(to, &wire.CatalogRequest{Op: &wire.CatalogRequest_KeysVouched{KeysVouched: &wire.KeysVouched{Run: run, Whole: view.Whole()}}})
 	}
 }
 
-func (a *agent) hearKeysVouched(vouched *wire.KeysVouched) {
-	if vouched.Run == a.Run && vouched.Whole != nil && a.heeded == nil {
+// hearKeysVouched judges the node by the later of the two views, since one that was off does not know what became of it.
+func (a *agent) hearKeysVouched(from api.NodeID, vouched *wire.KeysVouched) {
+	if vouched.Run != a.Run || vouched.Whole == nil || a.heeded != nil {
+		return
+	}
+	if a.learn(vouched.Whole); mayVouch(a.env.View().Node(from)) {
 		a.takeKeys(vouched.Whole)
 	}
 }

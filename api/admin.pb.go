@@ -1131,7 +1131,7 @@ func (x *RevocationLists) GetPem() []byte {
 type RevokeReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodesTold uint32                 `protobuf:"varint,1,opt,name=nodes_told,json=nodesTold,proto3" json:"nodes_told,omitempty"`
-	// The names of the other nodes, but for drained ones. The revocation is complete only if there are none.
+	// The names of the other nodes, but for those that are drained and given up. The revocation is complete only if there are none.
 	Unreached     []string `protobuf:"bytes,2,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -78,8 +78,11 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 		return code == http.StatusOK
 	})
 	s.Kill(3)
-	revoke(0, serial).succeeds(t)
 	s.cli(t, "api-key", "revoke", "stolen")
+	// The certificate would still reach its status.
+	revoke(0, serial).refuses(t, s.Nodes()[3].Name+" may accept")
+	s.cli(t, "give-up", s.Nodes()[3].Name, "--accept-data-loss")
+	revoke(0, serial).succeeds(t)
 
 	for i := range 3 {
 		s.Kill(i)
@@ -99,5 +102,5 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code == http.StatusOK {
 		broken = errors.New("a revoked certificate is shown the status")
 	}
-	xfail.Known(t, "a drained node that a revocation has passed over lets the certificate rescue it", broken)
+	xfail.Known(t, "a node that was given up, and returns alone, lets a revoked certificate rescue it", broken)
 }

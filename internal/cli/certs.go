@@ -161,7 +161,7 @@ The serial numbers are shown by "ledgerline certs list".`,
 			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)
 		}
 		if len(reply.Unreached) > 0 {
-			return fmt.Errorf("it is revoked on %d nodes, but %s may accept the certificate until the news gets there; run this again then, or give up a drained node whose machine is dead",
+			return fmt.Errorf("it is revoked on %d nodes, but %s may accept the certificate until the news gets there; run this again then, or give up a drained node whose machine is off for good",
 				reply.NodesTold, list(reply.Unreached))
 		}
 		return r.show(reply, func() { r.say("Revoked on %d nodes.", reply.NodesTold) })

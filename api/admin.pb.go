@@ -78,6 +78,8 @@ type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	// Ask the catalog's leader instead of this node's copy.
+	// The answer then has every change that was made before the call. The gain was not measured. It is off since it takes a call to the
+	// catalog, and fails while that is down. Turn it on before you take a name for absent. No journal entry treats it.
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// The era of the copy that has version `since`. One of another era gets the whole catalog.
 	Era           uint64 `protobuf:"fixed64,3,opt,name=era,proto3" json:"era,omitempty"`
@@ -411,6 +413,9 @@ type CreateTable struct {
 	Key    []string               `protobuf:"bytes,2,rep,name=key,proto3" json:"key,omitempty"`
 	Shards uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	// 3 or 5, for its indexes too. 0 stands for three.
+	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
+	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts. See
+	// journal/five-replicas.md.
 	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -853,9 +858,11 @@ type VerifyRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Build BuildID                `protobuf:"varint,2,opt,name=build,proto3" json:"build,omitempty"`
 	// A base shard's records are checked for entries, and an index shard's entries for records.
-	Shard         ShardID `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	Cursor        []byte  `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Repair        bool    `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	Shard  ShardID `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Cursor []byte  `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// repair mends entries without a rebuild. The gain was not measured. It is off since drift should never happen, and a repair wipes out
+	// the evidence. Turn it on once you have kept the list of what differs. See journal/verifying-an-index.md.
+	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

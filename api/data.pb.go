@@ -332,9 +332,19 @@ type WriteRequest struct {
 	// once, however late a try comes, and a different write to that key is INVALID.
 	RequestId []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// An earlier try may have been sent.
-	Retry         bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
-	IfVersion     *LSN `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	IfAbsent      bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// It makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such answer, and the
+	// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
+	Retry bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
+	// if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from
+	// an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md says how far it holds
+	// after a restore.
+	IfVersion *LSN `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on to
+	// create a record that must be new. No journal entry treats it.
+	IfAbsent bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// return_record: the reply has the record as written, which saves a get. The gain was not measured. It is off since the shard must then
+	// keep what rebuilds that reply for a retry. Turn it on for an update whose result you need, as the Go client and HTTP do. See
+	// journal/write-cost.md.
 	ReturnRecord  bool `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -749,8 +759,10 @@ type QueryRequest struct {
 	Cursor     string   `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Tokens     []string `protobuf:"bytes,9,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// All must hold.
-	Filter        []*Condition `protobuf:"bytes,10,rep,name=filter,proto3" json:"filter,omitempty"`
-	Full          bool         `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	Filter []*Condition `protobuf:"bytes,10,rep,name=filter,proto3" json:"filter,omitempty"`
+	// full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
+	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

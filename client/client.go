@@ -39,6 +39,8 @@ type Config struct {
 	Silence time.Duration
 	// TLS is for a cluster that has certificates; see [LoadTLS]. Without it,
 	// connections are not encrypted.
+	// It encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster without certificates speaks
+	// no TLS. Turn it on whenever the nodes have --certs. See journal/access.md.
 	TLS *tls.Config
 	// APIKey is the secret that `ledgerline api-key create` printed. It needs TLS.
 	APIKey string

@@ -22,6 +22,8 @@ type Query struct {
 	// Limit is the size of a page: 100 unless set, and 1,000 at most.
 	Limit int
 	// Full asks for whole, current records, instead of the fields that the index keeps.
+	// It saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
+	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
 	Full bool
 	// Cursor resumes after the page that returned it.
 	Cursor string

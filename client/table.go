@@ -30,6 +30,9 @@ type TableSpec struct {
 	// Shards is fixed for the table's life. With 0, the cluster chooses.
 	Shards int
 	// Replicas is 3 or 5, for the table and its indexes. With 0 it is 3.
+	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
+	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts.
+	// See journal/five-replicas.md.
 	Replicas int
 }
 
@@ -63,11 +66,16 @@ type Commit struct {
 type WriteOption func(*api.WriteRequest)
 
 // IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
+// It keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from an
+// earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md says how far it holds
+// after a restore.
 func IfVersion(version uint64) WriteOption {
 	return func(req *api.WriteRequest) { req.IfVersion = new(api.LSN(version)) }
 }
 
 // IfAbsent fails the write with [ErrConditionFailed] if the record exists.
+// It keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on to create a
+// record that must be new. No journal entry treats it.
 func IfAbsent() WriteOption { return func(req *api.WriteRequest) { req.IfAbsent = true } }
 
 // Remove makes an update take fields away.
@@ -80,6 +88,8 @@ func Remove(fields ...string) WriteOption {
 func RequestID(id []byte) WriteOption { return func(req *api.WriteRequest) { req.RequestId = id } }
 
 // RetryOf repeats the write that had this request id. The result holds for both.
+// It makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such answer, and the
+// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
 func RetryOf(id []byte) WriteOption {
 	return func(req *api.WriteRequest) { req.RequestId, req.Retry = id, true }
 }

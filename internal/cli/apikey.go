@@ -31,6 +31,8 @@ keys only if they run with --certs.`,
 		Example: "  ledgerline api-key create shop orders:write accounts:write --expires 90d\n  ledgerline api-key create prometheus '*:metrics'",
 		Args:    argsFrom(2, anyNumber),
 	}
+	// --expires: a key that is lost or forgotten then stops working by itself. The gain was not measured. It is off since an application
+	// whose key expires is shut out. Turn it on for keys that are lent, or replaced on a schedule. No journal entry treats it.
 	expires := cmd.Flags().String("expires", "", "when the key stops working: after a time such as 12h or 90d, or at a date such as 2030-01-31 (default: never)")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		secret := auth.NewSecret()

@@ -148,11 +148,15 @@ func overloadCommand() *cobra.Command {
 
 func largeCommand() *cobra.Command {
 	s := newScenario("large", "Run the mix on five times more data than memory, then restart a node and rebuild one")
+	// --audit finds indexes that differ from their tables. The gain was not measured. It is off here since it would scan 40 million
+	// orders. Turn it on if you have the time. No journal entry treats it.
 	s.options.Rate, s.options.Duration, s.options.Warmup, s.options.Audit = 5000, time.Minute, 10*time.Second, false
 	s.options.Size.Orders, s.options.Size.Accounts = 40_000_000, 2_700_000
 	s.cluster.Nodes, s.cluster.Layout = 3, quillmart.Layout{AccountShards: 1, OrderShards: 2, EmailShards: 1, MerchantShards: 2}
 	cmd := s.command((*bench.Cluster).Large)
 	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: a fifth of its data)")
+	// --cgroup makes reads really go to the disk. The gain was not measured. It is off since it needs a cgroup that you may write to. Turn
+	// it on for any figure about data larger than memory. See journal/larger-than-memory.md.
 	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's directory, in which to hold each node to the cap; without it the page cache is not limited")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		s.cluster.MemoryCap = cmp.Or(s.cluster.MemoryCap, bench.FifthOfData(s.options, max(s.cluster.Nodes, 1)))
@@ -162,6 +166,8 @@ func largeCommand() *cobra.Command {
 
 func loadCommand() *cobra.Command {
 	s := newScenario("load", "Only make the tables and load them, for later runs with --loaded")
+	// --audit would check the loaded indexes. The gain was not measured. It is off here since the runs that follow audit. Turn it on if
+	// none will. No journal entry treats it.
 	s.options.Audit = false
 	return s.command(s.nothing)
 }
@@ -192,6 +198,8 @@ func mergeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&json, "json", "", "write the joined results to this file")
+	// --seconds shows when a fault struck, and for how long. The gain was not measured. It is off since it is long. Turn it on when you
+	// cause faults yourself. No journal entry treats it.
 	cmd.Flags().BoolVar(&seconds, "seconds", false, "also print the p99s of each second")
 	return cmd
 }

@@ -19,6 +19,8 @@ commands to try, and stays up until Ctrl-C. It leaves nothing behind.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout(), cfg) },
 	}
 	flags := cmd.Flags()
+	// --exit: the demo then needs no Ctrl-C. The gain was not measured. It is off so that the cluster stays for the curl lines. Turn it on
+	// in scripts and tests. No journal entry treats it.
 	flags.BoolVar(&cfg.Exit, "exit", false, "end after the tour")
 	flags.IntVar(&cfg.Port, "port", 7100, "the first of six ports; if they are taken, any free ones are used")
 	flags.Int64Var(&cfg.Orders, "orders", 40_000, "how many orders to load")

@@ -23,6 +23,8 @@ a cluster of three, add a fourth first.`,
 		Args:    argsFrom(1, 1),
 	}
 	undo := cmd.Flags().Bool("undo", false, "let the node take its share again")
+	// --no-wait frees the caller at once. The gain was not measured. It is off so that success means that the node may be switched off.
+	// Turn it on to start several, and watch status. No journal entry treats it.
 	noWait := cmd.Flags().Bool("no-wait", false, "return once the moves have started")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		node := args[0]

@@ -31,6 +31,8 @@ writes may be ones that were never acknowledged.`,
 		Example: "  ledgerline extract /var/lib/ledgerline/replaced-1 found\n  ledgerline extract --shelved /var/lib/ledgerline found",
 		Args:    cobra.ExactArgs(2),
 	}
+	// --shelved reaches writes that the cluster has gone on without. The gain was not measured. It is off since few stores have shelved
+	// replicas. Turn it on when status notes some. See journal/bug-given-up-majority-deleted.md.
 	shelved := cmd.Flags().Bool("shelved", false, "read the replicas that the node has shelved, in place of the others")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir := args[1]

@@ -34,6 +34,9 @@ func giveUpCommand() *cobra.Command {
 		Example: "  ledgerline give-up n3 --accept-data-loss",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	// --accept-data-loss ends the shards' wait for the nodes. The gain was not measured. It is off since acknowledged writes may be lost,
+	// and a node that is only cut off looks dead too. Turn it on only for nodes that will never return. See
+	// journal/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *accepted {

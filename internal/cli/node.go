@@ -80,17 +80,34 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
+	// --zone: with three zones the loss of one stops no shard: on 300 machines a zone that was cut off for 20 s failed 22 requests. It is
+	// off since only you know what fails together. Set it on every node if they span three racks or sites. See journal/placement.md and
+	// journal/scale.md.
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: this node alone)")
+	// --accept-data-loss lets a damaged node start that has a shard's only replica. The gain was not measured. It is off since
+	// acknowledged writes are then gone. Turn it on for one start, if there is no backup, and after "ledgerline extract". See
+	// journal/bug-damaged-last-copies.md and journal/bug-word-outlasts-its-start.md.
 	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
 	f.StringVar(&cfg.Advertise, "advertise", "", "where others reach --listen, if that differs")
 	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
+	// --certs encrypts, and makes every caller prove its rights. That gain was not measured; the cost was 3.2% of the nodes' CPU in one
+	// profile. It is off since certificates must be made first. Turn it on for any node that listens beyond loopback. See
+	// journal/transport.md and journal/access.md.
 	f.StringVar(&cfg.CertsDir, "certs", "", "a directory with ca.crt, node.crt and node.key: use TLS, and require credentials")
+	// --insecure saves making certificates. No gain in speed was measured: runs with and without TLS could not be told apart
+	// (journal/transport.md). It is off since whoever reaches the node then has every right. Turn it on only on a network that nobody else
+	// can reach. No journal entry treats the flag itself.
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
+	// --peer-proxy lets a test cut and delay single links, as chaos does. The gain was not measured. It is off since every message then
+	// crosses another process. Turn it on for fault tests. journal/sick-node-benchmark.md says why benchmarks do without it.
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
+	// --cpus: with nine nodes on one machine, CPUs of their own took a login's p99 from 6.2-7.9 ms to 3.2-3.7, at 12,000 operations a
+	// second. It is off since a node alone on its machine gains nothing, and a busy one cannot borrow. Turn it on if nodes share a
+	// machine. See journal/wake-ups.md.
 	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
 	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for every two cores)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
@@ -106,8 +123,12 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.IntVar(&cfg.HotRate, "hot-rate", 0, "changes a second at which an index shard spreads the value that causes them, even if it keeps up (default 32000)")
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")
 	f.Var((*byteSize)(&cfg.SnapshotTableBytes), "snapshot-table-size", "for experiments: the size of the tables in which a snapshot is stored (default 32MiB)")
+	// --index-rate-limit makes a value hot at a rate that one machine can offer. It gains no speed, and no gain was measured. It is off
+	// since it only slows indexes. Turn it on for experiments such as "bench hot". See journal/hot-values.md.
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	// --log-json: programs can parse such a log. The gain was not measured. It is off since people read text more easily. Turn it on if a
+	// collector takes the log. No journal entry treats it.
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of text")
 	// Earlier deployment files and command lines have these.
 	f.Bool("join-only", true, "")

@@ -141,6 +141,8 @@ func queryCommand() *cobra.Command {
 	flags.IntVar(&q.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
 	flags.StringVar(&q.Cursor, "cursor", "", "go on after the page that gave this")
 	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
+	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
+	// the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
 	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")
 	filter := flags.StringArray("filter", nil, "keep only rows that meet a comparison with = != < <= > or >= (may be repeated)")
 	from := flags.StringArray("from", nil, "the lowest sort fields, as NAME=VALUE")

@@ -41,6 +41,8 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 	flags := cmd.Flags()
 	addresses := flags.String("addr", cmp.Or(os.Getenv(addressVariable), localAddresses), "gRPC addresses of some nodes, or set "+addressVariable)
 	timeout := flags.Duration("timeout", 5*time.Second, "how long one request may take")
+	// --json: programs can parse it. The gain was not measured. It is off since people read text more easily. Turn it on in scripts. No
+	// journal entry treats it.
 	asJSON := flags.Bool("json", false, "print JSON, as the HTTP API does")
 	addCredentials := credentialFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -26,6 +26,9 @@ func tableCreateCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&spec.Key, "key", []string{"id"}, "the fields that identify a record")
 	cmd.Flags().IntVar(&spec.Shards, "shards", 0, "how many shards it has, for good (0 lets the cluster choose)")
+	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
+	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts.
+	// See journal/five-replicas.md.
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", 0, "how many replicas it and its indexes have: 3 or 5 (default 3)")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if err := r.Table(args[0]).Create(ctx, spec); err != nil {
@@ -65,6 +68,8 @@ func tableDropCommand() *cobra.Command {
 		Example: "  ledgerline table drop accounts --yes",
 		Args:    argsFrom(1, 1),
 	}
+	// --yes lets the drop go ahead. The gain was not measured. It is off since a drop cannot be undone. Turn it on once you have checked
+	// the name. No journal entry treats the flag; journal/dropping.md treats drops.
 	yes := cmd.Flags().BoolP("yes", "y", false, "confirm that its records are to be deleted")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if !*yes {

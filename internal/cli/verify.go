@@ -42,6 +42,8 @@ Lag is never taken for drift. The exit code is 1 if any drift is left.`,
 		Example: "  ledgerline index verify orders open_by_merchant\n  ledgerline index verify orders open_by_merchant --repair",
 		Args:    argsFrom(2, 2),
 	}
+	// --repair mends entries without a rebuild. The gain was not measured. It is off since drift should never happen, and a repair wipes
+	// out the evidence. Turn it on once you have kept the list of what differs. See journal/verifying-an-index.md.
 	repair := cmd.Flags().Bool("repair", false, "mend the drift that is found")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		v, err := r.verify(ctx, args[0], args[1], *repair)

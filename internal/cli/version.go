@@ -15,6 +15,8 @@ func versionCommand() *cobra.Command {
 		Short: "Show this program's version, commit and data format",
 		Args:  cobra.NoArgs,
 	}
+	// --json: programs can parse it. The gain was not measured. It is off since people read text more easily. Turn it on in scripts. No
+	// journal entry treats it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		b := version.This()

@@ -14,6 +14,9 @@ import (
 )
 
 // Config says who a node is, where it lives and what it may use.
+//
+// Zone, AcceptLoss, PeerProxy, CertsDir, Insecure and IndexRateLimit are off by default. Their flags, in internal/cli/node.go,
+// say what each gains, why it is off, when to turn it on, and where the journal treats it.
 type Config struct {
 	// Name outlives the store: a node that returns under it with an empty directory replaces the old one.
 	Name string

@@ -40,6 +40,7 @@ type Config struct {
 	Port   int
 	Orders int64
 	// Exit ends the demo after the tour, instead of when its context ends.
+	// It is off by default. See --exit in internal/cli/demo.go.
 	Exit bool
 }
 

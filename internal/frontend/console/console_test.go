@@ -72,6 +72,8 @@ func render(t *testing.T, api http.Handler, link url.Values) string {
 		"--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--user-data-dir=" + t.TempDir(),
 		"--window-size=1280,1150", "--virtual-time-budget=4000", "--dump-dom", server.URL + "/#" + link.Encode(),
 	}
+	// LEDGERLINE_SCREENSHOTS keeps a picture of each page. The gain was not measured. It is off since no test reads them. Set it to look
+	// at a change, or to renew docs/console.png. No journal entry treats it.
 	if dir := os.Getenv("LEDGERLINE_SCREENSHOTS"); dir != "" {
 		args = append(args, "--screenshot="+filepath.Join(dir, t.Name()+".png"))
 	}

@@ -53,9 +53,14 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Float64Var(&o.Capacity, "capacity", o.Capacity, "for scenarios that run at a share of the capacity, unless --rate is given (default: find it first)")
 	f.DurationVar(&o.Duration, "duration", o.Duration, "the length of each measured run, in whole seconds")
 	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "unmeasured load before each run")
+	// --hold finds rates that only short runs keep: at one commit 70,000 a second held for seconds, and not for ten minutes. It is off
+	// since each try takes that long. Turn it on for a capacity that you report. See journal/churn.md and journal/baseline.md.
 	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
 	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
 	f.IntVar(&o.Clients, "clients", o.Clients, "this generator's clients, each with its own connections and caches")
+	// --generator-cpus: with five CPUs of its own a login's p99 was 1.2 to 1.3 ms, against 1.6 to 2.3, at 12,000 operations a second. It
+	// is off since five have little to spare at 50,000. Turn it on to compare waits at low rates. See journal/cpu-per-operation.md and
+	// journal/client-cost.md.
 	f.IntVar(&o.GeneratorCPUs, "generator-cpus", o.GeneratorCPUs, "if the servers are started here: so many CPUs are for the generator and the floor's echo alone; with 0 they use any")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "the seed of the data and the traffic (default: a new one)")
 
@@ -65,6 +70,8 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Float64Var(&o.Size.MerchantSkew, "merchant-skew", o.Size.MerchantSkew, "the Zipf exponent of merchants; 0 is uniform")
 	f.Float64Var(&o.Size.AccountSkew, "account-skew", o.Size.AccountSkew, "the Zipf exponent of active accounts")
 	f.IntVar(&o.Size.RecordBytes, "record-bytes", o.Size.RecordBytes, "the bytes of filler in each account and order")
+	// --loaded saves loading the data again. The gain was not measured. It is off since a new cluster has none. Turn it on after "bench
+	// load", or an earlier run with the same seed. See journal/benchmark-generator.md.
 	f.BoolVar(&o.Loaded, "loaded", o.Loaded, "go on with the data of earlier runs; give their --seed and sizes")
 	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
 
@@ -73,8 +80,12 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a call may take")
 	f.IntVar(&o.MaxInFlight, "max-in-flight", o.MaxInFlight, "operations beyond so many at once count as errors")
 	f.StringSliceVar(&o.Floor, "floor", o.Floor, "where the command echo listens on the servers' machines (default: start one if the servers are started here)")
+	// --seconds shows when a fault struck, and for how long. The gain was not measured. It is off since it is long. Turn it on when you
+	// cause faults yourself. No journal entry treats it.
 	f.BoolVar(&o.Seconds, "seconds", o.Seconds, "also print the p99s of each second")
 	f.StringVar(&o.JSON, "json", o.JSON, "write the results to this file")
+	// --profiles shows where the CPU goes. The gain was not measured. It is off since profiling costs CPU in the measured time. Turn it on
+	// to explain a figure, and not to take one. See journal/cpu-per-operation.md.
 	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this directory")
 }
 

@@ -43,10 +43,13 @@ type Config struct {
 	// NodeFlags are added to each node's.
 	NodeFlags []string
 	// Failpoints says that Binary was built with them.
+	// That adds the faults that need them. It is off since an ordinary build has none: see internal/sys/failpoint/off.go.
 	Failpoints bool
 	// Faults names those to draw from; by default, all.
 	Faults []string
 	// ProxyClients lets the Go clients' links be cut. Run sets it if a fault needs it.
+	// The gain was not measured. It is off since every call then crosses a proxy. Turn it on for a scene that cuts clients off. No journal
+	// entry treats it.
 	ProxyClients bool
 	// Out is told what happens.
 	Out io.Writer

@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+// -planted-chaos shows how sharp a run on real processes is: one minute each caught 10 bugs of 22. It is off since it takes minutes for
+// each bug. Turn it on after changing the faults or the load of chaos. See journal/checker.md.
 var plantedChaos = flag.Int("planted-chaos", 0, "see whether so many minutes of `ledgerline chaos` catch each planted bug")
 
 // huntWithChaos measures how sharp the run on real processes is. It cannot catch

@@ -16,6 +16,8 @@ var armed struct {
 	actions map[string][]string
 }
 
+// path arms the failpoints of one process. The gain was not measured. Unset, nothing is armed, so this build can also run undisturbed. Set
+// it for each node that a test is to strike. No journal entry treats it.
 var path = os.Getenv("LEDGERLINE_FAILPOINTS")
 
 // Enabled says whether this build has failpoints.

@@ -77,6 +77,8 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 // by a sixth, for a process at a hard limit spends its time collecting and falls further behind.
 // GOGC or GOMEMLIMIT in the environment take precedence.
 func PaceCollector(memory int64) {
+	// Either variable gives the collector back to Go's own rule. The gain was not measured. They are unset as a rule, since the node then
+	// no longer paces its heap by --memory. Set one only to compare collectors. journal/garbage.md treats the pacing.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -30,7 +30,9 @@ const (
 
 var (
 	recordBytes = flag.Int("record-bytes", 300, "the size of a record in the benchmarks")
-	randomKeys  = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
+	// -random-keys shows the dearer case: a write of 2 KB took 59 µs, against 41. It gains no speed. It is off since the shop's ids rise.
+	// Turn it on when you judge a setting of the engine. See journal/large-records.md.
+	randomKeys = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
 )
 
 // A workload makes the reads and writes of a node's replicas, without Raft.

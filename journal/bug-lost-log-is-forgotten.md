@@ -9,4 +9,4 @@ A minute later the damaged segment is dropped. After its next restart the node s
 
 **Tests.** `TestADrainedNodeKnowsThatItsOldGapTookNothing`, which now restarts that node, and `TestAGapCastsNoDoubtOnReplicasThatAreMadeLater`.
 
-**Cost.** One field in format 3. A restore to just after the removal of a replica that is older than such a gap waits for an operator, even if the node had deleted that replica in good order.
+**Cost.** One field in format 3. A restore to just after the removal of a replica that is older than such a gap waits for an operator, unless the node [has seen that replica whole since](bug-gap-doubts-a-replica-that-outlived-it.md).

@@ -1475,6 +1475,8 @@ type NodeMeta struct {
 	BoundAt uint64       `protobuf:"varint,51,opt,name=bound_at,json=boundAt,proto3" json:"bound_at,omitempty"`
 	// A gap may have taken the whole log of any replica up to this one. It is the highest id until a view has been confirmed since.
 	MissingThrough api.ReplicaID `protobuf:"varint,60,opt,name=missing_through,json=missingThrough,proto3" json:"missing_through,omitempty"`
+	// Those of them that were here, and had lost nothing, when the catalog dropped them. A new gap empties the list.
+	NotMissing []api.ReplicaID `protobuf:"varint,61,rep,packed,name=not_missing,json=notMissing,proto3" json:"not_missing,omitempty"`
 	// The last give-up that it has taken: on whose word, and of which of the catalog's replicas.
 	GivenUpBy     uint64          `protobuf:"fixed64,70,opt,name=given_up_by,json=givenUpBy,proto3" json:"given_up_by,omitempty"`
 	GivenUp       []api.ReplicaID `protobuf:"varint,71,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
@@ -1559,6 +1561,13 @@ func (x *NodeMeta) GetMissingThrough() api.ReplicaID {
 		return x.MissingThrough
 	}
 	return 0
+}
+
+func (x *NodeMeta) GetNotMissing() []api.ReplicaID {
+	if x != nil {
+		return x.NotMissing
+	}
+	return nil
 }
 
 func (x *NodeMeta) GetGivenUpBy() uint64 {
@@ -2564,7 +2573,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xc8\x02\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xf8\x02\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2574,7 +2583,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bbound_to\x182 \x03(\x04B\n" +
 	"\xca\xf3\x18\x06NodeIDR\aboundTo\x12\x19\n" +
 	"\bbound_at\x183 \x01(\x04R\aboundAt\x126\n" +
-	"\x0fmissing_through\x18< \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0emissingThrough\x12\x1e\n" +
+	"\x0fmissing_through\x18< \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0emissingThrough\x12.\n" +
+	"\vnot_missing\x18= \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
+	"notMissing\x12\x1e\n" +
 	"\vgiven_up_by\x18F \x01(\x06R\tgivenUpBy\x12(\n" +
 	"\bgiven_up\x18G \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\"~\n" +
 	"\vIncarnation\x12'\n" +

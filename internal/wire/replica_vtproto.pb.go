@@ -527,6 +527,11 @@ func (m *NodeMeta) CloneVT() *NodeMeta {
 		copy(tmpContainer, rhs)
 		r.BoundTo = tmpContainer
 	}
+	if rhs := m.NotMissing; rhs != nil {
+		tmpContainer := make([]api.ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NotMissing = tmpContainer
+	}
 	if rhs := m.GivenUp; rhs != nil {
 		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1629,6 +1634,15 @@ func (this *NodeMeta) EqualVT(that *NodeMeta) bool {
 	}
 	if this.MissingThrough != that.MissingThrough {
 		return false
+	}
+	if len(this.NotMissing) != len(that.NotMissing) {
+		return false
+	}
+	for i, vx := range this.NotMissing {
+		vy := that.NotMissing[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.GivenUpBy != that.GivenUpBy {
 		return false
@@ -3550,6 +3564,28 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb1
 	}
+	if len(m.NotMissing) > 0 {
+		var pksize4 int
+		for _, num := range m.NotMissing {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.NotMissing {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.MissingThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingThrough))
 		i--
@@ -3565,22 +3601,22 @@ func (m *NodeMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x98
 	}
 	if len(m.BoundTo) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.BoundTo {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num := range m.BoundTo {
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -5058,6 +5094,13 @@ func (m *NodeMeta) SizeVT() (n int) {
 	}
 	if m.MissingThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingThrough))
+	}
+	if len(m.NotMissing) > 0 {
+		l = 0
+		for _, e := range m.NotMissing {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.GivenUpBy != 0 {
 		n += 10
@@ -9068,6 +9111,82 @@ func (m *NodeMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 61:
+			if wireType == 0 {
+				var v api.ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.NotMissing = append(m.NotMissing, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.NotMissing) == 0 {
+					m.NotMissing = make([]api.ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.NotMissing = append(m.NotMissing, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotMissing", wireType)
 			}
 		case 70:
 			if wireType != 1 {

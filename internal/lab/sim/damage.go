@@ -395,14 +395,16 @@ func (m *machine) flipBit(d *disk, name string, at int) {
 	mustDo(errors.Join(file.Sync(), file.Close()))
 }
 
-// usedOffset draws an offset before a segment's padding. Salts are random, so it must not depend on a byte's value.
-func (w *world) usedOffset(content []byte) int {
+func (w *world) usedOffset(content []byte) int { return w.rand.IntN(usedBytes(content)) }
+
+// usedBytes returns about where a segment's padding begins. Salts are random, so that must not depend on a byte's value.
+func usedBytes(content []byte) int {
 	const run = 64
 	used := len(content)
 	for used > run && !slices.ContainsFunc(content[used-run:used], func(b byte) bool { return b != 0 }) {
 		used -= run
 	}
-	return w.rand.IntN(used)
+	return used
 }
 
 func logNames(d *disk) (names []string) {

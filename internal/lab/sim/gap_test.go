@@ -24,21 +24,7 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 			drained.boot()
 			w.rest()
 		}
-		members := w.view.Shard(id).Members
-		leaving := members[slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == drained.disk.node })]
-		var backups map[*machine]*disk
-		w.onRemoval = func(shard api.ShardID, leader *machine, removed api.ReplicaID) {
-			if shard == id && removed == leaving.Replica {
-				w.onRemoval = nil
-				w.after(0, func() {
-					leader.disk.engine.Flush()
-					backups = w.copyDisks(w.othersThan(drained))
-				})
-			}
-		}
-		w.drain(drained, time.Hour)
-		w.await("the drain", func() bool { return !w.holds(drained) })
-		w.sleep(2 * time.Second)
+		backups := w.backUpAtRemoval(id, drained)
 		backups[drained] = drained.copyDisk()
 		if !mended {
 			mustDo(backups[drained].files.RemoveAll("log"))
@@ -46,9 +32,7 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 		w.putBack(backups)
 		w.bootAll(backups)
 		w.sleep(10 * time.Second)
-		waits := func() bool {
-			return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, drained.disk.node) })
-		}
+		waits := func() bool { return w.waitsForNode(id, drained) }
 		if waits() == mended {
 			w.fail("the gap was mended: %v; the shard waits for its node: %v", mended, waits())
 		}
@@ -65,6 +49,71 @@ func TestADrainedNodeKnowsThatItsOldGapTookNothing(t *testing.T) {
 			drained.crash(false) // A node that goes on reporting is not held to be lost.
 			w.giveUp(drained)
 		}
+		w.serves("after the restore")
+	}
+}
+
+// backUpAtRemoval drains a machine, and returns the others' disks as they were just after its removal from a shard.
+func (w *world) backUpAtRemoval(id api.ShardID, drained *machine) (backups map[*machine]*disk) {
+	members := w.view.Shard(id).Members
+	leaving := members[slices.IndexFunc(members, func(m *api.Member) bool { return m.Node == drained.disk.node })]
+	w.onRemoval = func(shard api.ShardID, leader *machine, removed api.ReplicaID) {
+		if shard == id && removed == leaving.Replica {
+			w.onRemoval = nil
+			w.after(0, func() {
+				leader.disk.engine.Flush()
+				backups = w.copyDisks(w.othersThan(drained))
+			})
+		}
+	}
+	w.drain(drained, time.Hour)
+	w.await("the drain", func() bool { return !w.holds(drained) })
+	w.sleep(2 * time.Second)
+	return backups
+}
+
+func (w *world) waitsForNode(id api.ShardID, m *machine) bool {
+	return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && slices.Contains(r.WaitingFor, m.disk.node) })
+}
+
+// Here no summary accounts for the gap, so the node doubts every replica that it had. It can still say that one was not lost, if that was whole
+// again before it was drained away. It cannot if the replica was still damaged then, or after a second gap, since either may hide a later replica.
+func TestANodeKnowsThatAReplicaWhichOutlivedItsGapWasNotLost(t *testing.T) {
+	t.Parallel()
+	cutShort := func(d *disk) {
+		names := logNames(d)
+		last := names[len(names)-1]
+		content := readFile(d.files, last)
+		writeFile(d.files, last, content[:usedBytes(content)-128])
+		d.used = map[api.ReplicaID]bool{}
+	}
+	for seed := range uint64(3) {
+		w, load := worldWithTables(t, seed, 4)
+		load.startClients()
+		id, _, followers := w.baseShardWith()
+		drained, how := followers[0], []string{"made good", "not made good", "followed by another"}[seed%3]
+		drained.crash(false)
+		if cutShort(drained.disk); how != "not made good" {
+			drained.boot()
+			w.rest()
+		}
+		backups := w.backUpAtRemoval(id, drained)
+		drained.boot()
+		w.sleep(3 * time.Second)
+		if backups[drained] = drained.copyDisk(); how == "followed by another" {
+			cutShort(backups[drained])
+		}
+		w.putBack(backups)
+		w.bootAll(backups)
+		w.sleep(10 * time.Second)
+		if waits := w.waitsForNode(id, drained); waits == (how == "made good") {
+			w.fail("the gap was %s; the shard waits for its node: %v", how, waits)
+		} else if waits {
+			drained.crash(false)
+			w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{drained.disk.node}})
+			w.giveUp(drained)
+		}
+		load.stopped = true
 		w.serves("after the restore")
 	}
 }

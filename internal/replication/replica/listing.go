@@ -35,9 +35,23 @@ func (s *Set) Follow(saved *topology.View) {
 			s.partWith(r)
 		default:
 			r.unlisted = true
+			s.accountFor(r)
 		}
 	}
 	s.fill()
+}
+
+// mayHaveLost reports whether a gap in the log may be why the node lacks a replica.
+func (s *Set) mayHaveLost(id api.ReplicaID) bool {
+	return id <= s.MissingThrough && !slices.Contains(s.NotMissing, id)
+}
+
+// accountFor notes that a replica which is about to go has outlived the log's gaps, and has got back whatever those took.
+func (s *Set) accountFor(r *replica) {
+	if s.mayHaveLost(r.id) && !r.meta.Damaged {
+		s.NotMissing = append(s.NotMissing, r.id)
+		s.StoreNotMissing(r.id)
+	}
 }
 
 // dispensable reports whether a replica holds nothing and has lost nothing, or has been written off. Its own removal is not enough, since the others may have been set back to before that.

@@ -15,4 +15,4 @@ Shards let go of large scratch when they are saved, and a leader caches 1 MB of 
 
 **Cost.** A write whose entries pass 4 MiB is `invalid`, also for a record that is older than its indexes; it can still be deleted or made smaller. Large writes get `overloaded` sooner, and allocate their buffers anew.
 
-A build with cgo still took over twice its memory, which is [still open](bug-malloc-keeps-large-blocks.md).
+A build with cgo still took over twice its memory, which is [mended since](bug-malloc-keeps-large-blocks.md).

@@ -22,7 +22,7 @@ It cannot ask the caller either, who may send one id again at any time. Three ca
 | Callers that are ahead of every node | The same, but for the first ten minutes. A drop ends even those, since it frees the table's disk and hands on only spans and a few ids. Any one caller with a wrong clock could then have right ones refused. | All nodes are over 15 s slow. |
 | Ids of times that they have forgotten | It may be a late try of a write that was made. Clocks that were fast and are put right look like right ones that are set back. | [All clocks were fast](bug-39-clocks-set-right.md) by more than the retention. |
 
-A quota of early ids would only put the first refusal off, by minutes under load. The same count holds for the catalog, which keeps 4,096 outcomes: an admin who makes more in a minute has the own ids of that table's other admins refused.
+A quota of early ids would only put the first refusal off, by minutes under load. The same count holds for the catalog, which keeps 4,096 outcomes: an admin who makes more in a minute has the own ids of that table's other admins refused (`TestATablesAdminHasNoChangeOfItsOtherAdminsRefused`, expected to fail).
 
 Each refusal writes nothing, and names [a time that will do](bug-39-clocks-set-right.md). Our clients, commands and nodes draw again by it.
 `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid` shows the three cases, and is marked as expected to fail.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -105,6 +106,17 @@ func TestATablesAdminHasNobodyElsesChangeRefused(t *testing.T) {
 	w.do(w.revokeKey("stolen"))
 	w.do(w.createKey("next"))
 	w.do(drawnAt(w.wall(), w.createTable("orders", 1)))
+}
+
+func TestATablesAdminHasNoChangeOfItsOtherAdminsRefused(t *testing.T) {
+	w := newWorld(t, 3)
+	w.flood(func() *wire.CatalogRequest { return w.dropTable("scratch") })
+	var refused error
+	if err := w.ask(drawnAt(w.wall(), w.createTable("scratch", 1))).Error; err != nil {
+		w.refused(err, api.Error_INVALID)
+		refused = err
+	}
+	xfail.Known(t, "more changes in a minute than the catalog keeps outcomes", refused)
 }
 
 func TestAKeyIsRevokedOnceWhateverAnAdminOfTheClusterDoes(t *testing.T) {

@@ -94,7 +94,7 @@ Two more were staged in the simulation.
   That stranded an intact voter with no restore at all, in 4 seeds of 4: a restart was committed two terms late, as in figure 8 of the Raft paper, and the leader in between had a later entry.
   The second counts only what a current disk has committed. Of 100 seeds, 5 elected the abandoned replica without it, and none with it.
 - **The same late restart, if that leader has rebooted.** Its intact replica is [taken for stale](bug-later-backup-that-no-restart-names.md), shelved and rebuilt, in 4 seeds of 4.
-  It takes a power cut, and then two leaders that each fail within a round trip of an entry. Nothing is lost, since the other has applied all that this one had committed. It is not fixed.
+  It takes a power cut, and then two leaders that each fail within a round trip of an entry. Nothing is lost, since the other has applied all that this one had committed. It is mended since, but for a disk that the last restart does not name.
 
 **What held.**
 - 1,020 random seeds with no restore, on three to seven machines: power cuts, drains, changes of the number of replicas, kills, pauses and cuts. Some of the last 700, which had both sketches, also gave a node up and let it return.

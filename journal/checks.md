@@ -472,6 +472,12 @@ The simulation's tests now run once in CI, side by side, without the race detect
 | `33e94de0` | Every reproduction | 120 of 121 passed, and the same one could not be staged. Its copy passed at `9268ff43`. |
 | `33e94de0` | The planted bugs | The first 78 of 182 were caught, and the run was then stopped for time. |
 
+### The fourth batch
+
+**The documents against the code,** at `cbbe2b1c`. The README's and the API's examples, the demo, the guide's set-up with TLS (without systemd), keys, certificates, `export`, `import`, `extract`,
+`bench` in two parts and 20 s of `chaos` (seed 70417) all ran as described. The guide's rescues were not run. One rule in the design was out of date (full disks), `promises.md` left six clauses
+of the saved list unsaid, and one open refusal had no test or known issue (4,096 changes of a table's schema).
+
 ### Each fix, taken out again
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.

@@ -536,6 +536,7 @@ func (m *Removal) CloneVT() *Removal {
 	r.Replica = m.Replica
 	r.Node = m.Node
 	r.Version = m.Version
+	r.GivenUp = m.GivenUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1415,6 +1416,9 @@ func (this *Removal) EqualVT(that *Removal) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.GivenUp != that.GivenUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2824,6 +2828,16 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GivenUp {
+		i--
+		if m.GivenUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -3484,6 +3498,9 @@ func (m *Removal) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.GivenUp {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7100,6 +7117,26 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GivenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

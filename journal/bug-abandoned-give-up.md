@@ -16,9 +16,23 @@ All are restored to before the give-up, and go on. When the copy returns its vie
 **The catalog** was left out at first, since its replicas take the word before any plan has it. On real processes such a disk then led alone, in 7 random runs of 64, and no table could be made any more.
 For the catalog the word is lost once an era has begun that does not count it. `TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp` shows it. A survivor that had missed an era needs the word twice.
 
-## What is left
+## Once the replicas have moved
 
-The fix goes by the plan's members, and a removal does not say whether its replica was given up. So once the live history has moved those replicas away, the abandoned word passes for a rightful one.
-If their successors are then restored to before they came, the abandoned disk leads, and the former holders shelve their copies of the live history.
-It did so in all 17 simulated runs that were staged. Since `b33e3676` it does not wait for the former holders either, but the end was the same before.
-`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` is expected to fail. A mark on the removal, read by `IsWrittenOff`, brought the wait back and mended 4 staged runs of 6. In the others the former holders were given up all the same, probably by a vector that the empty members passed on. That is not finished, and has not landed.
+**How it showed.** A helper who attacked the fix found it in the simulation. The live history had moved the given-up replicas away, and their successors were then restored to before they came.
+The abandoned disk led, and the former holders shelved their copies of the live history, in all 17 runs that were staged.
+
+**Cause.** There were three.
+- The fix went by the plan's members, and a removal did not say whether its replica was given up. So the abandoned word passed for a rightful one.
+- An empty successor took the word from the abandoned disk and passed it on, and would not forget it on the word of a disk that may be old.
+- The abandoned branch may have had eras of its own. The plan that was stored with the word then outranked every plan of the live history.
+
+**Fix.**
+- A removal carries the mark. A word whose replica was removed without it is disputed, and that replica's node is asked.
+- An empty replica forgets a disputed word if the replica that it names shows its source to be stale.
+- A recovering replica whose give-up is from beyond its view is silent, and reports the version. The catalog begins an era beyond that.
+
+The first part brought a bug of its own: a shard that had rightly gone on by a disputed word gave way later to an old backup of the former holder. So a leader reports such a word, and the catalog marks the removal.
+
+**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` and `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, with five planted bugs. `model/giveup.pml` has the five rules, and was written after the code.
+
+**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Removal.given_up` is new in format 3.

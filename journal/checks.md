@@ -293,7 +293,7 @@ Each now tries several seeds, and passed with 40 and 60 other sets of them.
 
 | Fix | Attack | Result |
 |---|---|---|
-| No wait for a replica that is known to have gone | An abandoned give-up of replicas that the live history has moved | **failed**: the abandoned disk led without them in 15 runs of 19, and in none before. With or without the change [its history prevails](bug-abandoned-give-up.md#what-is-left). That is open. |
+| No wait for a replica that is known to have gone | An abandoned give-up of replicas that the live history has moved | **failed**: the abandoned disk led without them in 15 runs of 19, and in none before. With or without the change [its history prevails](bug-abandoned-give-up.md#once-the-replicas-have-moved). That is open. |
 | The same | By reading | A last copy that promotes itself again stays in `former`, so a group from before that would not await its node. Not staged. |
 | A drained node's lease | By reading | A deposed leader that has missed the drain passes no barrier if the node still reports a replica. Not staged. |
 | All of them | 100 random restores from 770000, at `942265ed` | **failed** once, with no wrong answer. In 770064 a shard has a leader and two voters, but its empty learner never takes their vector, so its moves do not end. It fails without either of the last two changes to rejoining too. The cause was not found, and it has no test. |

@@ -44,7 +44,7 @@ type Report struct {
 	Removed []api.ReplicaID `protobuf:"varint,8,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// The joining members that the shard's log has made voters.
 	Joined []api.ReplicaID `protobuf:"varint,22,rep,packed,name=joined,proto3" json:"joined,omitempty"`
-	// The members that the leader knows to be given up, and the catalog does not.
+	// The present and former members that the leader knows to be given up, and the catalog does not.
 	GivenUp []api.ReplicaID `protobuf:"varint,20,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
@@ -64,7 +64,7 @@ type Report struct {
 	RemovedBy uint64 `protobuf:"varint,26,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// With `in_doubt`, for the catalog: the nodes whose answers it goes by.
 	Answered []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
-	// The version of the plan that the leader's log has followed, if the leader's view is older.
+	// The version of the plan that the leader's log has followed, or that a waiting replica goes by, if the node's view is older.
 	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

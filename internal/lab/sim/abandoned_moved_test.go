@@ -1,83 +1,166 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
-// In an abandoned history two replicas were given up. In the live one they took writes, and were then moved away.
-// The third is set back to the abandoned history, their successors to before they came, and they themselves, who start late, to when they had the writes.
+// The third replica is set back to the abandoned history, the successors to before they came, and the two that were given up to when they had the writes.
+// The seed draws who starts first.
 func TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved(t *testing.T) {
 	t.Parallel()
-	var lost error
-	for seed := uint64(0); seed < 40 && lost == nil; seed++ {
-		w, load := worldWithTables(t, seed, 8)
-		if abandonedGiveUpPrevails(w, load) && w.err == nil {
-			lost = errors.New("the copies of the live history are shelved")
-		}
-		w.err = nil // Not every seed stages it.
-	}
-	xfail.Known(t, "an abandoned give-up stands once the catalog has dropped its replicas", lost)
+	afterALostGiveUp(t, func(w *lostGiveUp) {
+		maps.Copy(w.backups, w.live)
+		w.restoreInAnyOrder(w.backups)
+		w.demand("the live history")
+	})
 }
 
-func abandonedGiveUpPrevails(w *world, load *workload) bool {
+// No disk of the live history is left, so the shard rightly goes on from the abandoned one. The word then holds again, also after a reboot of all.
+func TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved(t *testing.T) {
+	t.Parallel()
+	afterALostGiveUp(t, func(w *lostGiveUp) {
+		if len(w.moved) < len(w.live) {
+			return
+		}
+		w.restoreInAnyOrder(w.backups)
+		w.settle("after the restore")
+		w.write()
+		maps.Copy(w.live, w.copyDisks(w.holders(w.id)))
+		w.restoreInAnyOrder(w.live)
+		w.demand("the history that it went on from")
+	})
+}
+
+// lostGiveUp is a world in whose abandoned history two replicas of a shard were given up. In the live one they took writes, and one or both were then moved away.
+type lostGiveUp struct {
+	*world
+	load  *workload
+	id    api.ShardID
+	moved []*machine
+	// backups are of the members' machines: one of the abandoned history, and the others from before it. live are of the two, with the writes.
+	backups, live map[*machine]*disk
+	written       position
+}
+
+func afterALostGiveUp(t *testing.T, goOn func(*lostGiveUp)) {
+	for seed := *first; seed < *first+*restores/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var w *lostGiveUp
+			for try := seed * 100; w == nil; try++ {
+				w = loseGiveUp(t, try)
+			}
+			if w.err == nil {
+				goOn(w)
+			}
+		})
+	}
+}
+
+// loseGiveUp returns nil if the seed's placement does not let that be staged.
+func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
+	w, load := worldWithTables(t, seed, 8)
 	catalog := w.holders(api.CatalogShard)
 	at := slices.IndexFunc(w.view.Shards(), func(s *api.Shard) bool {
 		return s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(catalog, m) })
 	})
 	if at < 0 {
-		return false
+		return nil
 	}
 	id := w.view.Shards()[at].Id
 	holders := w.holders(id)
 	last, former := holders[0], holders[1:]
 	monday, mondayAgain, view := w.copyDisks(w.machines), w.copyDisks(w.machines), last.disk.view
+	had := len(w.copiesOn(last.image()))
+	for range oneOf(w.schedule, 0, 0, 3) { // The word then has a later version than any of the live history.
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.rest()
+	}
 	w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
 	w.truths[id].forked = true
 	w.giveUpReplicas(id, func(m *machine) bool { return m != last })
-	w.sleep(700 * time.Millisecond)
+	w.sleep(oneOf(w.schedule, 100*time.Millisecond, 300*time.Millisecond, 700*time.Millisecond))
 	tuesday := last.copyDisk()
 	tuesday.view = view
+	copies := w.copiesOn(last.image())
+	if len(copies) != had || slices.ContainsFunc(copies, func(c storedCopy) bool { return c.BornVersion > view.Version }) {
+		return nil // No node makes or deletes a replica by a view that it has yet to save.
+	}
 	w.putBack(monday)
 	w.bootAll(monday)
 	w.sleep(8 * time.Second)
 
-	load.startClients()
-	w.sleep(2 * time.Second)
-	load.stopped = true
-	w.await("the clients to finish", func() bool { return load.running == 0 })
-	backups := w.copyDisks(former)
-	for _, m := range former {
+	l := &lostGiveUp{world: w, load: load, id: id, moved: former[:oneOf(w.schedule, 1, 2, 2)], backups: map[*machine]*disk{}}
+	l.write()
+	l.live = w.copyDisks(former)
+	for _, m := range l.moved {
 		w.drain(m, time.Hour)
 	}
 	w.await("the moves", func() bool {
-		return !slices.ContainsFunc(former, func(m *machine) bool { return !w.view.Drained(m.disk.node) })
+		return !slices.ContainsFunc(l.moved, func(m *machine) bool { return !w.view.Drained(m.disk.node) })
 	})
 	w.sleep(3 * time.Second)
-	members := w.holders(id)
-	if w.err != nil || !slices.Contains(members, last) {
-		return false
+	members := slices.DeleteFunc(w.holders(id), func(m *machine) bool { return slices.Contains(former, m) })
+	if w.err == nil && (!slices.Contains(members, last) || slices.ContainsFunc(members, func(m *machine) bool { return slices.Contains(w.holders(api.CatalogShard), m) })) {
+		return nil
 	}
-
 	for _, m := range members {
-		backups[m] = mondayAgain[m]
+		l.backups[m] = mondayAgain[m]
 	}
-	backups[last] = tuesday
+	l.backups[last] = tuesday
+	return l
+}
+
+func (w *lostGiveUp) write() {
+	w.load.startClients()
+	w.sleep(2 * time.Second)
+	w.load.stopped = true
+	w.await("the clients to finish", func() bool { return w.load.running == 0 })
+	w.allCommit(settleTimeout, "after the writes") // The clients may have missed this shard.
+	w.rest()
+	w.written = w.copyOn(w.holders(w.id)[0], w.id).reach
+}
+
+func (w *lostGiveUp) restoreInAnyOrder(backups map[*machine]*disk) {
 	w.putBack(backups)
 	for _, s := range w.view.Shards() { // The abandoned disk differs in every shard that it has.
 		w.truths[s.Id].forked, w.truths[s.Id].witnessed = true, 0
 	}
-	for _, machines := range [][]*machine{members, former} {
-		for _, m := range machines {
-			m.replaying = true
-			m.boot()
-		}
-		w.sleep(12 * time.Second)
+	order := slices.DeleteFunc(w.othersThan(nil), func(m *machine) bool { return backups[m] == nil })
+	for _, m := range order {
+		m.held++
 	}
-	return w.err == nil && !last.hasShelved(id) && former[0].hasShelved(id) && former[1].hasShelved(id)
+	for _, m := range order {
+		w.sleep(oneOf(w.schedule, 0, 100*time.Millisecond, 4*time.Second))
+		m.held, m.replaying = m.held-1, true
+		m.boot()
+	}
+}
+
+func (w *lostGiveUp) demand(history string) {
+	w.await("the shard to serve", func() bool { return w.termOf(w.id) != 0 })
+	w.sleep(5 * time.Second)
+	for _, m := range w.holders(w.id) {
+		if !w.truths[w.id].descends(w.copyOn(m, w.id).reach, w.written) {
+			w.fail("%s lacks the writes of %s", m, history)
+		}
+	}
+}
+
+// copyOn returns a machine's replica of a shard, as a loss of power would leave it.
+func (w *world) copyOn(m *machine, id api.ShardID) storedCopy {
+	for _, c := range w.copiesOn(m.image()) {
+		if c.Shard == id && !c.Shelved {
+			return c
+		}
+	}
+	return storedCopy{}
 }

@@ -103,21 +103,21 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 		if contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica) {
 			known = s.IsGivenUp(r.Replica) // Its node has had no later one.
 		}
-		if !known && r.Node != f.Node && !f.Lost(r.Node) {
+		if (!known || s.IsDisputed(r.Replica, f.Plan)) && r.Node != f.Node && !f.Lost(r.Node) {
 			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}
 	}
 	for _, m := range f.Plan.GetMembers() {
-		if s.IsGivenUp(m.Replica) && !s.IsWrittenOff(m.Replica, f.Plan) && !f.Lost(m.Node) {
+		if s.IsDisputed(m.Replica, f.Plan) && !f.Lost(m.Node) {
 			asked = append(asked, &api.Member{Replica: standIn | m.Replica, Node: m.Node})
 		}
 	}
 	return asked
 }
 
-// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. If it has, the history in which it was given may have been
-// abandoned, and that replica may serve. So it is asked like a former member. The catalog's own replicas hear the word before any plan has it,
-// so for them only an era that does not count it shows that.
+// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. It has if a later plan lists the replica, or its removal,
+// without the mark. The history in which the word was given may then have been abandoned, and that replica may have served since. So it is asked like a former member.
+// The catalog's own replicas hear the word before any plan has it, so for them only an era that does not count it shows that.
 func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
 	unmarked := func(m *api.Member) bool { return m.Replica == replica && !m.GivenUp }
 	given := s.vector.of(replica).GetNonce()
@@ -125,7 +125,13 @@ func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
 	if plan.GetId() == api.CatalogShard {
 		passed = slices.ContainsFunc(plan.Eras, func(e *api.Era) bool { return e.First > given }) && shard.Era(plan.Version) < s.CountGivenUp()
 	}
-	return s.IsGivenUp(replica) && (!passed || !slices.ContainsFunc(plan.GetMembers(), unmarked))
+	movedAway := func(r *api.Removal) bool { return r.Replica == replica && !r.GivenUp }
+	return s.IsGivenUp(replica) && (!passed || !slices.ContainsFunc(plan.GetMembers(), unmarked) && !slices.ContainsFunc(plan.GetRemovals(), movedAway))
+}
+
+// IsDisputed reports whether a replica is given up by a word that the catalog has lost.
+func (s *State) IsDisputed(replica api.ReplicaID, plan *api.Shard) bool {
+	return s.IsGivenUp(replica) && !s.IsWrittenOff(replica, plan)
 }
 
 // heardLearners returns the replicas without a vote that have answered one in doubt. One that the plan has dropped may be the latest copy all the same.

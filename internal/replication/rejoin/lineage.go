@@ -57,12 +57,13 @@ func Stale(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 
 // Misinformed reports whether an empty replica has its vector from a disk that is stale by what another knows for sure.
 // An empty replica has no history of its own, so that vector could otherwise supersede the one intact replica by its own abandoned past.
-func Misinformed(empty, other *wire.Lineage) bool {
+// A disk that may be old knows nothing for sure. It is heard all the same if it contests a give-up of itself in that vector, as that cannot be taken back.
+func Misinformed(empty, other *wire.Lineage, contests bool) bool {
 	from, restarts := empty.GetInformant(), other.GetRestarts()
 	if len(restarts) == 0 {
 		restarts = other.GetTold()
 	}
-	return from != nil && other.GetHarmless() && Stale(from.Replica, from.Lineage, &wire.Lineage{Restarts: restarts})
+	return from != nil && (other.GetHarmless() || contests && !other.GetGivenUp()) && Stale(from.Replica, from.Lineage, &wire.Lineage{Restarts: restarts})
 }
 
 // Names reports whether another's last restart names an incarnation that a replica's disk has lived through.

@@ -31,15 +31,16 @@ func TestTheGroupOfANodeThatIsGivenUpIsForgotten(t *testing.T) {
 func TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone(t *testing.T) {
 	self, gone := &api.Member{Replica: 1, Node: 1}, &api.Member{Replica: 2, Node: 2}
 	for name, c := range map[string]struct {
-		group            *wire.Group
-		givenUp, awaited bool
+		group                    *wire.Group
+		givenUp, marked, awaited bool
 	}{
-		"a voter":                {&wire.Group{Voters: []*api.Member{self, gone}}, false, true},
-		"one that is given up":   {&wire.Group{Voters: []*api.Member{self, gone}}, true, false},
-		"one that is removed":    {&wire.Group{Voters: []*api.Member{self}, Former: []api.ReplicaID{2}}, false, false},
-		"one that it never knew": {&wire.Group{Voters: []*api.Member{self}}, true, true},
+		"a voter":                   {&wire.Group{Voters: []*api.Member{self, gone}}, false, false, true},
+		"one that is given up":      {&wire.Group{Voters: []*api.Member{self, gone}}, true, true, false},
+		"one whose give-up is lost": {&wire.Group{Voters: []*api.Member{self, gone}}, true, false, true},
+		"one that is removed":       {&wire.Group{Voters: []*api.Member{self}, Former: []api.ReplicaID{2}}, false, false, false},
+		"one that it never knew":    {&wire.Group{Voters: []*api.Member{self}}, true, true, true},
 	} {
-		plan := &api.Shard{Members: []*api.Member{self}, Version: 9, Removals: []*api.Removal{{Replica: 2, Node: 2, Version: 8}}}
+		plan := &api.Shard{Members: []*api.Member{self}, Version: 9, Removals: []*api.Removal{{Replica: 2, Node: 2, Version: 8, GivenUp: c.marked}}}
 		s := Resume(1, nil)
 		if s.Recover(Start{}); c.givenUp {
 			s.GiveUp(2, 0)

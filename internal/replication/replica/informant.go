@@ -12,9 +12,9 @@ import (
 // and whoever would not heed that disk does not heed the vector either. The empty replica then forgets it.
 
 // mayForget reports whether this replica counts as an old disk anyway, and has done nothing but answer as one.
-// To forget its vector is then no more than another restore of that disk (FORGETS in model/restart.pml). But an operator's word on a present member stands.
+// To forget its vector is then no more than another restore of that disk (FORGETS in model/restart.pml). But an operator's word on a present member stands, unless the catalog has lost it.
 func (r *replica) mayForget() bool {
-	disk, givenUp := r.disk(), func(m *api.Member) bool { return r.rejoin.IsGivenUp(m.Replica) }
+	disk, givenUp := r.disk(), func(m *api.Member) bool { return r.rejoin.IsWrittenOff(m.Replica, r.plan()) }
 	return r.blank() && r.rejoin.Phase() == rejoin.Recovering && !disk.Current && disk.Target == nil && !slices.ContainsFunc(r.plan().GetMembers(), givenUp)
 }
 
@@ -37,12 +37,12 @@ func (r *replica) noteInformant(from api.ReplicaID, theirs *wire.Lineage, news [
 }
 
 // eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk.
-func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, theirs *wire.Lineage) bool {
+func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, theirs *wire.Lineage, vector []*wire.Incarnation) bool {
 	switch mine := r.lineage(); {
-	case rejoin.Misinformed(mine, theirs):
+	case rejoin.Misinformed(mine, theirs, r.rejoin.IsDisputed(other, r.plan())):
 		theirs = theirs.CloneVT()
 		r.after(0, func() { r.forgetVector(slices.Concat(theirs.Restarts, theirs.Told)) })
-	case rejoin.Misinformed(theirs, mine):
+	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)):
 		r.tellVectorSoon(node, other)
 	default:
 		return false

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -41,8 +42,22 @@ func TestWhichEmptyReplicasForgetTheirVectors(t *testing.T) {
 		if c.before != nil {
 			c.before(r)
 		}
-		if forgets := rejoin.Misinformed(r.lineage(), c.judge); forgets != c.forgets {
+		if forgets := rejoin.Misinformed(r.lineage(), c.judge, false); forgets != c.forgets {
 			t.Errorf("if %s, it forgets: %t", name, forgets)
 		}
+	}
+}
+
+// Such a plan may be of a lost branch, in which the others were given up.
+func TestAPlanFromBeyondTheViewIsDoubtedAndReported(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.set.standing = &shard.Standing{Confirmed: true}
+	r.rejoin.Recover(rejoin.Start{})
+	if r.planMayBeOld() {
+		t.Fatal("it doubts a confirmed view")
+	}
+	r.meta.PlanAtGiveUp = &api.Shard{Id: r.shard, Version: r.set.View().Version + 1}
+	if !r.planMayBeOld() || r.reportWaiting().GetFollowedVersion() != r.meta.PlanAtGiveUp.Version {
+		t.Errorf("it goes by that plan, or reports only %v", r.reportWaiting())
 	}
 }

@@ -183,7 +183,7 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 		r.answerRejoin(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
 		r.forgetToldHistory(body.RejoinAnswer)
-		if a := body.RejoinAnswer; a.To == r.id && !r.eitherIsMisinformed(from, a.From, a.Lineage) && r.sharesHistory(from, a.From, a.Lineage) && !r.leftBehind(a) {
+		if a := body.RejoinAnswer; a.To == r.id && !r.eitherIsMisinformed(from, a.From, a.Lineage, a.Vector) && r.sharesHistory(from, a.From, a.Lineage) && !r.leftBehind(a) {
 			r.rejoinAnswered(from, body.RejoinAnswer)
 		}
 	case *wire.Envelope_CrashVector:

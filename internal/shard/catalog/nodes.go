@@ -108,11 +108,21 @@ func (l *leader) mayReplace(old *api.Node) *api.Error {
 	if l.roll.silence(old.Id) < downAfter {
 		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
 	}
+	if s := l.mayAwait(old); s != nil {
+		return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d may need the one that node %q had; "+
+			"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
+	}
+	return nil
+}
+
+// mayAwait returns a shard without a leader that a store holds or has held, or nil. After a restore the latest copy may be on a former holder,
+// and the shard waits for that only while the catalog lists it. So only an operator may end the wait.
+func (l *leader) mayAwait(n *api.Node) *api.Shard {
 	for _, s := range l.ahead.Shards() {
-		held := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == old.Id && !m.GivenUp })
-		if leader, _ := l.roll.heard.leader(s); held && leader == 0 && !old.GivenUp {
-			return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d cannot serve without the one that node %q had; "+
-				"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
+		holds := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == n.Id && !m.GivenUp })
+		held := slices.ContainsFunc(s.Removals, func(r *api.Removal) bool { return r.Node == n.Id }) && !abandoned(s)
+		if leader, _ := l.roll.heard.leader(s); (holds || held) && leader == 0 && !n.GivenUp {
+			return s
 		}
 	}
 	return nil
@@ -175,7 +185,7 @@ func (l *leader) tendNodes(e *edit) {
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Warn("node has come back with its earlier store", "name", n.Name)
 			return // The view does not show this yet, and another store of that name may have returned too.
-		case holdings(l.ahead)[n.Id] == 0:
+		case holdings(l.ahead)[n.Id] == 0 && l.mayAwait(n) == nil:
 			e.nodes[n.Id] = nil
 		}
 	}

@@ -91,6 +91,39 @@ func TestEmptyDiskTakesOverInAClusterOfThree(t *testing.T) {
 	w.until("the old disk is turned away", func() bool { return old.expelled })
 }
 
+// After a restore a shard may be waiting for a node that no longer holds it, and would go on once the catalog forgot that store.
+func TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten(t *testing.T) {
+	for _, replacedBefore := range []bool{false, true} {
+		w := worldWithOrders(t, 7)
+		old := w.nodes[6]
+		w.do(w.drain("n7"))
+		w.rest()
+		shards := w.view().Shards()
+		s := shards[slices.IndexFunc(shards, func(s *api.Shard) bool { return len(s.Removals) > 0 && member(s, 1) == nil })]
+		old.stop()
+		w.run(downAfter)
+		join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe("n7"), Run: 1}}}
+		for _, m := range s.Members {
+			w.nodes[m.Node-1].stop()
+		}
+		w.run(downAfter + time.Second)
+		if replacedBefore { // Its other replicas have only now been rebuilt.
+			w.leader.(*leader).change(func(e *edit) { e.node(old.node.Id).State = api.Node_REPLACED })
+		} else {
+			w.refused(w.ask(join).Error, api.Error_UNAVAILABLE)
+		}
+		if w.run(time.Second); w.view().Node(old.node.Id) == nil {
+			t.Fatal("the store is forgotten")
+		}
+		for _, m := range s.Members {
+			w.nodes[m.Node-1].restart()
+		}
+		w.run(time.Second)
+		w.must(w.ask(join).Error)
+		w.until("the store is forgotten", func() bool { return w.view().Node(old.node.Id) == nil })
+	}
+}
+
 func TestAStoreThatReturnsTakesItsNameBack(t *testing.T) {
 	w := worldWithOrders(t, 3)
 	old := w.nodes[2]

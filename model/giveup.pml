@@ -1,0 +1,73 @@
+/*
+ * A give-up that the catalog has lost (internal/replication/rejoin/doubt.go, replica/informant.go).
+ *
+ * The survivor is a disk of an abandoned history, in which the former was given up. The former took writes in the live history, which may
+ * have moved it away since. The successor is empty, and passes on any vector. All three have rebooted.
+ * If the former's node has nothing, the shard rightly goes on from the survivor. A backup of the former may still turn up afterwards.
+ *
+ * Versions are only "the view has passed the word" or not. Histories are only "the survivor is stale to the former".
+ *
+ * Each -DNO_* removes one rule, and must fail.
+ */
+bool moved, marked, passed;   /* the catalog's plan */
+bool hasWrites;               /* the former's node */
+bool answered, emptied, leads, wentOn;   /* the survivor */
+bool told, toldPassed;        /* the successor has the word, and with it a plan that has passed it */
+
+#ifdef NO_MARK_ON_REMOVAL
+#define writtenOff(p) (!(p) || marked || moved)
+#else
+#define writtenOff(p) (!(p) || marked)
+#endif
+
+#ifdef NO_DOUBT_OF_HEARSAY
+#define trustsPlan true
+#else
+#define trustsPlan passed
+#endif
+#ifdef NO_WITHHOLDING
+#define speaks true
+#else
+#define speaks passed
+#endif
+
+init {
+  atomic {
+    if :: moved = true :: skip fi;
+    if :: passed = true :: skip fi;
+    if :: hasWrites = true :: skip fi
+  }
+  do
+  /* The survivor reports its version, and an era begins beyond it. */
+  :: passed = true
+
+  /* It asks the former's node, unless that is written off. */
+  :: d_step { !emptied && !leads && !writtenOff(passed) ->
+       if :: hasWrites -> assert(!wentOn); emptied = true :: else -> answered = true fi }
+
+  :: d_step { !emptied && !leads && (writtenOff(passed) || answered) && trustsPlan -> assert(wentOn || !hasWrites); leads = true }
+
+  /* The leader's report reaches the catalog. Only then does the former's backup return, beside another reboot. */
+  :: d_step { leads && !wentOn -> wentOn = true;
+#ifdef NO_MARKING_AGAIN
+       marked = !moved
+#else
+       marked = true
+#endif
+     }
+  :: d_step { wentOn -> hasWrites = true; leads = false; answered = false }
+
+  :: d_step { !emptied && !told && speaks -> told = true; toldPassed = passed }
+
+  /* The successor and the former meet. Either the one forgets the word, or the other takes it and is shelved. */
+  :: d_step { told && hasWrites ->
+       if
+#ifndef NO_CONTEST
+       :: !writtenOff(passed || toldPassed) -> told = false
+#else
+       :: false
+#endif
+       :: else -> assert(wentOn)
+       fi }
+  od
+}

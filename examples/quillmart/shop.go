@@ -77,14 +77,12 @@ func openOrders(db *client.Session, r *http.Request) (any, error) {
 	return map[string]any{"orders": orders, "cursor": page.Cursor}, err
 }
 
-// page gives each visitor a session, which travels in a cookie. So any of the
+// page gives each visitor a session, which travels in cookies. So any of the
 // shop's servers shows them their own writes.
 func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		session := s.db.Session()
-		if cookie, err := r.Cookie("writes"); err == nil {
-			_ = session.Add(cookie.Value) // A damaged cookie is as good as none.
-		}
+		_ = session.Add(readToken(r)) // A damaged cookie is as good as none.
 		result, err := serve(session, r)
 		switch {
 		case errors.Is(err, client.ErrDuplicate):
@@ -96,7 +94,7 @@ func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		default:
-			http.SetCookie(w, &http.Cookie{Name: "writes", Value: session.Token(), Path: "/", HttpOnly: true})
+			writeToken(w, session.Token())
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(result)
 		}

@@ -34,6 +34,8 @@ type remote struct {
 	notes io.Writer
 	// secure says that the cluster has TLS, and so asks for credentials.
 	secure bool
+	// adminDir is the directory of certificates, if the command shows one of them and no API key.
+	adminDir string
 }
 
 // withRemote gives a command the flags that reach a cluster, and runs it connected.
@@ -59,7 +61,11 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), &remote{c, printer{cmd.OutOrStdout(), *asJSON}, cmd.InOrStdin(), cmd.ErrOrStderr(), config.TLS != nil}, args)
+		r := &remote{Client: c, printer: printer{cmd.OutOrStdout(), *asJSON}, in: cmd.InOrStdin(), notes: cmd.ErrOrStderr(), secure: config.TLS != nil}
+		if r.secure && len(config.TLS.Certificates) > 0 && config.APIKey == "" {
+			r.adminDir, _ = flags.GetString("certs")
+		}
+		return run(cmd.Context(), r, args)
 	}
 	return cmd
 }

@@ -40,10 +40,14 @@ func statusCommand() *cobra.Command {
 		if err := r.show(status, func() { r.status(status, *allShards) }); err != nil {
 			return err
 		}
-		if *check && len(status.Problems) > 0 {
+		switch {
+		case !*check:
+			return nil
+		case len(status.Problems) > 0:
 			return errors.New("the cluster is not healthy")
+		default:
+			return r.repeatRevocations(ctx)
 		}
-		return nil
 	})
 }
 

@@ -42,7 +42,8 @@ func pass[Request interface {
 	b, _, err := s.authorize(ctx, req.GetTable(), right)
 	if err != nil {
 		s.throttle.Delay(ctx, limits.RefusalCost(req.SizeVT()))
-		return none, err
+		write, _ := any(req).(*api.WriteRequest)
+		return none, limits.TurnAway(err, write.GetRetry)
 	}
 	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
 	large := o.Size > limits.LargeMessage

@@ -50,13 +50,17 @@ func startApart(t *testing.T, cfg local.Config) (s *secured, revoke func(node in
 	s.anonymous = s.TLS()
 	s.anonymous.Certificates = nil
 	return s, func(node int, serial string) *command {
-		dir := t.TempDir()
-		for _, name := range []string{"ca.crt", "ca.key", "admin.crt", "admin.key"} {
-			must(t, os.Link(filepath.Join(s.CertsDir(), name), filepath.Join(dir, name)))
-		}
-		must(t, os.CopyFS(filepath.Join(dir, "issued"), os.DirFS(filepath.Join(s.CertsDir(), "issued"))))
-		return run(t, localtest.Binary(t), "certs", "revoke", serial, "--certs", dir, "--addr", s.Addresses()[node], "--timeout", "1m")
+		return run(t, localtest.Binary(t), "certs", "revoke", serial, "--certs", s.copyAuthority(t), "--addr", s.Addresses()[node], "--timeout", "1m")
 	}
+}
+
+func (s *secured) copyAuthority(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	for _, name := range []string{"ca.crt", "ca.key", "admin.crt", "admin.key"} {
+		must(t, os.Link(filepath.Join(s.CertsDir(), name), filepath.Join(dir, name)))
+	}
+	must(t, os.CopyFS(filepath.Join(dir, "issued"), os.DirFS(filepath.Join(s.CertsDir(), "issued"))))
+	return dir
 }
 
 // newAdmin makes an admin's certificate.

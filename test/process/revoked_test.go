@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/network"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
@@ -245,5 +246,66 @@ func TestARevokedCertificateOfANodeDoesNotPassForAPeer(t *testing.T) {
 	ends(t, "the thief's connection", raw)
 	if code, _ := s.http(stolen, 2, "GET /metrics", ""); code != 0 {
 		t.Errorf("once the node has heard another, the certificate gets %d", code)
+	}
+}
+
+// The check is the last step of the guide's restore.
+func TestAPassingCheckRevokesWhatARestoreOfEveryNodeHasRevived(t *testing.T) {
+	t.Parallel()
+	s, _ := startApart(t, local.Config{})
+	alice, serial := s.newAdmin(t, "alice")
+	authority, backups := s.copyAuthority(t), t.TempDir()
+	operate := func(args ...string) *command {
+		return run(t, append([]string{localtest.Binary(t), "--certs", authority, "--addr", s.Addresses()[0], "--timeout", "1m"}, args...)...)
+	}
+	powerCut := func(meanwhile func(dir, backup string)) {
+		for i, n := range s.Nodes() {
+			s.PowerOff(i)
+			meanwhile(n.Dir, filepath.Join(backups, n.Name))
+		}
+		for i := range s.Nodes() {
+			restart(t, s.Cluster, i)
+		}
+		eventually(t, "the check to pass", func() bool { return operate("status", "--check").wait() == nil })
+	}
+	powerCut(func(dir, backup string) { must(t, os.CopyFS(backup, os.DirFS(dir))) })
+	operate("certs", "revoke", serial).succeeds(t)
+	powerCut(func(dir, backup string) { must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
+	for i := range s.Nodes() {
+		if code, _ := s.http(alice, i, "GET /v1/status", ""); code == http.StatusOK {
+			t.Errorf("node %d serves the revoked certificate", i)
+		}
+	}
+}
+
+func TestARevocationDoesNotCountAnotherStoreAtANodesAddress(t *testing.T) {
+	t.Parallel()
+	s, revoke := startApart(t, local.Config{})
+	_, serial := s.newAdmin(t, "alice")
+	s.Kill(1) // The new store cannot join without the catalog.
+	s.Kill(2)
+	must(t, os.RemoveAll(s.Nodes()[2].Dir))
+	restart(t, s.Cluster, 2)
+	revoke(0, serial).refuses(t, "revoked on 1 nodes, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
+}
+
+// A certificate passes the door of such a node, since it may come for a rescue.
+func TestARebootedNodeDoesNotTellARetryThatNothingWasWritten(t *testing.T) {
+	t.Parallel()
+	s, _ := startApart(t, local.Config{})
+	fill(t, connect(t, s.Cluster), "orders", 1)
+	for i := range s.Nodes() {
+		s.PowerOff(i)
+	}
+	restart(t, s.Cluster, 0)
+	eventually(t, "the node to answer", func() bool {
+		code, _ := s.http(s.TLS(), 0, "GET /v1/status", "")
+		return code == http.StatusOK
+	})
+	for retry, want := range map[bool]string{false: `"unavailable"`, true: `"outcome_unknown"`} {
+		body := fmt.Sprintf(`{"record": {"id": 1}, "request_id": "01900000-0000-7000-8000-000000000001", "retry": %t}`, retry)
+		if _, text := s.http(s.TLS(), 0, "POST /v1/tables/orders/put", body); !strings.Contains(text, want) {
+			t.Errorf("got %s, want %s", text, want)
+		}
 	}
 }

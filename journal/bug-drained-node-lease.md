@@ -5,7 +5,7 @@ No replica did, so the key had only what needs none, such as the status and sche
 
 **Cause.** The lease went by the monotonic clock alone, which stops while a machine is suspended. And a deposed leader of the catalog renewed it, since heartbeats were answered without a barrier.
 
-**Fix.** The lease ends by whichever of the two clocks has run further, as the other leases do. The catalog passes a barrier before it answers a drained node while there are keys, or an empty one with a later view than its own (`catalog/nodes.go`).
+**Fix.** The lease ends by whichever of the two clocks has run further, as the other leases do. The catalog passes a barrier before it answers a drained node while there are keys, or any node with a later view than its own (`catalog/nodes.go`). At first that was only an empty one, but a reader saw that a drained node may still keep a replica that its view has dropped.
 
 **Tests.** `TestADrainedNodeThatWasSuspendedAcceptsNoKeyWhenItWakes` and `TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey`.
 

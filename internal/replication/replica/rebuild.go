@@ -32,10 +32,13 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 }
 
 // startAfresh makes a stale replica (rejoin/lineage.go) one whose disk is older than its first entry. Nothing that it knew is of this history.
-// One that is damaged stays so, since it may seem stale only for what it has lost.
+// One that is damaged stays so, and remembers whose entries it has lost, since it may seem stale only for what it has lost.
 func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
-	r.meta.Vector, r.meta.LoggedUnder, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, nil, 0, restarts
+	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
+	if !r.meta.Damaged {
+		r.meta.LoggedUnder = nil
+	}
 	r.empty(r.meta.Kind == api.Shard_BASE)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -125,5 +126,16 @@ func TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan(t *testing.T) {
 		if r.receive(2, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}}); (r.rejoin.Latest(2) != nil) != taken {
 			t.Errorf("the vector of a group that is %d versions behind: taken is not %v", behind, taken)
 		}
+	}
+}
+
+// It may seem stale only for what it has lost. The end of a log of another history must not pass for that.
+func TestADamagedReplicaThatStartsAfreshRemembersWhoseEntriesItLost(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.meta.Damaged, r.meta.FormerEnd = true, &wire.LogEnd{Term: 2, Index: 9}
+	r.meta.LoggedUnder = []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 7}}
+	r.startAfresh(nil)
+	if meta := r.set.byShard[r.shard].meta; meta.FormerEnd != nil && rejoin.LivedThrough(2, []uint64{8}, meta.LoggedUnder) {
+		t.Error("another copy of a peer's disk may make up for what it has lost")
 	}
 }

@@ -38,7 +38,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	// The answer renews a drained node's lease on its keys (agent/keys.go), which a deposed leader must not. One may have missed the drain too.
 	view := l.machine.view
 	behind := 0 < view.Version && view.Version < heartbeat.Version
-	if view.Drained(heartbeat.Node) && len(view.APIKeys()) > 0 || behind && heartbeat.Replicas == 0 {
+	if view.Drained(heartbeat.Node) && len(view.APIKeys()) > 0 || behind {
 		l.term.Barrier(r, func() { answer(r, reply) })
 		return
 	}

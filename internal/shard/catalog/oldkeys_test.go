@@ -250,7 +250,7 @@ func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
 		for _, n := range w.nodes {
 			n.stop()
 		}
-		w.leader = deposed
+		w.leader, drained.unlisted = deposed, 1
 		drained.restart()
 		for range 100 {
 			if w.run(shard.TickInterval); drained.acceptsAKey() {

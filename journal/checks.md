@@ -113,7 +113,7 @@ These ran on real processes of 256 MiB, with the first row's fix, once each unle
 | 100 keys put while the nodes are paused in turn, four times | Every other large put was served, within 258 MiB. Up to 0.7% of the small calls were `overloaded`, and up to 0.5% in three runs before the fix. [That is known](bug-large-writes-beside-many-keys.md#what-is-left). |
 | With the race detector: 60 callers write large records whole, in chunks, slowly or with a hang-up, while nodes stop; ten wait for a dead shard | held: no race. In the first, each write took effect once, and all memory was given back. |
 | A key is revoked while a drained node is cut off, and also paused, killed or rebooted; or after its drain was undone behind the cut | held: that node served no call once the command had succeeded. In the last case the command failed, as it should. |
-| A certificate is revoked while a drained node is cut off | **failed**: the command succeeded at once, and the certificate still got the status and the tables' list there until the cut healed, but no record. [It is open](bug-drained-node-vouches.md). |
+| A certificate is revoked while a drained node is cut off | **failed**: the command succeeded at once, and the certificate still got the status and the tables' list there until the cut healed, but no record. [The command now fails and names it](bug-drained-node-vouches.md). |
 
 The crowded minute was only read, and nothing was found.
 

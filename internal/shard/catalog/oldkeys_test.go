@@ -129,6 +129,7 @@ func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T)
 	w.run(5 * time.Second)
 	restored, lost := w.nodes[2], w.nodes[3]
 	lost.stop()
+	unaware := lost.view
 	w.must(w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{4}}}}).Error)
 	w.run(time.Minute)
 	backup := w.view()
@@ -145,6 +146,12 @@ func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T)
 	w.run(time.Minute)
 	if restored.acceptsAKey() {
 		t.Error("the node with the old disk accepts the key")
+	}
+	// The other node has learnt of its give-up from this one, and kept silent. Its word may also leave before that news arrives.
+	word := &wire.CatalogRequest{Op: &wire.CatalogRequest_KeysVouched{KeysVouched: &wire.KeysVouched{Run: restored.incarnation, Whole: unaware.Whole()}}}
+	lost.Tell(shard.Address{Node: restored.node.Id}, &wire.Request{Op: &wire.Request_Catalog{Catalog: word}})
+	if w.run(time.Minute); restored.acceptsAKey() {
+		t.Error("it accepts the key on the word of a node that knew nothing of its give-up")
 	}
 	w.nodes[0].restart()
 	w.until("a member to vouch", func() bool { return restored.keysConfirmed })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -168,6 +169,23 @@ The serial numbers are shown by "ledgerline certs list".`,
 	})
 }
 
+// repeatRevocations gives the nodes the administrator's own list, if there is one. Nodes that have all been restored cannot know that theirs is old.
+func (r *remote) repeatRevocations(ctx context.Context) error {
+	if r.adminDir == "" {
+		return nil
+	}
+	lists, err := os.ReadFile(filepath.Join(r.adminDir, certs.ListFile))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		_, err = r.Revoke(ctx, &api.RevocationLists{Pem: lists})
+	}
+	if err != nil {
+		return fmt.Errorf("the nodes may not know of every revocation in %s: %w", certs.ListFile, err)
+	}
+	return nil
+}
+
 // withAuthority gives a command the flag that names the CA's directory, and runs it with that open.
 func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, error), run func(printer, *certs.Authority, []string) error) *cobra.Command {
 	dir := cmd.Flags().String("dir", cmp.Or(os.Getenv(certsVariable), "certs"), "the CA's directory, or set "+certsVariable)
@@ -184,6 +202,8 @@ func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, erro
 // credentialFlags adds the flags that a cluster with certificates needs. Once
 // they are parsed, the function that it returns puts them in a client's config.
 func credentialFlags(flags *pflag.FlagSet) func(*client.Config) error {
+	// --certs encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster without certificates
+	// speaks no TLS. Turn it on whenever the nodes have --certs. See journal/access.md.
 	dir := flags.String("certs", os.Getenv(certsVariable), "use TLS: a directory with ca.crt, and perhaps admin.crt and admin.key; or set "+certsVariable)
 	key := flags.String("api-key", "", "an API key's secret; better, set "+apiKeyVariable)
 	return func(config *client.Config) (err error) {

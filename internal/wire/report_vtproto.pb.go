@@ -38,6 +38,7 @@ func (m *Report) CloneVT() *Report {
 	r.Empty = m.Empty
 	r.RemovedBy = m.RemovedBy
 	r.FollowedVersion = m.FollowedVersion
+	r.WantsPoll = m.WantsPoll
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -330,6 +331,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.FollowedVersion != that.FollowedVersion {
 		return false
 	}
+	if this.WantsPoll != that.WantsPoll {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -566,6 +570,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantsPoll {
+		i--
+		if m.WantsPoll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.FollowedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedVersion))
@@ -1247,6 +1263,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.FollowedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedVersion))
+	}
+	if m.WantsPoll {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2267,6 +2286,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsPoll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsPoll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,13 +80,15 @@ func TestPagesAndDenialsGoOnWithOneDiskTooSmallAndOneNodeDead(t *testing.T) {
 	}
 }
 
-func (w *world) problems() string {
+func (w *world) problems() string { return strings.Join(w.status().Problems, "\n") }
+
+func (w *world) status() *api.StatusReply {
 	heard := map[api.NodeID]catalog.Heard{}
 	for _, p := range w.processes() {
 		reports, replicas := p.host.Reports()
 		heard[p.node] = catalog.Heard{Reports: reports, Replicas: replicas, Disk: p.machine.space(), Damage: p.host.Damage()}
 	}
-	return strings.Join(catalog.Status(w.view, true, heard).Problems, "\n")
+	return catalog.Status(w.view, true, heard)
 }
 
 // The disk has room for a while between two tries at a snapshot.

@@ -18,6 +18,8 @@ import (
 // taken writes. Only an operator's word stands in for that. The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
+//
+// A poll is a canvass without that last round. It lets a replica of the catalog hear of every give-up before it empties itself for a disk that may be old.
 
 const (
 	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.
@@ -41,6 +43,8 @@ type standing struct {
 	excused map[api.NodeID]bool
 	// canvass is nil unless this node's replica of the catalog is in doubt.
 	canvass *canvass
+	// poll is nil unless that replica wants one.
+	poll *canvass
 	// needed are the nodes by whose answers that replica goes on. They are awaited even if drained, since a binding would shut them out.
 	needed []api.NodeID
 	// heeded is nil unless the node is bound.
@@ -79,8 +83,20 @@ func (a *agent) tickStanding() {
 	case !a.confirmed:
 		a.askNodes()
 	}
+	a.tickPoll(slices.ContainsFunc(reports, (*wire.Report).GetWantsPoll))
 	a.confirm()
 	a.publish()
+}
+
+func (a *agent) tickPoll(wanted bool) {
+	if !wanted {
+		a.poll = nil
+		return
+	}
+	if a.poll == nil || a.poll.version != a.env.View().Version {
+		a.poll = a.newRound(nil)
+	}
+	a.ask(a.poll)
 }
 
 func (a *agent) doubt() {
@@ -110,8 +126,11 @@ func (a *agent) confirm() {
 }
 
 func (a *agent) beginRound(binds []api.NodeID) {
-	a.wentOn = false
-	a.canvass = &canvass{
+	a.wentOn, a.canvass = false, a.newRound(binds)
+}
+
+func (a *agent) newRound(binds []api.NodeID) *canvass {
+	return &canvass{
 		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
 		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: binds == nil},
 	}
@@ -119,14 +138,22 @@ func (a *agent) beginRound(binds []api.NodeID) {
 
 func (a *agent) askNodes() {
 	switch c, now := a.canvass, a.env.Now(); {
-	case c.version != a.env.View().Version, c.binds != nil && (a.outnumbered || now-c.beganAt >= bindWithin && len(a.unheard()) > 0):
+	case c.version != a.env.View().Version, c.binds != nil && (a.outnumbered || now-c.beganAt >= bindWithin && len(a.unheard(c)) > 0):
 		a.beginRound(nil)
-	case c.binds == nil && len(a.unheard()) == 0 && now-a.began >= listenTime && !a.outnumbered:
+	case c.binds == nil && a.hasListened(c) && !a.outnumbered:
 		a.beginRound(slices.Sorted(maps.Keys(c.answered)))
 		round := a.canvass
 		a.bindDurably(round.binds, func() { round.answered[a.Node.Id] = true })
 	}
-	c := a.canvass
+	a.ask(a.canvass)
+}
+
+// hasListened reports whether the nodes that are awaited have answered a round, and the rest have had their moment.
+func (a *agent) hasListened(c *canvass) bool {
+	return len(a.unheard(c)) == 0 && a.env.Now()-a.began >= listenTime
+}
+
+func (a *agent) ask(c *canvass) {
 	if a.env.Now() < c.askAt {
 		return
 	}
@@ -138,9 +165,9 @@ func (a *agent) askNodes() {
 	}
 }
 
-// unheard returns the nodes for which the present round waits.
-func (a *agent) unheard() (nodes []api.NodeID) {
-	c, view := a.canvass, a.env.View()
+// unheard returns the nodes for which a round waits.
+func (a *agent) unheard(c *canvass) (nodes []api.NodeID) {
+	view := a.env.View()
 	if c.binds != nil {
 		return slices.DeleteFunc(slices.Clone(c.binds), func(node api.NodeID) bool { return c.answered[node] })
 	}
@@ -155,8 +182,10 @@ func (a *agent) unheard() (nodes []api.NodeID) {
 
 // hearCanvass takes a question or an answer from a node that has the same copy.
 func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
-	if c := a.canvass; c != nil && told.Answers == c.id {
-		c.answered[from] = true
+	for _, c := range []*canvass{a.canvass, a.poll} {
+		if c != nil && told.Answers == c.id {
+			c.answered[from] = true
+		}
 	}
 	answer := func() { a.tellHistory(from, &wire.History{Answers: told.Asks}) }
 	switch {
@@ -241,9 +270,12 @@ func (a *agent) publish() {
 	if c := a.canvass; c != nil && a.confirmed {
 		s.Canvassed = true
 	} else if c != nil && c.version == a.env.View().Version {
-		s.Unheard = a.unheard()
+		s.Unheard = a.unheard(c)
 		s.Canvassed = c.binds != nil && len(s.Unheard) == 0
 		a.wentOn = a.wentOn || s.Canvassed
+	}
+	if c := a.poll; c != nil && c.version == a.env.View().Version {
+		s.Unheard, s.Polled = a.unheard(c), a.hasListened(c)
 	}
 	a.env.SetStanding(s)
 }

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Two replicas of each shard are restored to before a restart that the third has. That one has been given up, which only a slow witness knows.
+// Were the two to empty themselves for it, an index would begin anew, and the catalog would go on from the views, which lack the outcomes of changes.
+func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		w, _ := worldWithTables(t, seed, 3)
+		pair, third := w.machines[:2], w.machines[2]
+		witness, _ := w.joinMachines(1)
+		w.drainAll(witness, time.Hour)
+		alter := func(req *api.AlterRequest) {
+			answered := false
+			w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}}, func(*wire.CatalogReply, *api.Error) { answered = true })
+			w.await("the change", func() bool { return answered })
+			w.sleep(3 * time.Second)
+		}
+		create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: "spare", Key: []string{"id"}, Shards: 1}}
+		drop := &api.AlterRequest{RequestId: 3, Change: &api.AlterRequest_DropTable{DropTable: "spare"}}
+		alter(&api.AlterRequest{RequestId: 1, Change: create})
+		alter(drop)
+		alter(&api.AlterRequest{RequestId: 5, Change: create})
+
+		backups := w.backUpBeforeARestart(pair, third)
+		w.giveUpMachine(third)
+		w.await("the give-up", func() bool {
+			return slices.ContainsFunc(w.view.Shard(api.CatalogShard).Members, (*api.Member).GetGivenUp)
+		})
+		backups[witness[0]] = witness[0].copyDisk()
+		backups[witness[0]].view = w.view.Whole()
+		w.putBack(backups)
+		w.bootAll(backups)
+		witness[0].freeze(time.Second)
+		w.serves("after the restore")
+
+		if alter(drop); w.view.TableNamed("spare") == nil {
+			w.fail("a retry of the first table's drop has dropped the second")
+		}
+	}
+}
+
+// backUpBeforeARestart returns backups of some machines from before a power cut, and the disk of another from after it. That one is left off.
+func (w *world) backUpBeforeARestart(earlier []*machine, later *machine) map[*machine]*disk {
+	backups := w.copyDisks(earlier)
+	for _, m := range w.machines {
+		m.reboot()
+	}
+	w.rest()
+	later.crash(true)
+	backups[later] = later.disk
+	return backups
+}
+
+// A dark node may know that the later disk was given up. The replicas that wait for each other meanwhile are not the ones to give up.
+func TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 4)
+	holders := w.holders(api.CatalogShard)
+	dark := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(holders, m) })]
+	backups := w.backUpBeforeARestart(holders[:2], holders[2])
+	dark.crash(true)
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.sleep(10 * time.Second)
+	for _, s := range w.status().Shards {
+		if s.Shard.Id == api.CatalogShard && !slices.Equal(s.WaitingFor, []api.NodeID{dark.disk.node}) {
+			w.fail("the catalog is said to wait for nodes %v", s.WaitingFor)
+		}
+	}
+	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{dark.disk.node}})
+	w.giveUp(dark)
+	w.serves("after the give-up")
+}

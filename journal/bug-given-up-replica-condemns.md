@@ -10,4 +10,4 @@ It may not have heard of that itself. So a table's replica gives way to a disk t
 
 **Test.** `TestAReplicaThatWasGivenUpCondemnsNobody` and `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody`.
 
-**Cost.** One field in format 3. A replica of the catalog cannot wait for a confirmed view, so its log may still go back further than it must (restore seed 510841 at `0e9a009e`). The catalog itself then goes on from the nodes' views.
+**Cost.** One field in format 3. [The catalog and the indexes](bug-given-up-disk-condemns-the-catalog.md) were left out at first.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,7 +78,7 @@ func (w *world) waitsForNode(id api.ShardID, m *machine) bool {
 }
 
 // Here no summary accounts for the gap, so the node doubts every replica that it had. It can still say that one was not lost, if that was whole
-// again before it was drained away. It cannot if the replica was still damaged then, or after a second gap, since either may hide a later replica.
+// again before it was drained away or given up. It cannot if the replica was still damaged then, or after a second gap, since either may hide a later replica.
 func TestANodeKnowsThatAReplicaWhichOutlivedItsGapWasNotLost(t *testing.T) {
 	t.Parallel()
 	cutShort := func(d *disk) {
@@ -87,17 +88,24 @@ func TestANodeKnowsThatAReplicaWhichOutlivedItsGapWasNotLost(t *testing.T) {
 		writeFile(d.files, last, content[:usedBytes(content)-128])
 		d.used = map[api.ReplicaID]bool{}
 	}
-	for seed := range uint64(3) {
-		w, load := worldWithTables(t, seed, 4)
+	for seed, how := range []string{"made good", "not made good", "followed by another", "made good before a give-up"} {
+		w, load := worldWithTables(t, uint64(seed), 4)
 		load.startClients()
 		id, _, followers := w.baseShardWith()
-		drained, how := followers[0], []string{"made good", "not made good", "followed by another"}[seed%3]
+		drained := followers[0]
 		drained.crash(false)
 		if cutShort(drained.disk); how != "not made good" {
 			drained.boot()
 			w.rest()
 		}
-		backups := w.backUpAtRemoval(id, drained)
+		var backups map[*machine]*disk
+		if how == "made good before a give-up" {
+			backups = w.copyDisks(w.othersThan(drained))
+			w.giveUpReplicas(id, func(m *machine) bool { return m == drained })
+			w.drainAll([]*machine{drained}, time.Hour)
+		} else {
+			backups = w.backUpAtRemoval(id, drained)
+		}
 		drained.boot()
 		w.sleep(3 * time.Second)
 		if backups[drained] = drained.copyDisk(); how == "followed by another" {
@@ -106,7 +114,7 @@ func TestANodeKnowsThatAReplicaWhichOutlivedItsGapWasNotLost(t *testing.T) {
 		w.putBack(backups)
 		w.bootAll(backups)
 		w.sleep(10 * time.Second)
-		if waits := w.waitsForNode(id, drained); waits == (how == "made good") {
+		if waits := w.waitsForNode(id, drained); waits == strings.HasPrefix(how, "made good") {
 			w.fail("the gap was %s; the shard waits for its node: %v", how, waits)
 		} else if waits {
 			drained.crash(false)

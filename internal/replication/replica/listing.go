@@ -35,7 +35,7 @@ func (s *Set) Follow(saved *topology.View) {
 			s.partWith(r)
 		default:
 			r.unlisted = true
-			s.accountFor(r)
+			s.accountFor(r) // Already now, so that no crash comes between its removal and the note.
 		}
 	}
 	s.fill()
@@ -74,6 +74,7 @@ func lists(g *wire.Group, id api.ReplicaID) bool {
 // partWith deletes a replica, unless it has records and was given up. The rest may have been a minority, or old copies, and so lack some writes.
 // One that has lost or given up its state has lost its group too, and so cannot tell why it goes. Whatever is left of that state is kept.
 func (s *Set) partWith(r *replica) {
+	s.accountFor(r)
 	if r.meta.Damaged {
 		s.KeepDamagedFiles()
 	}

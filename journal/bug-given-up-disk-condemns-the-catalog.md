@@ -1,0 +1,13 @@
+# The catalog's replicas emptied themselves for a disk that had been given up
+
+**How it showed.** The restore fuzzer found it (seed 510841 at `0e9a009e`), and a developer staged it. Two replicas are restored to before a restart that the third has logged. The third was given up, which only a slow node knows.
+The two emptied themselves, and then the third withdrew. The catalog went on from the nodes' views, without the outcomes of changes that both backups had, so a retried drop could hit the next table of the name. An index shard began anew.
+
+**Cause.** [The earlier fix](bug-given-up-replica-condemns.md) has a stale replica wait for a confirmed view. It covered only tables, since the catalog cannot confirm anything before its own replicas agree.
+
+**Fix.** An index's replica now waits too. One of the catalog has its node poll the others, which is a canvass that binds nobody (`agent/canvass.go`). `status` names the nodes that the poll lacks, and not the replicas that wait for each other meanwhile.
+The models are unchanged: the replica only ignores some messages for longer, and they already let any message be lost.
+
+**Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with a planted bug, and `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`.
+
+**Cost.** One field in format 3. After a restore from uneven backups, a stale replica of the catalog gives way up to 2 s later, and only once every listed node is heard or given up. The canvass that follows needs the same.

@@ -293,7 +293,7 @@ Each now tries several seeds, and passed with 40 and 60 other sets of them.
 
 | Fix | Attack | Result |
 |---|---|---|
-| No wait for a replica that is known to have gone | An abandoned give-up of replicas that the live history has moved | **failed**: the abandoned disk led without them in 15 runs of 19, and in none before. With or without the change [its history prevails](bug-abandoned-give-up.md#what-is-left). That is open. |
+| No wait for a replica that is known to have gone | An abandoned give-up of replicas that the live history has moved | **failed**: the abandoned disk led without them in 15 runs of 19, and in none before. With or without the change [its history prevails](bug-abandoned-give-up.md#once-the-replicas-have-moved). That is open. |
 | The same | By reading | A last copy that promotes itself again stays in `former`, so a group from before that would not await its node. Not staged. |
 | A drained node's lease | By reading | A deposed leader that has missed the drain passes no barrier if the node still reports a replica. Not staged. |
 | All of them | 100 random restores from 770000, at `942265ed` | **failed** once, with no wrong answer. In 770064 a shard has a leader and two voters, but its empty learner never takes their vector, so its moves do not end. It fails without either of the last two changes to rejoining too. The cause was not found, and it has no test. |
@@ -471,6 +471,12 @@ The simulation's tests now run once in CI, side by side, without the race detect
 | `0e9a009e` to `3ebdc8de`, and just before | 5,000 random restores from seed 500,000 | Four **failed.** Two were the system's ([one](bug-old-group-goes-on-without-doubt.md), [two](bug-given-up-replica-condemns.md)), and the second is mended only for tables. Two were errors of the test. |
 | `33e94de0` | Every reproduction | 120 of 121 passed, and the same one could not be staged. Its copy passed at `9268ff43`. |
 | `33e94de0` | The planted bugs | The first 78 of 182 were caught, and the run was then stopped for time. |
+
+### The fourth batch
+
+**The documents against the code,** at `cbbe2b1c`. The README's and the API's examples, the demo, the guide's set-up with TLS (without systemd), keys, certificates, `export`, `import`, `extract`,
+`bench` in two parts and 20 s of `chaos` (seed 70417) all ran as described. The guide's rescues were not run. One rule in the design was out of date (full disks), `promises.md` left six clauses
+of the saved list unsaid, and one open refusal had no test or known issue (4,096 changes of a table's schema).
 
 ### Each fix, taken out again
 

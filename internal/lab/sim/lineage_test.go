@@ -101,6 +101,9 @@ func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
 	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
 	old.boot()
 	abandoned.boot()
+	// The intact node answers the poll, but its replica of the catalog hears nothing.
+	w.machines[0].parted = api.CatalogShard
+	w.machines[0].boot()
 	w.await("the old replica of the catalog to be emptied", func() bool {
 		_, group, _ := old.process.stored(api.CatalogShard)
 		return group.GetIndex() == 0

@@ -109,6 +109,9 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		r.biddenUnder = w.Index
 		r.succession.note(r.id, w.Term+1, r.set.Lane.Now())
 		r.flush() // Raft ignores this while a change of the group is committed and not applied, and the last one often comes in the same frame.
+		if r.holdUntilApplied(from, w) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough
@@ -132,6 +135,24 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		return
 	}
 	r.step(r.decode(w))
+}
+
+// holdUntilApplied puts a hand-over off while a committed change of the group waits for this disk, since Raft applies only what is synced.
+// A leader that abdicates cannot wait for its successor to acknowledge that.
+func (r *replica) holdUntilApplied(from api.NodeID, w *wire.RaftMessage) bool {
+	if len(r.syncing) == 0 || w.Term != r.raftTerm() {
+		return false
+	}
+	if changes := r.changeEntriesAfter(r.applied.Index); len(changes) == 0 || changes[0].GetIndex() > r.raft.BasicStatus().GetCommit() {
+		return false
+	}
+	w, vector := w.CloneVT(), r.rejoin.Hash()
+	r.set.AfterSync(func() {
+		if !r.closed && r.rejoin.Hash() == vector {
+			r.receiveRaft(from, w)
+		}
+	})
+	return true
 }
 
 // stepAnswer gives Raft a follower's answer to a heartbeat or to entries.

@@ -66,7 +66,7 @@ type Report struct {
 	Answered []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// The version of the plan that the leader's log has followed, or that a waiting replica goes by, if the node's view is older.
 	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
-	// A replica of the catalog is stale by a disk that may be old. It gives way once its node has polled the others.
+	// A replica of the catalog is stale by another, which may have been given up. It gives way once its node has polled the others.
 	WantsPoll     bool `protobuf:"varint,65,opt,name=wants_poll,json=wantsPoll,proto3" json:"wants_poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

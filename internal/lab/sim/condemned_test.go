@@ -13,11 +13,18 @@ import (
 // Were the two to empty themselves for it, an index would begin anew, and the catalog would go on from the views, which lack the outcomes of changes.
 func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
+		// The third's disk may be known to be current. The witness may know only that its replicas have been removed.
+		rebooted, replaced := seed%2 == 0, seed >= 2
 		w, _ := worldWithTables(t, seed, 3)
-		pair, third := w.machines[:2], w.machines[2]
+		earlier, third := slices.Clone(w.machines[:2]), w.machines[2]
 		witness, _ := w.joinMachines(1)
 		w.drainAll(witness, time.Hour)
+		if replaced {
+			spare, _ := w.joinMachines(1)
+			w.drainAll(spare, 8*time.Second)
+			earlier = append(earlier, spare...)
+		}
 		alter := func(req *api.AlterRequest) {
 			answered := false
 			w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: req}}, func(*wire.CatalogReply, *api.Error) { answered = true })
@@ -30,15 +37,19 @@ func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testi
 		alter(drop)
 		alter(&api.AlterRequest{RequestId: 5, Change: create})
 
-		backups := w.backUpBeforeARestart(pair, third)
+		backups := w.backUpBeforeARestart(earlier, third, rebooted)
 		w.giveUpMachine(third)
 		w.await("the give-up", func() bool {
 			return slices.ContainsFunc(w.view.Shard(api.CatalogShard).Members, (*api.Member).GetGivenUp)
 		})
+		if replaced {
+			w.await("the replacements", func() bool { return !w.view.Holders()[third.disk.node] })
+		}
 		backups[witness[0]] = witness[0].copyDisk()
 		backups[witness[0]].view = w.view.Whole()
 		w.putBack(backups)
 		w.bootAll(backups)
+		third.boot()
 		witness[0].freeze(time.Second)
 		w.serves("after the restore")
 
@@ -48,15 +59,16 @@ func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testi
 	}
 }
 
-// backUpBeforeARestart returns backups of some machines from before a power cut, and the disk of another from after it. That one is left off.
-func (w *world) backUpBeforeARestart(earlier []*machine, later *machine) map[*machine]*disk {
+// backUpBeforeARestart returns backups of some machines from before a power cut, which another machine outlives. That one is stopped, and its disk is among them if it is to be rebooted.
+func (w *world) backUpBeforeARestart(earlier []*machine, later *machine, rebooted bool) map[*machine]*disk {
 	backups := w.copyDisks(earlier)
 	for _, m := range w.machines {
 		m.reboot()
 	}
 	w.rest()
-	later.crash(true)
-	backups[later] = later.disk
+	if later.crash(rebooted); rebooted {
+		backups[later] = later.disk
+	}
 	return backups
 }
 
@@ -66,7 +78,7 @@ func TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor(t *testing.T) {
 	w, _ := worldWithTables(t, 1, 4)
 	holders := w.holders(api.CatalogShard)
 	dark := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(holders, m) })]
-	backups := w.backUpBeforeARestart(holders[:2], holders[2])
+	backups := w.backUpBeforeARestart(holders[:2], holders[2], true)
 	dark.crash(true)
 	w.putBack(backups)
 	w.bootAll(backups)

@@ -19,7 +19,7 @@ import (
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
 //
-// A poll is a canvass without that last round. It lets a replica of the catalog hear of every give-up before it empties itself for a disk that may be old.
+// A poll is a canvass without that last round. It lets a replica of the catalog hear of every give-up before it empties itself for another.
 
 const (
 	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.

@@ -43,7 +43,11 @@ func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testi
 			return slices.ContainsFunc(w.view.Shard(api.CatalogShard).Members, (*api.Member).GetGivenUp)
 		})
 		if replaced {
-			w.await("the replacements", func() bool { return !w.view.Holders()[third.disk.node] })
+			w.await("the replacements", func() bool {
+				return !slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool {
+					return slices.ContainsFunc(s.Members, (*api.Member).GetGivenUp)
+				})
+			})
 		}
 		backups[witness[0]] = witness[0].copyDisk()
 		backups[witness[0]].view = w.view.Whole()
@@ -53,6 +57,11 @@ func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testi
 		witness[0].freeze(time.Second)
 		w.serves("after the restore")
 
+		for _, m := range earlier {
+			if emptied := m.process.host.Stats().Rebuilds; emptied > 0 {
+				w.fail("%s has emptied %d replicas", m, emptied)
+			}
+		}
 		if alter(drop); w.view.TableNamed("spare") == nil {
 			w.fail("a retry of the first table's drop has dropped the second")
 		}

@@ -243,9 +243,10 @@ func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
 	w.sleep(time.Second)
 	emptied := w.machines[2]
 	emptied.crash(true)
-	monday[emptied].view = emptied.disk.view // A stranded machine hears nothing of the catalog.
-	emptied.disk, emptied.stranded = monday[emptied], id
+	emptied.disk, emptied.parted = monday[emptied], id
 	emptied.boot()
+	w.sleep(time.Second) // Its view must be confirmed, and a stranded machine hears nothing of the catalog.
+	emptied.parted, emptied.stranded = 0, id
 	w.await("the old replica to be emptied", func() bool { return emptied.hasShelved(id) })
 	w.sleep(time.Second)
 	if meta, group, _ := emptied.process.stored(id); len(meta.Restarts) == 0 || group.GetIndex() > 0 {

@@ -8,13 +8,15 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // getBack follows the operating guide, word for word, but for what it extracts.
@@ -162,6 +164,35 @@ func TestStatusNamesTheSidesOfAFork(t *testing.T) {
 	l.regain(lost, kept)
 }
 
+// replicas reads what the log of a node that is down says of its replicas.
+func (l *lab) replicas(node int) (all []*wire.ReplicaMeta) {
+	l.t.Helper()
+	dir, err := datadir.OpenCopy(l.Nodes()[node].Dir, l.t.TempDir())
+	must(l.t, err)
+	defer dir.Close()
+	logs, err := raftlog.Open(raftlog.Config{Dir: dir.LogDir(), Owner: uint32(dir.Store), MustExist: true})
+	must(l.t, err)
+	defer logs.Close()
+	for _, log := range logs.Logs()[1:] { // The first is the node's own.
+		meta := &wire.ReplicaMeta{}
+		wire.MustDecode(meta, log.Meta())
+		all = append(all, meta)
+	}
+	return all
+}
+
+// shelved counts the shelved replicas of each shard on a node that is down.
+func (l *lab) shelved(node int) map[api.ShardID]int {
+	l.t.Helper()
+	copies := map[api.ShardID]int{}
+	for _, meta := range l.replicas(node) {
+		if meta.Shelved {
+			copies[meta.Shard]++
+		}
+	}
+	return copies
+}
+
 // The last copy of the catalog has missed the move of every shard to n4, which later gets new replicas of some of those shards.
 func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	const d = 3
@@ -174,6 +205,13 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	l.Kill(b) // So n4 has every write that follows.
 	l.write(60)
 	l.kill(a, d)
+	held := map[api.ShardID]api.Shard_Kind{}
+	for _, meta := range l.replicas(d) {
+		held[meta.Shard] = meta.Kind
+	}
+	if len(held) != 10 {
+		t.Fatalf("n4 has replicas of %v", held)
+	}
 
 	l.restart(c)
 	l.mustGiveUp(c, "n1", "n2")
@@ -182,14 +220,20 @@ func TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad(t *testing.T) {
 	l.awaitStatus(healthy)
 	l.undrain("n4")
 	l.drain("n1") // So n4 gets a replica of every shard.
-	// It keeps the table's six shards in any case. The catalog and the index have no records, and go if their peers find them stale before the view has come.
-	notes := l.awaitStatus(healthyWithNote("Node n4 has shelved", "ledgerline extract")).Notes
-	shelved := regexp.MustCompile(`Node n4 has shelved ([6-9]|10) of its replicas`).FindString(strings.Join(notes, " "))
-	if shelved == "" {
-		t.Fatalf("the notes are %q", notes)
+	l.awaitStatus(healthyWithNote("Node n4 has shelved", "ledgerline extract"))
+	l.Terminate(d)
+	shelf := l.shelved(d)
+	// The catalog and the index have no records, and go if their peers find them stale before the view has come.
+	for shard, kind := range held {
+		if copies := shelf[shard]; copies > 1 || copies == 0 && kind == api.Shard_BASE {
+			t.Errorf("%d replicas of shard %d, of kind %v, are shelved", copies, shard, kind)
+		}
 	}
 	l.restart(d)
-	l.awaitStatus(healthyWithNote(shelved, "ledgerline extract"))
+	l.awaitStatus(healthyWithNote(fmt.Sprintf("Node n4 has shelved %d of its replicas", len(shelf)), "ledgerline extract"))
 	l.Terminate(d)
+	if again := l.shelved(d); !maps.Equal(shelf, again) {
+		t.Errorf("the shelved replicas were %v, and after a restart are %v", shelf, again)
+	}
 	l.regain(lost, "--shelved "+l.Nodes()[d].Dir)
 }

@@ -79,7 +79,7 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 
 // The leader is the one that leaves, so the group stays joint while it hands over. The newcomer dies just then, and a voter that stays reboots.
 // Those two are no majority of a joint group, so the wait is needless.
-// A rare seed stages a wait that the operator takes for a right one, so another is tried.
+// At a rare seed the group is at another step, so the disks say whether the case is staged.
 func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 	t.Parallel()
 	var waits error
@@ -91,8 +91,21 @@ func TestAVoterRebootsBesideADeadMoverOfAJointGroup(t *testing.T) {
 			followers[1].reboot()
 		})
 		w.sleep(5 * time.Second)
-		if slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }) && w.excuse(id) == &w.stats.GiveUps.NeedlessInJoint {
-			waits = errors.New("the shard waits for the newcomer")
+		if !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && len(r.WaitingFor) > 0 }) {
+			continue
+		}
+		further := func(p *process) bool {
+			_, _, pending := p.stored(id)
+			return slices.ContainsFunc(pending, takesVote)
+		}
+		if group := w.groupOf(id); !group.Joint() || group.Unsealed || slices.ContainsFunc(w.processes(), further) {
+			if seed == 4 {
+				t.Fatal("no seed leaves the group joint and sealed")
+			}
+			continue
+		}
+		if waits = errors.New("the shard waits for the newcomer"); w.excuse(id) != &w.stats.GiveUps.NeedlessInJoint {
+			t.Errorf("seed %d: the operator does not count the wait as needless", seed)
 		}
 	}
 	xfail.Known(t, "a joint group spares no answer, where it could spare one", waits)

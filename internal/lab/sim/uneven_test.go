@@ -15,7 +15,10 @@ import (
 // A replica that was made after the backups cannot be made again until its forerunner has gone, so no restart names it.
 func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed, unnamed := uint64(0), 0; unnamed < 3; seed++ {
+		if seed == 24 {
+			t.Fatal("a restart names the replica at nearly every seed")
+		}
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
 		restored, moved := w.machines, w.machines[2]
@@ -23,19 +26,22 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 		spare := w.newMachine()
 		spare.boot()
 		w.await("the newcomer to join", func() bool { return spare.process != nil })
-		w.drain(moved, 6*time.Second)
-		w.sleep(7 * time.Second)
-		w.drain(spare, time.Hour)
-		w.await("the replicas to move back", func() bool { return !w.view.Holders()[spare.disk.node] })
+		w.drainAll([]*machine{moved}, time.Hour)
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: moved.String()}}, nil)
+		w.await("the end of the drain", func() bool { return w.view.Node(moved.disk.node).State == api.Node_ACTIVE })
+		w.drainAll([]*machine{spare}, time.Hour)
 		for range 6 {
 			w.restartLeader(id)
 			w.sleep(2 * time.Second)
 		}
-		tuesday := moved.copyDisk()
+		tuesday, later := moved.copyDisk(), w.replicaOn(moved, id)
 		w.putBack(monday)
 		w.bootAll(monday)
 		w.sleep(8 * time.Second)
 		w.rest()
+		if !named(w.groupOf(id), later) { // At some seeds it is made again in time.
+			unnamed++
+		}
 		load.startClients()
 		w.sleep(3 * time.Second)
 		moved.crash(true)
@@ -45,8 +51,26 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 		w.restartLeader(id)
 		w.sleep(2 * time.Second)
 		load.stopped = true
-		w.settle("beside the later backup")
+		if w.settle("beside the later backup") && !moved.hasShelved(id) {
+			w.fail("the later backup has not been shelved")
+		}
 	}
+}
+
+// replicaOn returns the member of a shard that the catalog lists on a machine.
+func (w *world) replicaOn(m *machine, id api.ShardID) api.ReplicaID {
+	for _, member := range w.view.Shard(id).GetMembers() {
+		if member.Node == m.disk.node {
+			return member.Replica
+		}
+	}
+	w.fail("%s has no replica of shard %d", m, id)
+	return 0
+}
+
+// named reports whether a group's last restart names an incarnation of a replica.
+func named(g *wire.Group, id api.ReplicaID) bool {
+	return len(g.Restarts) > 0 && slices.ContainsFunc(g.Restarts[len(g.Restarts)-1].Vector, func(i *wire.Incarnation) bool { return i.Replica == id })
 }
 
 // Every replica moves twice. Each machine is then set back so that it has one that the catalog has dropped: one of the first group, and one of the second.

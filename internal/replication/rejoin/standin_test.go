@@ -9,21 +9,28 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The first group hears of a later one, whose only disk is then given up.
+// The first group hears of a later one, whose only disk is then given up. While that disk may still speak, its group may have the last writes.
 func TestTheGroupOfANodeThatIsGivenUpIsForgotten(t *testing.T) {
-	gone := false
-	isGone := func(node api.NodeID) bool { return gone && node == 2 }
 	first, later := &wire.Group{Voters: []*api.Member{{Replica: 1, Node: 1}}, Index: 1}, &wire.Group{Voters: []*api.Member{{Replica: 2, Node: 2}}, Index: 9}
-	f := Facts{Node: 1, Group: first, Lost: isGone, Down: isGone, Plan: &api.Shard{Members: []*api.Member{{Replica: 3, Node: 3}}, Version: 9}}
-	s := Resume(1, nil)
-	s.Recover(Start{})
-	s.Met(later.Voters[0])
-	s.Answered(&wire.RejoinAnswer{From: 2, Vector: s.Vector(), Group: later}, f)
-	for _, want := range []*wire.Group{later, first} {
-		if s.ForgetLost(f); s.NewestGroup(f).Index != want.Index {
-			t.Errorf("it goes by the group %v", s.NewestGroup(f))
+	for name, c := range map[string]struct{ lost, down, planMayBeOld, forgets bool }{
+		"is dead and given up":           {true, true, false, true},
+		"is only silent":                 {false, true, false, false},
+		"runs, though the view lacks it": {true, false, false, false},
+		"only an old view lacks":         {true, true, true, false},
+	} {
+		f := Facts{
+			Node: 1, Group: first, Plan: &api.Shard{Members: []*api.Member{{Replica: 3, Node: 3}}, Version: 9}, PlanMayBeOld: c.planMayBeOld,
+			Lost: func(node api.NodeID) bool { return c.lost && node == 2 }, Down: func(node api.NodeID) bool { return c.down && node == 2 },
 		}
-		gone = true
+		s := Resume(1, nil)
+		s.Recover(Start{})
+		s.Met(later.Voters[0])
+		if s.Answered(&wire.RejoinAnswer{From: 2, Vector: s.Vector(), Group: later}, f); s.NewestGroup(f).Index != later.Index {
+			t.Fatalf("it has not heard of the group of a node that %s", name)
+		}
+		if s.ForgetLost(f); (s.NewestGroup(f).Index == first.Index) != c.forgets {
+			t.Errorf("it forgets the group of a node that %s: %t", name, !c.forgets)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -78,6 +79,18 @@ func TestAFollowerDiscardsOnlyIfTheProofWasCommittedWithoutIt(t *testing.T) {
 		r.set.discarding.roomAt = -time.Minute
 		if r.discard(&wire.Discard{Run: r.set.Run, Committed: committed}); r.closed != discards {
 			t.Errorf("its log ends at 2, and for a proof at %d it discards its state: %t", committed, r.closed)
+		}
+	}
+}
+
+// With real processes its peers may find it stale first, and then only a table's replica is kept.
+func TestAReplicaThatOnlyALostBranchMadeIsShelvedWhateverItsKind(t *testing.T) {
+	for _, kind := range []api.Shard_Kind{api.Shard_BASE, api.Shard_INDEX, api.Shard_CATALOG} {
+		r := foundedBy(t, 1, 2, 3)
+		r.meta.Kind, r.meta.BornVersion = kind, 5
+		r.set.Follow(new(topology.View).Apply(&api.Delta{Version: 9, Shards: []*api.Shard{{Id: api.CatalogShard, Eras: []*api.Era{{Id: 1, After: 4, First: 8}}}}}))
+		if !r.meta.Shelved {
+			t.Errorf("a replica of kind %v is not shelved", kind)
 		}
 	}
 }

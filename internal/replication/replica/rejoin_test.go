@@ -114,16 +114,50 @@ func TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer(t *testing.T) {
 
 // It was told of a history that has been abandoned since. The present one's voters are no longer listed, so they do not pass for harmless.
 func TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan(t *testing.T) {
-	for behind, taken := range map[uint64]bool{1: false, 0: true} {
+	for name, c := range map[string]struct {
+		behind                    uint64
+		current, confirmed, taken bool
+	}{
+		"a current disk that follows the latest plan": {0, true, true, true},
+		"one that follows an earlier plan":            {1, true, true, false},
+		"a disk that may be old":                      {0, false, true, false},
+		"one that follows a plan that may be old":     {0, true, false, false},
+	} {
 		r := newRig(t, &api.Shard{Members: members(1, 4)})
-		r.set.standing = &shard.Standing{Confirmed: true}
+		r.set.standing = &shard.Standing{Confirmed: c.confirmed}
 		r.meta.Restarts = []*wire.Restart{{Id: 5, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 77}}}}
 		answer := &wire.RejoinAnswer{
-			From: 2, To: r.id, Current: true, Lineage: &wire.Lineage{}, Vector: []*wire.Incarnation{{Replica: 2, Number: 2}},
-			Group: &wire.Group{Voters: members(2), Index: 15, PlacementVersion: r.plan().Version - behind},
+			From: 2, To: r.id, Current: c.current, Lineage: &wire.Lineage{}, Vector: []*wire.Incarnation{{Replica: 2, Number: 2}},
+			Group: &wire.Group{Voters: members(2), Index: 15, PlacementVersion: r.plan().Version - c.behind},
 		}
-		if r.receive(2, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}}); (r.rejoin.Latest(2) != nil) != taken {
-			t.Errorf("the vector of a group that is %d versions behind: taken is not %v", behind, taken)
+		if r.receive(2, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}}); (r.rejoin.Latest(2) != nil) != c.taken {
+			t.Errorf("it takes the vector of %s: %t", name, !c.taken)
+		}
+	}
+}
+
+// The view lists no node 2, and nothing watches it.
+func TestAReplicaInDoubtForgetsTheGroupOfALostNodeOnceItsViewIsConfirmed(t *testing.T) {
+	r := newRig(t, &api.Shard{Members: members(1, 3), Founders: members(1)})
+	r.meta.NormalIn = 0
+	r.recoverAgain()
+	r.rejoinAnswered(2, &wire.RejoinAnswer{From: 2, To: r.id, Vector: r.rejoin.Vector(), Group: &wire.Group{Voters: members(2), Index: 9}})
+	for _, confirmed := range []bool{false, true} {
+		r.set.standing = &shard.Standing{Confirmed: confirmed}
+		if r.advanceRejoin(); (r.rejoin.NewestGroup(r.facts()).Index == 9) == confirmed {
+			t.Errorf("its view is confirmed: %t, and it goes by the lost group: %[1]t", confirmed)
+		}
+	}
+}
+
+// Such an answer only repeats the question's vector, which the asker may have found stale and dropped since.
+func TestAnAnswerForAnAbsentReplicaBringsNoVector(t *testing.T) {
+	for _, isAbsent := range []bool{false, true} {
+		r := newRig(t, &api.Shard{Members: members(1, 2, 3)})
+		r.recoverAgain()
+		r.rejoinAnswered(2, &wire.RejoinAnswer{From: 2, To: r.id, Absent: isAbsent, Vector: []*wire.Incarnation{{Replica: 3, Number: 7}}})
+		if (r.rejoin.Latest(3) != nil) == isAbsent {
+			t.Errorf("the answer is for an absent replica: %t, and its vector is taken: %[1]t", isAbsent)
 		}
 	}
 }

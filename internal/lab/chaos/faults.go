@@ -55,7 +55,7 @@ var faults = []fault{
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
-	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour",
+	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
 }
 
 func (n *nemesis) leader() int {

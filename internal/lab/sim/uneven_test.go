@@ -15,9 +15,9 @@ import (
 // A replica that was made after the backups cannot be made again until its forerunner has gone, so no restart names it.
 func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 	t.Parallel()
-	for seed, unnamed := uint64(0), 0; unnamed < 3; seed++ {
+	for seed, unnamed := uint64(0), 0; unnamed < 4; seed++ {
 		if seed == 24 {
-			t.Fatal("a restart names the replica at nearly every seed")
+			t.Fatal("restarts name every replica at nearly every seed")
 		}
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
@@ -34,12 +34,12 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 			w.restartLeader(id)
 			w.sleep(2 * time.Second)
 		}
-		tuesday, later := moved.copyDisk(), w.replicaOn(moved, id)
+		tuesday, later := moved.copyDisk(), w.view.Shards()
 		w.putBack(monday)
 		w.bootAll(monday)
 		w.sleep(8 * time.Second)
 		w.rest()
-		if !named(w.groupOf(id), later) { // At some seeds it is made again in time.
+		if slices.ContainsFunc(later, func(s *api.Shard) bool { return !named(w.groupOf(s.Id), replicaOn(moved, s)) }) { // Some are made again in time.
 			unnamed++
 		}
 		load.startClients()
@@ -57,14 +57,13 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 	}
 }
 
-// replicaOn returns the member of a shard that the catalog lists on a machine.
-func (w *world) replicaOn(m *machine, id api.ShardID) api.ReplicaID {
-	for _, member := range w.view.Shard(id).GetMembers() {
+// replicaOn returns the member that a plan lists on a machine, or 0.
+func replicaOn(m *machine, plan *api.Shard) api.ReplicaID {
+	for _, member := range plan.GetMembers() {
 		if member.Node == m.disk.node {
 			return member.Replica
 		}
 	}
-	w.fail("%s has no replica of shard %d", m, id)
 	return 0
 }
 
@@ -365,20 +364,26 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		}
 		first, monday := w.holders(id), w.copyDisks(w.machines)
 		late := moveOff(first[2])
+		if inCatalog(late) {
+			continue // Its own replica of the catalog would bring it the view.
+		}
 		for range 6 {
 			w.restartLeader(id)
 			w.sleep(2 * time.Second)
 		}
 		late.crash(false)
 		keeper := moveOff(late)
-		intact := slices.ContainsFunc(w.holders(id), func(m *machine) bool { return inCatalog(m) && m != keeper })
+		w.sleep(time.Second)
+		maps.DeleteFunc(monday, func(m *machine, _ *disk) bool { return m == late || inCatalog(m) && m != keeper })
+		intact := slices.ContainsFunc(w.processes(), func(p *process) bool { // Also one that the catalog has just dropped.
+			meta, _, _ := p.stored(id)
+			return meta != nil && monday[p.machine] == nil
+		})
 		if inCatalog(first[0]) || inCatalog(first[1]) || slices.Contains(first, late) || intact {
 			continue // Placement has gone another way.
 		}
 		staged++
-		maps.DeleteFunc(monday, func(m *machine, _ *disk) bool { return m == late || inCatalog(m) && m != keeper })
 		catalog := w.holders(api.CatalogShard)
-		w.sleep(time.Second)
 		w.putBack(monday)
 		for _, truth := range w.truths {
 			truth.witnessed = 0
@@ -393,15 +398,22 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		for _, m := range catalog {
 			m.freeze(3 * time.Second)
 		}
-		late.replaying = true
+		late.replaying, late.stranded = true, api.CatalogShard // Or any peer would bring it the view.
 		late.boot()
 		returned := late.process
+		before, _, _ := returned.stored(id)
 		for range 8 {
 			w.sleep(w.upTo(300 * time.Millisecond))
 			w.restartLeader(id)
 		}
 		w.sleep(4 * time.Second)
-		load.stopped = true
+		if replicaOn(late, returned.host.View().Shard(id)) == 0 {
+			w.fail("%s has heard that its replica was dropped", late)
+		}
+		if after, _, _ := returned.stored(id); !slices.EqualFunc(before.GetVector(), after.GetVector(), (*wire.Incarnation).EqualVT) {
+			w.fail("the abandoned replica has taken the vector of the live history")
+		}
+		load.stopped, late.stranded = true, 0
 		if w.settle("beside the intact machine") && slices.Contains(slices.Collect(maps.Values(w.truths[id].leaders)), returned) {
 			w.fail("the abandoned replica was elected")
 		}

@@ -161,3 +161,17 @@ func TestAnAnswerForAnAbsentReplicaBringsNoVector(t *testing.T) {
 		}
 	}
 }
+
+// The shard will not go on from that one, so this may be the best copy that is left.
+func TestAReplicaDoesNotEmptyItselfForOneThatWasGivenUp(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		r := foundedBy(t, 1, 2, 3)
+		r.logs(2, nil)
+		r.meta.NormalIn, r.set.standing = 0, &shard.Standing{Confirmed: true}
+		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: 6}}}
+		r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}, Harmless: true, GivenUp: givenUp})
+		if r.set.Lane.Turn(); (r.set.Counters.Rebuilds.Load() == 0) != givenUp {
+			t.Errorf("the other is given up: %t, and it empties itself: %[1]t", givenUp)
+		}
+	}
+}

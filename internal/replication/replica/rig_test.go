@@ -40,6 +40,11 @@ func (blank) Read(shard.Replica) shard.Reader { return holder{} }
 func (blank) State() []byte                   { return nil }
 func (blank) Begin(api.Term)                  {}
 
+// noOwner lets a test run a lane's timers, and flushes nothing.
+type noOwner struct{ sched.Owner }
+
+func (noOwner) Flush() {}
+
 type loneNode struct {
 	shardrpc.Node
 	view *topology.View
@@ -74,7 +79,7 @@ func newRig(t *testing.T, plan *api.Shard) *rig {
 	t.Cleanup(func() { store.Close() })
 	plan.Id, plan.Kind, plan.Version = rigShard, api.Shard_BASE, 1
 	g := &rig{node: &loneNode{view: new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{plan}})}}
-	lane := new(sched.Loop).NewLane(1, nil, nil)
+	lane := new(sched.Loop).NewLane(1, nil, noOwner{})
 	lane.Clock = stoppedClock{}
 	s := NewSet(Site{
 		Node: g.node, Self: 1, Run: rigIncarnation + 1, Incarnation: rigIncarnation, Lane: lane, Logs: store.NewWriter(), Engine: memkv.New(),

@@ -8,6 +8,6 @@ A base shard then stayed empty, with all three copies shelved.
 **Fix.** A replica says with its lineage that it has been given up, and nobody empties itself for such a one.
 It may not have heard of that itself. So a table's replica gives way to a disk that may be old only once its own view is confirmed.
 
-**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody` and `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody`.
+**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody`, `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody` and `TestAReplicaDoesNotEmptyItselfForOneThatWasGivenUp`.
 
 **Cost.** One field in format 3. A replica of the catalog cannot wait for a confirmed view, so its log may still go back further than it must (restore seed 510841 at `0e9a009e`). The catalog itself then goes on from the nodes' views.

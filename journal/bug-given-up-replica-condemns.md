@@ -8,6 +8,6 @@ A base shard then stayed empty, with all three copies shelved.
 **Fix.** A replica says with its lineage that it has been given up, and nobody empties itself for such a one.
 It may not have heard of that itself. So a table's replica gives way to a disk that may be old only once its own view is confirmed.
 
-**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody` and `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody`.
+**Test.** `TestAReplicaThatWasGivenUpCondemnsNobody`, `TestAReplicaThatHasYetToHearOfItsGiveUpCondemnsNobody` and `TestAReplicaDoesNotEmptyItselfForOneThatWasGivenUp`.
 
 **Cost.** One field in format 3. [The catalog and the indexes](bug-given-up-disk-condemns-the-catalog.md) were left out at first.

@@ -66,8 +66,8 @@ type Report struct {
 	Answered []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// The version of the plan that the leader's log has followed, or that a waiting replica goes by, if the node's view is older.
 	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
-	// A replica of the catalog is stale by another, which may have been given up. It gives way once its node has polled the others.
-	WantsPoll     bool `protobuf:"varint,65,opt,name=wants_poll,json=wantsPoll,proto3" json:"wants_poll,omitempty"`
+	// The replica is stale by another, which may have been given up. It gives way once its node's view is confirmed, or for the catalog, polled.
+	Stale         bool `protobuf:"varint,65,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,9 +249,9 @@ func (x *Report) GetFollowedVersion() uint64 {
 	return 0
 }
 
-func (x *Report) GetWantsPoll() bool {
+func (x *Report) GetStale() bool {
 	if x != nil {
-		return x.WantsPoll
+		return x.Stale
 	}
 	return false
 }
@@ -532,7 +532,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x92\a\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x89\a\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -561,9 +561,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"removed_by\x18\x1a \x01(\x04R\tremovedBy\x12&\n" +
 	"\banswered\x18\x1b \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\banswered\x12)\n" +
-	"\x10followed_version\x18< \x01(\x04R\x0ffollowedVersion\x12\x1d\n" +
-	"\n" +
-	"wants_poll\x18A \x01(\bR\twantsPollB\a\n" +
+	"\x10followed_version\x18< \x01(\x04R\x0ffollowedVersion\x12\x14\n" +
+	"\x05stale\x18A \x01(\bR\x05staleB\a\n" +
 	"\x05_load\"\x99\x02\n" +
 	"\n" +
 	"BaseReport\x12#\n" +

@@ -38,7 +38,7 @@ func (m *Report) CloneVT() *Report {
 	r.Empty = m.Empty
 	r.RemovedBy = m.RemovedBy
 	r.FollowedVersion = m.FollowedVersion
-	r.WantsPoll = m.WantsPoll
+	r.Stale = m.Stale
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -331,7 +331,7 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.FollowedVersion != that.FollowedVersion {
 		return false
 	}
-	if this.WantsPoll != that.WantsPoll {
+	if this.Stale != that.Stale {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -571,9 +571,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WantsPoll {
+	if m.Stale {
 		i--
-		if m.WantsPoll {
+		if m.Stale {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1264,7 +1264,7 @@ func (m *Report) SizeVT() (n int) {
 	if m.FollowedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedVersion))
 	}
-	if m.WantsPoll {
+	if m.Stale {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2288,7 +2288,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 65:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WantsPoll", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2305,7 +2305,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.WantsPoll = bool(v != 0)
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,7 @@ type standing struct {
 	excused map[api.NodeID]bool
 	// canvass is nil unless this node's replica of the catalog is in doubt.
 	canvass *canvass
-	// poll is nil unless that replica wants one.
+	// poll is nil unless that replica is stale.
 	poll *canvass
 	// needed are the nodes by whose answers that replica goes on. They are awaited even if drained, since a binding would shut them out.
 	needed []api.NodeID
@@ -83,7 +83,7 @@ func (a *agent) tickStanding() {
 	case !a.confirmed:
 		a.askNodes()
 	}
-	a.tickPoll(slices.ContainsFunc(reports, (*wire.Report).GetWantsPoll))
+	a.tickPoll(slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Stale }))
 	a.confirm()
 	a.publish()
 }

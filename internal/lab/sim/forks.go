@@ -198,6 +198,18 @@ func (w *world) bootDrained(backups map[*machine]*disk) {
 	}
 }
 
+// switchOff waits for the last frames of some machines to arrive. A restore takes longer than that, and one of them may have a removed replica deleted.
+func (w *world) switchOff(machines map[*machine]*disk) {
+	for _, m := range w.machines {
+		if machines[m] != nil {
+			m.crash(true)
+			m.held++
+			defer func() { m.held-- }()
+		}
+	}
+	w.sleep(time.Second / 4)
+}
+
 // putBack switches some machines off, and gives them their backups. What the world knows goes back to what some disk still has.
 func (w *world) putBack(backups map[*machine]*disk) {
 	machines := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return backups[m] == nil })

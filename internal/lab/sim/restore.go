@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -75,6 +77,15 @@ func (w *world) addIndex() {
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}, nil)
 }
 
+// keepsDropped reports whether a process has a replica that its view no longer lists, and that goes once a member answers it.
+func (p *process) keepsDropped() bool {
+	return slices.ContainsFunc(p.logs.Logs()[1:], func(l *raftlog.Log) bool { // The first is the node's own.
+		meta := &wire.ReplicaMeta{}
+		wire.MustDecode(meta, l.Meta())
+		return !meta.Shelved && membership.Find(p.host.View().Shard(meta.Shard).GetMembers(), api.ReplicaID(l.ID())) == nil
+	})
+}
+
 // setAllBack restores some backups together, whatever the catalog has done since.
 // Fetches are then held for a while, and some other machines may be down meanwhile.
 func (w *world) setAllBack(backups map[*machine]*disk, fetchesHeld time.Duration, absent ...*machine) {
@@ -86,6 +97,9 @@ func (w *world) setAllBack(backups map[*machine]*disk, fetchesHeld time.Duration
 	}
 	if !w.await("every machine to run", func() bool { return len(w.processes()) == len(w.machines) }) {
 		return
+	}
+	if slices.ContainsFunc(w.processes(), func(p *process) bool { return backups[p.machine] == nil && p.keepsDropped() }) {
+		w.switchOff(backups)
 	}
 	w.putBack(backups)
 	for _, m := range absent {

@@ -358,18 +358,6 @@ func (r *restorer) mend() {
 
 func (r *restorer) over() bool { return r.err != nil || r.emptied }
 
-// switchOff waits for the last frames of some machines to arrive. A restore takes longer than that, and one of them may have a removed replica deleted.
-func (r *restorer) switchOff(machines map[*machine]*disk) {
-	for _, m := range r.machines {
-		if machines[m] != nil {
-			m.crash(true)
-			m.held++
-			defer func() { m.held-- }()
-		}
-	}
-	r.sleep(time.Second / 4)
-}
-
 // damage excuses nothing yet, since damage leaves a trace. Only an operator can accept what it took.
 func (r *restorer) damage(m *machine) {
 	r.suspect, r.damaged, r.gapped[m.disk.store] = m, m, true

@@ -5,12 +5,12 @@ The two emptied themselves, and then the third withdrew. The catalog went on fro
 
 **Cause.** [The earlier fix](bug-given-up-replica-condemns.md) has a stale replica wait for a confirmed view. It covered only tables, since the catalog cannot confirm anything before its own replicas agree.
 
-**Fix.** An index's replica now waits too. One of the catalog has its node poll the others, which is a canvass that binds nobody (`agent/canvass.go`). `status` names the nodes that the poll lacks, and not the replicas that wait for each other meanwhile.
+**Fix.** An index's replica now waits too. One of the catalog has its node poll the others, which is a canvass that binds nobody (`agent/canvass.go`). `status` names the nodes that the poll lacks, and not the replicas that wait for each other meanwhile, in any shard.
 Staging showed two siblings, for tables too. The third's disk may be current, since a node can be given up without a reboot: the wait now holds whoever the other is.
 And the view may already have dropped the third: a stale replica now takes the give-up from the mark on that removal.
 The models are unchanged. They already let any message be lost, which is all that the wait does, and let a give-up arrive at any time.
 
-**Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with a planted bug, and `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`.
+**Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, and `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`.
 
 **Cost.** One field in format 3. After a restore from uneven backups, a stale replica of the catalog gives way up to 2 s later, and only once every listed node is heard or given up. The canvass that follows needs the same, unless the other disk is current and the third voter demoted: there the wait is new.
 No stale replica is rebuilt while the catalog is down.

@@ -176,9 +176,12 @@ func relayAbandonedVector(t *testing.T, setBack time.Duration) error {
 	old.crash(true)
 	abandoned.crash(true)
 	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
-	w.cut("the two old disks meet alone", time.Second, func(from, to *machine) bool { return from == live || to == live })
+	live.parted = api.CatalogShard // The two old disks meet alone, though its node answers their poll.
 	old.boot()
 	abandoned.boot()
+	w.await("the old replica of the catalog to be emptied", func() bool { return old.process.host.Stats().Rebuilds > 0 })
+	w.sleep(time.Second)
+	live.parted = 0
 	w.sleep(10 * time.Second)
 	if live.process.host.Stats().Rebuilds > 0 {
 		t.Errorf("%s has emptied intact replicas", live)

@@ -141,7 +141,7 @@ func TestADroppedLearnersBackupIsFetchedFrom(t *testing.T) {
 // Its disk is current, and its view is of the restored history, which another machine has kept.
 func TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 23, 35} { // Few seeds lack every other guard.
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
 		moved := w.machines[2]

@@ -159,7 +159,10 @@ type AlterRequest struct {
 	// cannot undo a later change. The node draws one if it is 0.
 	RequestId uint64 `protobuf:"fixed64,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When the id was drawn, in milliseconds since 1970. It tells a new id from one that the catalog has forgotten.
-	RequestMs     int64 `protobuf:"varint,26,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	RequestMs int64 `protobuf:"varint,26,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
+	// Unless 0, a version of the catalog that was current after the caller asked for this change. If the same change has been decided since,
+	// under any id, this one shares its outcome. So a call that ended in doubt does nothing once it has been made again.
+	SeenVersion   uint64 `protobuf:"varint,27,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +322,13 @@ func (x *AlterRequest) GetRequestId() uint64 {
 func (x *AlterRequest) GetRequestMs() int64 {
 	if x != nil {
 		return x.RequestMs
+	}
+	return 0
+}
+
+func (x *AlterRequest) GetSeenVersion() uint64 {
+	if x != nil {
+		return x.SeenVersion
 	}
 	return 0
 }
@@ -2182,7 +2192,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\xd6\x05\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\xf9\x05\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2204,7 +2214,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"request_id\x18\n" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
 	"\n" +
-	"request_ms\x18\x1a \x01(\x03R\trequestMsB\b\n" +
+	"request_ms\x18\x1a \x01(\x03R\trequestMs\x12!\n" +
+	"\fseen_version\x18\x1b \x01(\x04R\vseenVersionB\b\n" +
 	"\x06change\"g\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

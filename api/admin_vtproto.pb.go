@@ -48,6 +48,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r := new(AlterRequest)
 	r.RequestId = m.RequestId
 	r.RequestMs = m.RequestMs
+	r.SeenVersion = m.SeenVersion
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -863,6 +864,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.RequestMs != that.RequestMs {
+		return false
+	}
+	if this.SeenVersion != that.SeenVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2146,6 +2150,13 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.SeenVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RequestMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestMs))
@@ -4067,6 +4078,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if m.RequestMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestMs))
 	}
+	if m.SeenVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5490,6 +5504,25 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenVersion", wireType)
+			}
+			m.SeenVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -92,7 +92,7 @@ paths:
     delete:
       operationId: dropTable
       summary: Drop a table, with its records and indexes
-      description: Waits for every shard, or says with outcome_unknown for which. A body may give a request_id.
+      description: Waits for every shard, or says with outcome_unknown for which. A body may give a request_id and a seen_version.
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: *error
@@ -269,6 +269,7 @@ components:
         # restarts. See journal/five-replicas.md.
         replicas: {enum: [3, 5, null], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
         request_id: *request_id
+        seen_version: &seen_version {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: "From a list of the tables just before. The same change is not made again if it has been decided since."}
         retry: *retry
         timeout_ms: *count
       examples:
@@ -300,6 +301,7 @@ components:
           check_on_read: *flag
           shards: *shards
         request_id: *request_id
+        seen_version: *seen_version
         retry: *retry
         timeout_ms: *count
       examples:
@@ -349,6 +351,8 @@ components:
       required: [tables]
       properties:
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        version: {type: integer, description: "The catalog's, for a seen_version."}
+        unconfirmed: {type: boolean, description: "The catalog did not answer, so the list may lack tables, and has no version."}
     Index:
       type: object
       required: [name, table, partition, sort, where, include, unique, shards, state, progress, lag_ms]

@@ -152,11 +152,26 @@ func TestSeesItsOwnChange(t *testing.T) {
 	wantError(t, err, ErrNotFound)
 }
 
+func TestAChangeNamesTheCatalogAsItIsNow(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	var now uint64
+	f.alter(func(d *api.Delta) { now = d.Version })
+	wantError(t, c.Table("t").Drop(t.Context()), nil)
+	f.with(func() {
+		if f.seenVersion != now {
+			t.Errorf("it names version %d, and the catalog had %d", f.seenVersion, now)
+		}
+	})
+}
+
 func TestChangeIsUnknownOnlyIfANodeMayHaveIt(t *testing.T) {
 	f := newFake(t)
-	f.catalogDown = true
+	f.alterErrors = slices.Repeat([]*api.Error{api.AlterUnknown(&api.Error{})}, 10_000)
 	c := f.dial(patient)
 	wantError(t, c.Table("t").Drop(within(t, time.Second)), ErrOutcomeUnknown)
+	f.with(func() { f.catalogDown = true }) // It is not even sent.
+	wantError(t, c.Table("t").Drop(within(t, time.Second)), ErrUnavailable)
 	for _, server := range f.servers {
 		server.Stop()
 	}

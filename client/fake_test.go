@@ -50,6 +50,7 @@ type fake struct {
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
 	// alterErrors are the answers to the next changes.
 	alterErrors []*api.Error
+	seenVersion uint64
 	seen        []seen
 	forget      bool
 }
@@ -254,7 +255,7 @@ func (n fakeNode) Alter(ctx context.Context, req *api.AlterRequest) (reply *api.
 		}
 	}
 	n.with(func() {
-		if n.catalogDown {
+		if n.seenVersion = req.SeenVersion; n.catalogDown {
 			err = grpcutil.ToStatus(api.AlterUnknown(&api.Error{}))
 		} else if len(n.alterErrors) > 0 {
 			err, n.alterErrors = grpcutil.ToStatus(n.alterErrors[0]), n.alterErrors[1:]

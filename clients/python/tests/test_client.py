@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import ledgerline
@@ -59,6 +60,10 @@ def losing_replies(count: int) -> Iterator[str]:
             self.send_response_only(200)
             self.send_header("Ledgerline-Time", told_time())
             self.end_headers()
+            if self.path.startswith("/v1/tables"):
+                with closing(http.client.HTTPConnection(ADDRESSES[0])) as node:
+                    node.request("GET", self.path)
+                    self.wfile.write(node.getresponse().read())
 
     with http.server.HTTPServer(("127.0.0.1", 0), Handler) as proxy:
         threading.Thread(target=proxy.serve_forever).start()
@@ -88,6 +93,23 @@ class ClientTest(unittest.TestCase):
         with ledgerline.Client(ADDRESSES, timeout=1, cluster="0123456789abcdef") as other:
             self.assertRaises(ledgerline.Unavailable, other.table(self.name).put, {"id": 2})
         self.assertEqual([row.record["id"] for row in self.table.scan()], [1])
+
+    def test_a_drop_that_was_made_again_spares_the_next_table(self) -> None:
+        call, held = self.db._transport.call, []
+
+        def hold(method: str, *args: Any, **more: Any) -> Any:
+            if method != "DELETE":
+                return call(method, *args, **more)
+            held.append(args)
+            raise ledgerline.OutcomeUnknown("it is held up")
+
+        with mock.patch.object(self.db._transport, "call", hold):
+            self.assertRaises(ledgerline.OutcomeUnknown, self.table.drop)
+        self.table.drop()
+        self.table.create(["id"], shards=4)
+        self.table.put({"id": 1})
+        call("DELETE", *held[0])
+        self.assertEqual(self.table.get({"id": 1}).record, {"id": 1})
 
     def test_values_come_back_exactly(self) -> None:
         record = {"id": 10**37 + 1, "total": Decimal("0.10000000000000000001"), "more": [b"\0\xff", {"é😀": None}, True]}

@@ -167,3 +167,13 @@ func TestOverloadDeniesNoEarlierTryOfAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAListFromAnOldCopyDoesNotPassForWhole(t *testing.T) {
+	for path, want := range map[string]string{"/v1/tables": `}],"unconfirmed":true}`, "/v1/tables/known/indexes": `"unavailable"`} {
+		w := httptest.NewRecorder()
+		New(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		if !strings.Contains(w.Body.String(), want) {
+			t.Errorf("%s: got %s", path, w.Body)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -49,8 +50,9 @@ func (s server) getIndex(ctx context.Context, t target, _ common) (describe.Inde
 }
 
 func (s server) listIndexes(ctx context.Context, t target, _ common) (reply indexesReply, err error) {
-	table, err := s.table(ctx, t)
-	if err != nil {
+	view, stale := s.view(ctx)
+	table, err := t.in(view, stale)
+	if err = cmp.Or(stale, err); err != nil { // An old copy may lack some.
 		return reply, err
 	}
 	for _, x := range describe.NamedIndexes(table) {

@@ -17,10 +17,13 @@ type change struct {
 	RequestID string `json:"request_id"`
 	// Retry says that an earlier try may have arrived, as it does of a write.
 	Retry bool `json:"retry"`
+	// SeenVersion is from a list of the tables that was asked for just before.
+	SeenVersion uint64 `json:"seen_version"`
 }
 
 // identify gives a request the caller's id. Without one, the node draws one.
 func (c change) identify(req *api.AlterRequest) error {
+	req.SeenVersion = c.SeenVersion
 	if c.RequestID == "" {
 		return nil
 	}
@@ -38,6 +41,9 @@ type tableBody struct {
 
 type tablesReply struct {
 	Tables []describe.Table `json:"tables"`
+	// Version is that of the catalog, unless the list is from this node's own copy.
+	Version     uint64 `json:"version,omitzero"`
+	Unconfirmed bool   `json:"unconfirmed,omitzero"`
 }
 
 // done is the reply that says no more than its status.
@@ -110,6 +116,9 @@ func (s server) listTables(ctx context.Context, _ target, _ common) (reply table
 	view, err := s.view(ctx)
 	if view.Version == 0 {
 		return reply, err
+	}
+	if reply.Unconfirmed = err != nil; err == nil {
+		reply.Version = view.Version
 	}
 	for _, table := range view.Tables() {
 		reply.Tables = append(reply.Tables, describeTable(table, err))

@@ -30,6 +30,7 @@ func Fingerprint(w *api.WriteRequest) uint64 {
 // AlterFingerprint is Fingerprint for a change to the catalog.
 func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req = req.CloneVT()
+	req.SeenVersion = 0
 	var where uint64
 	if definition := req.GetCreateIndex().GetDefinition(); definition != nil {
 		where, definition.Where = hashFields(definition.Where), nil

@@ -59,6 +59,7 @@ func (m *machine) keepOutcome(o *wire.AlterOutcome) {
 	if oldest := decode[wire.AlterOutcome](m.space.Get(slot)); oldest.RequestId != 0 {
 		delete(m.outcomes, oldest.RequestId)
 		m.addTimes(key(forgottenKey, oldest.Scope), timeOf(oldest))
+		m.space.Set(key(lastForgottenKey, oldest.Scope), wire.Encode(&wire.AlterOutcome{DecidedOn: max(oldest.DecidedOn, m.forgottenOn(oldest.Scope))}))
 	}
 	m.space.Set(slot, wire.Encode(o))
 	m.outcomes[o.RequestId] = o
@@ -93,6 +94,45 @@ func (l *leader) forgottenFor(req *api.AlterRequest) idtime.Spans {
 // earlier returns how a change's request id was decided, or nil.
 func (l *leader) earlier(req *api.AlterRequest) *wire.AlterOutcome {
 	return cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
+}
+
+// changeOf is the same for every request for one change.
+func changeOf(req *api.AlterRequest) uint64 {
+	return schema.AlterFingerprint(&api.AlterRequest{Change: req.Change})
+}
+
+// forgottenOn returns the latest version on which a scope's forgotten changes were decided.
+func (m *machine) forgottenOn(scope uint32) uint64 {
+	return decode[wire.AlterOutcome](m.space.Get(key(lastForgottenKey, scope))).DecidedOn
+}
+
+// overtake gives a request the outcome of the same change, if that has been decided since its caller last saw the catalog, and reports whether it did.
+// Both calls were open at once, so that answer is true of either. But this one's caller may have stopped waiting and made the other, and a late drop would take the next table.
+func (l *leader) overtake(req *api.AlterRequest, subject *wire.AlterOutcome) bool {
+	seen := req.SeenVersion
+	if seen == 0 {
+		return false
+	}
+	var latest *wire.AlterOutcome
+	for _, outcomes := range []map[uint64]*wire.AlterOutcome{l.machine.outcomes, l.unapplied} {
+		for _, o := range outcomes {
+			// Other refusals may have passed without a new version.
+			settles := o.Change == subject.Change && o.DecidedOn >= seen && (o.Code == 0 || o.Code == uint32(api.Error_NOT_FOUND))
+			if settles && (latest == nil || cmp.Or(cmp.Compare(o.DecidedOn, latest.DecidedOn), cmp.Compare(o.RequestId, latest.RequestId)) > 0) {
+				latest = o
+			}
+		}
+	}
+	switch {
+	case latest != nil:
+		subject.Code, subject.Message, subject.DecidedOn = latest.Code, latest.Message, latest.DecidedOn
+		subject.Table, subject.Build, subject.Version = latest.Table, latest.Build, latest.Version
+	case !subject.Revocation && seen <= l.machine.forgottenOn(subject.Scope) && seen < l.ahead.Version:
+		subject.Code, subject.Message = uint32(api.Error_INVALID), "the catalog has had too many changes since this one was asked for; ask again"
+	default:
+		return false
+	}
+	return true
 }
 
 // untimely returns nil if a request id has an outcome, or else is surely new and may be remembered.

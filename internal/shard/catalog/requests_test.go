@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,4 +181,48 @@ func TestARefusedChangeIsToldATimeThatWillDo(t *testing.T) {
 		}
 		w.do(drawnAt(time.UnixMilli(refusal.ClusterTimeMs), create))
 	}
+}
+
+// asked stands for a client, which reads the catalog first.
+func (w *world) asked(req *wire.CatalogRequest) *wire.CatalogRequest {
+	req.GetAlter().SeenVersion = w.view().Version
+	return req
+}
+
+func TestAChangeThatWasAskedForAgainDoesNothingWhenItArrives(t *testing.T) {
+	w := newWorld(t, 3)
+	for _, want := range []api.Error_Code{api.Error_NOT_FOUND, 0} {
+		late := w.asked(w.dropTable("orders"))
+		again := w.ask(w.asked(w.dropTable("orders"))).Error
+		w.do(w.asked(w.createTable("orders", 2)))
+		w.failOver()
+		if err := w.ask(late).Error; again.GetCode() != want || err.GetCode() != want || w.orders() == nil {
+			t.Fatalf("the late drop got %v, the other %v, and the next table is %v", err, again, w.orders())
+		}
+	}
+	late := w.asked(w.createIndex(true))
+	w.do(w.asked(w.createIndex(true)))
+	w.do(w.asked(w.dropIndex()))
+	if w.do(late); len(w.orders().Indexes) > 0 {
+		t.Error("a late creation has undone a drop")
+	}
+	if w.do(w.asked(w.dropTable("orders"))); w.orders() != nil {
+		t.Error("a new drop passes for a late one")
+	}
+}
+
+func TestALateDropIsRefusedOnceTheOneThatOvertookItIsForgotten(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	late := drawnAt(w.wall(), w.asked(w.dropTable("orders")))
+	w.run(time.Minute)
+	w.do(drawnAt(w.wall(), w.asked(w.dropTable("orders"))))
+	w.do(drawnAt(w.wall(), w.createTable("orders", 2)))
+	for range maxOutcomes {
+		w.send(drawnAt(w.wall(), w.dropTable("scratch")))
+	}
+	w.run(time.Second)
+	if err := w.ask(late).Error; !strings.Contains(err.GetMessage(), "too many changes") || w.orders() == nil {
+		t.Fatalf("the late drop got %v", err)
+	}
+	w.do(drawnAt(w.wall(), w.asked(w.dropTable("orders"))))
 }

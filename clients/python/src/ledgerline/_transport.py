@@ -85,6 +85,9 @@ class Transport:
             raise unknown from setback
         raise Unavailable(str(setback)) if isinstance(setback, OutcomeUnknown) else setback
 
+    def turn_to_next_node(self) -> None:
+        self._node = (self._node + 1) % len(self._addresses)
+
     def cluster_time_ns(self, seconds: float) -> int | None:
         """Asks a few nodes in turn, each for so long at most."""
         for _ in self._addresses[:_MAX_TIME_TRIES]:

@@ -15,7 +15,10 @@ import (
 // A replica that was made after the backups cannot be made again until its forerunner has gone, so no restart names it.
 func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed, unnamed := uint64(0), 0; unnamed < 4; seed++ {
+		if seed == 24 {
+			t.Fatal("restarts name every replica at nearly every seed")
+		}
 		w, load := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
 		restored, moved := w.machines, w.machines[2]
@@ -23,19 +26,22 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 		spare := w.newMachine()
 		spare.boot()
 		w.await("the newcomer to join", func() bool { return spare.process != nil })
-		w.drain(moved, 6*time.Second)
-		w.sleep(7 * time.Second)
-		w.drain(spare, time.Hour)
-		w.await("the replicas to move back", func() bool { return !w.view.Holders()[spare.disk.node] })
+		w.drainAll([]*machine{moved}, time.Hour)
+		w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: moved.String()}}, nil)
+		w.await("the end of the drain", func() bool { return w.view.Node(moved.disk.node).State == api.Node_ACTIVE })
+		w.drainAll([]*machine{spare}, time.Hour)
 		for range 6 {
 			w.restartLeader(id)
 			w.sleep(2 * time.Second)
 		}
-		tuesday := moved.copyDisk()
+		tuesday, later := moved.copyDisk(), w.view.Shards()
 		w.putBack(monday)
 		w.bootAll(monday)
 		w.sleep(8 * time.Second)
 		w.rest()
+		if slices.ContainsFunc(later, func(s *api.Shard) bool { return !named(w.groupOf(s.Id), replicaOn(moved, s)) }) { // Some are made again in time.
+			unnamed++
+		}
 		load.startClients()
 		w.sleep(3 * time.Second)
 		moved.crash(true)
@@ -45,8 +51,25 @@ func TestALaterBackupOfAReplicaThatNoRestartNamesIsStale(t *testing.T) {
 		w.restartLeader(id)
 		w.sleep(2 * time.Second)
 		load.stopped = true
-		w.settle("beside the later backup")
+		if w.settle("beside the later backup") && !moved.hasShelved(id) {
+			w.fail("the later backup has not been shelved")
+		}
 	}
+}
+
+// replicaOn returns the member that a plan lists on a machine, or 0.
+func replicaOn(m *machine, plan *api.Shard) api.ReplicaID {
+	for _, member := range plan.GetMembers() {
+		if member.Node == m.disk.node {
+			return member.Replica
+		}
+	}
+	return 0
+}
+
+// named reports whether a group's last restart names an incarnation of a replica.
+func named(g *wire.Group, id api.ReplicaID) bool {
+	return len(g.Restarts) > 0 && slices.ContainsFunc(g.Restarts[len(g.Restarts)-1].Vector, func(i *wire.Incarnation) bool { return i.Replica == id })
 }
 
 // Every replica moves twice. Each machine is then set back so that it has one that the catalog has dropped: one of the first group, and one of the second.
@@ -341,20 +364,26 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		}
 		first, monday := w.holders(id), w.copyDisks(w.machines)
 		late := moveOff(first[2])
+		if inCatalog(late) {
+			continue // Its own replica of the catalog would bring it the view.
+		}
 		for range 6 {
 			w.restartLeader(id)
 			w.sleep(2 * time.Second)
 		}
 		late.crash(false)
 		keeper := moveOff(late)
-		intact := slices.ContainsFunc(w.holders(id), func(m *machine) bool { return inCatalog(m) && m != keeper })
+		w.sleep(time.Second)
+		maps.DeleteFunc(monday, func(m *machine, _ *disk) bool { return m == late || inCatalog(m) && m != keeper })
+		intact := slices.ContainsFunc(w.processes(), func(p *process) bool { // Also one that the catalog has just dropped.
+			meta, _, _ := p.stored(id)
+			return meta != nil && monday[p.machine] == nil
+		})
 		if inCatalog(first[0]) || inCatalog(first[1]) || slices.Contains(first, late) || intact {
 			continue // Placement has gone another way.
 		}
 		staged++
-		maps.DeleteFunc(monday, func(m *machine, _ *disk) bool { return m == late || inCatalog(m) && m != keeper })
 		catalog := w.holders(api.CatalogShard)
-		w.sleep(time.Second)
 		w.putBack(monday)
 		for _, truth := range w.truths {
 			truth.witnessed = 0
@@ -369,15 +398,22 @@ func TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored(t *testing.T)
 		for _, m := range catalog {
 			m.freeze(3 * time.Second)
 		}
-		late.replaying = true
+		late.replaying, late.stranded = true, api.CatalogShard // Or any peer would bring it the view.
 		late.boot()
 		returned := late.process
+		before, _, _ := returned.stored(id)
 		for range 8 {
 			w.sleep(w.upTo(300 * time.Millisecond))
 			w.restartLeader(id)
 		}
 		w.sleep(4 * time.Second)
-		load.stopped = true
+		if replicaOn(late, returned.host.View().Shard(id)) == 0 {
+			w.fail("%s has heard that its replica was dropped", late)
+		}
+		if after, _, _ := returned.stored(id); !slices.EqualFunc(before.GetVector(), after.GetVector(), (*wire.Incarnation).EqualVT) {
+			w.fail("the abandoned replica has taken the vector of the live history")
+		}
+		load.stopped, late.stranded = true, 0
 		if w.settle("beside the intact machine") && slices.Contains(slices.Collect(maps.Values(w.truths[id].leaders)), returned) {
 			w.fail("the abandoned replica was elected")
 		}

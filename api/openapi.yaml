@@ -269,7 +269,7 @@ components:
         # restarts. See journal/five-replicas.md.
         replicas: {enum: [3, 5, null], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
         request_id: *request_id
-        seen_version: &seen_version {type: [integer, "null"], minimum: 0, maximum: 9007199254740991, description: "From a list of the tables just before. The same change is not made again if it has been decided since."}
+        seen_version: &seen_version {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615, description: "From a list of the tables just before. The same change is not made again if it has been decided since."}
         retry: *retry
         timeout_ms: *count
       examples:

@@ -484,6 +484,11 @@ func (m *Shard) CloneVT() *Shard {
 		}
 		r.Removals = tmpContainer
 	}
+	if rhs := m.WrittenOff; rhs != nil {
+		tmpContainer := make([]ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WrittenOff = tmpContainer
+	}
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*Era, len(rhs))
 		for k, v := range rhs {
@@ -536,7 +541,6 @@ func (m *Removal) CloneVT() *Removal {
 	r.Replica = m.Replica
 	r.Node = m.Node
 	r.Version = m.Version
-	r.GivenUp = m.GivenUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1359,6 +1363,15 @@ func (this *Shard) EqualVT(that *Shard) bool {
 			}
 		}
 	}
+	if len(this.WrittenOff) != len(that.WrittenOff) {
+		return false
+	}
+	for i, vx := range this.WrittenOff {
+		vy := that.WrittenOff[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.Load != that.Load {
 		return false
 	}
@@ -1416,9 +1429,6 @@ func (this *Removal) EqualVT(that *Removal) bool {
 		return false
 	}
 	if this.Version != that.Version {
-		return false
-	}
-	if this.GivenUp != that.GivenUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2622,6 +2632,28 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.WrittenOff) > 0 {
+		var pksize2 int
+		for _, num := range m.WrittenOff {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.WrittenOff {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
+	}
 	if len(m.Removals) > 0 {
 		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Removals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2661,22 +2693,22 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x70
 	}
 	if len(m.Joining) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Joining {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Joining {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -2827,16 +2859,6 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.GivenUp {
-		i--
-		if m.GivenUp {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -3452,6 +3474,13 @@ func (m *Shard) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.WrittenOff) > 0 {
+		l = 0
+		for _, e := range m.WrittenOff {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.Load != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
@@ -3498,9 +3527,6 @@ func (m *Removal) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
-	}
-	if m.GivenUp {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6871,6 +6897,82 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType == 0 {
+				var v ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.WrittenOff = append(m.WrittenOff, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.WrittenOff) == 0 {
+					m.WrittenOff = make([]ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.WrittenOff = append(m.WrittenOff, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOff", wireType)
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -7117,26 +7219,6 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.GivenUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

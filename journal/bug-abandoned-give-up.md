@@ -27,12 +27,16 @@ The abandoned disk led, and the former holders shelved their copies of the live 
 - The abandoned branch may have had eras of its own. The plan that was stored with the word then outranked every plan of the live history.
 
 **Fix.**
-- A removal carries the mark. A word whose replica was removed without it is disputed, and that replica's node is asked.
+- A plan lists its former members that were given up. Any word that it does not record is disputed, and the former holders are asked.
 - An empty replica forgets a disputed word if the replica that it names shows its source to be stale.
 - A recovering replica whose give-up is from beyond its view is silent, and reports the version. The catalog begins an era beyond that.
 
-The first part brought a bug of its own: a shard that had rightly gone on by a disputed word gave way later to an old backup of the former holder. So a leader reports such a word, and the catalog marks the removal.
+The first part brought a bug of its own: a shard that had rightly gone on by a disputed word gave way later to an old backup of the former holder. So a leader reports such a word, and the catalog records it.
 
-**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` and `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, with five planted bugs. `model/giveup.pml` has the five rules, and was written after the code.
+A tester then broke the fix twice on real processes, with 34 of 80 writes shelved.
+- The mark was at first on the removal, of which a plan keeps one for each node. A node that was drained twice lost it, and the word passed for rightful again.
+- An empty replica did not forget a vector that also gave a present member up, and one that was new never does. Either passed the word on. So a replica in doubt now tells a disputed word only to the former holders, until those have answered.
 
-**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Removal.given_up` is new in format 3.
+**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved` and `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, with six planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+
+**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` is new in format 3.

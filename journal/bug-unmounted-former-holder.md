@@ -7,6 +7,9 @@ That node was started with its volume not mounted. The shard went on without it,
 
 **Fix.** One rule, `mayAwait`, says whether a shard without a leader holds or has held a replica on a store. Such a store is not replaced. If it had been replaced before, it is not forgotten.
 
-**Test.** `TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten`, with a planted bug for each half.
+A tester then got the empty node in by starting it within 3.5 s of the members' stop, in 5 runs of 5: the catalog still had the dead leader's report. So each such shard's leader must have been heard since the new store first asked.
+A node that starts empty while its former shards still serve is replaced as before. That is how a re-imaged machine looks, and a later restore does not wait for it.
 
-**Cost.** A re-imaged machine also waits to join while a shard that it once held has no leader for another reason. Giving the node up ends that.
+**Test.** `TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten`, with three planted bugs.
+
+**Cost.** A re-imaged machine also waits to join while a shard that it once held has no leader for another reason. Giving the node up ends that. It joins a second or two later in any case.

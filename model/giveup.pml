@@ -1,5 +1,5 @@
 /*
- * A give-up that the catalog has lost (internal/replication/rejoin/doubt.go, replica/informant.go).
+ * A give-up that the catalog has lost (internal/replication/rejoin/doubt.go, replica/rejoin.go).
  *
  * The survivor is a disk of an abandoned history, in which the former was given up. The former took writes in the live history, which may
  * have moved it away since. The successor is empty, and passes on any vector. All three have rebooted.
@@ -12,7 +12,7 @@
 bool moved, marked, passed;   /* the catalog's plan */
 bool hasWrites;               /* the former's node */
 bool answered, emptied, leads, wentOn;   /* the survivor */
-bool told, toldPassed;        /* the successor has the word, and with it a plan that has passed it */
+bool told;                    /* the successor has the word */
 
 #ifdef NO_MARK_ON_REMOVAL
 #define writtenOff(p) (!(p) || marked || moved)
@@ -25,10 +25,12 @@ bool told, toldPassed;        /* the successor has the word, and with it a plan 
 #else
 #define trustsPlan passed
 #endif
-#ifdef NO_WITHHOLDING
-#define speaks true
-#else
+#if defined(NO_WITHHOLDING)
+#define speaks (writtenOff(passed) || answered)
+#elif defined(NO_JUDGING_FIRST)
 #define speaks passed
+#else
+#define speaks (passed && (writtenOff(passed) || answered))
 #endif
 
 init {
@@ -57,17 +59,9 @@ init {
      }
   :: d_step { wentOn -> hasWrites = true; leads = false; answered = false }
 
-  :: d_step { !emptied && !told && speaks -> told = true; toldPassed = passed }
+  :: d_step { !emptied && !told && speaks -> told = true }
 
-  /* The successor and the former meet. Either the one forgets the word, or the other takes it and is shelved. */
-  :: d_step { told && hasWrites ->
-       if
-#ifndef NO_CONTEST
-       :: !writtenOff(passed || toldPassed) -> told = false
-#else
-       :: false
-#endif
-       :: else -> assert(wentOn)
-       fi }
+  /* The successor and the former meet. The word may have come by a replica that cannot say from whom it has it, so the former takes it and is shelved. */
+  :: d_step { told && hasWrites -> assert(wentOn) }
   od
 }

@@ -21,6 +21,29 @@ func TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved(t *testing.T) {
 	})
 }
 
+// The same, but one successor has no backup, and is given up before the two that have the writes start.
+func TestAnAbandonedGiveUpGivesWayBesideOneThatStands(t *testing.T) {
+	t.Parallel()
+	afterALostGiveUp(t, func(w *lostGiveUp) {
+		successors := slices.DeleteFunc(w.othersThan(w.last), func(m *machine) bool { return w.backups[m] == nil })
+		if len(successors) < 2 {
+			return
+		}
+		delete(w.backups, successors[0])
+		for _, m := range w.machines {
+			if w.live[m] != nil || m == successors[0] {
+				m.crash(true)
+			}
+		}
+		w.restoreInAnyOrder(w.backups)
+		w.giveUpReplicas(w.id, func(m *machine) bool { return m == successors[0] })
+		w.sleep(2 * time.Second)
+		w.restoreInAnyOrder(w.live)
+		successors[0].boot()
+		w.demand("the live history")
+	})
+}
+
 // No disk of the live history is left, so the shard rightly goes on from the abandoned one. The word then holds again, also after a reboot of all.
 func TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved(t *testing.T) {
 	t.Parallel()
@@ -42,6 +65,7 @@ type lostGiveUp struct {
 	*world
 	load  *workload
 	id    api.ShardID
+	last  *machine
 	moved []*machine
 	// backups are of the members' machines: one of the abandoned history, and the others from before it. live are of the two, with the writes.
 	backups, live map[*machine]*disk
@@ -98,7 +122,7 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	w.bootAll(monday)
 	w.sleep(8 * time.Second)
 
-	l := &lostGiveUp{world: w, load: load, id: id, moved: former[:oneOf(w.schedule, 1, 2, 2)], backups: map[*machine]*disk{}}
+	l := &lostGiveUp{world: w, load: load, id: id, last: last, moved: former[:oneOf(w.schedule, 1, 2, 2)], backups: map[*machine]*disk{}}
 	l.write()
 	l.live = w.copyDisks(former)
 	for _, m := range l.moved {

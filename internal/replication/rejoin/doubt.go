@@ -98,12 +98,14 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 		return nil
 	}
 	group := s.NewestGroup(f)
+	// A plan has only the last removal from each node, so any of them may have held a replica that is disputed.
+	dispute := slices.ContainsFunc(s.Unrecorded(f.Plan), func(id api.ReplicaID) bool { return s.IsDisputed(id, f.Plan) && !contains(f.Plan.Members, id) })
 	for _, r := range f.Plan.GetRemovals() {
 		known := group.GetPlacementVersion() >= r.Version || slices.Contains(group.GetFormer(), r.Replica)
 		if contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica) {
 			known = s.IsGivenUp(r.Replica) // Its node has had no later one.
 		}
-		if (!known || s.IsDisputed(r.Replica, f.Plan)) && r.Node != f.Node && !f.Lost(r.Node) {
+		if (!known || dispute) && r.Node != f.Node && !f.Lost(r.Node) {
 			asked = append(asked, &api.Member{Replica: standIn | r.Replica, Node: r.Node})
 		}
 	}
@@ -115,18 +117,41 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 	return asked
 }
 
-// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. It has if a later plan lists the replica, or its removal,
-// without the mark. The history in which the word was given may then have been abandoned, and that replica may have served since. So it is asked like a former member.
+// IsWrittenOff reports whether a replica is given up, and the catalog has not lost that word. It has if a later plan
+// does not record it. The history in which the word was given may then have been abandoned, and that replica may have served since. So it is asked like a former member.
 // The catalog's own replicas hear the word before any plan has it, so for them only an era that does not count it shows that.
 func (s *State) IsWrittenOff(replica api.ReplicaID, plan *api.Shard) bool {
-	unmarked := func(m *api.Member) bool { return m.Replica == replica && !m.GivenUp }
 	given := s.vector.of(replica).GetNonce()
 	passed := plan.GetVersion() > given
 	if plan.GetId() == api.CatalogShard {
 		passed = slices.ContainsFunc(plan.Eras, func(e *api.Era) bool { return e.First > given }) && shard.Era(plan.Version) < s.CountGivenUp()
 	}
-	movedAway := func(r *api.Removal) bool { return r.Replica == replica && !r.GivenUp }
-	return s.IsGivenUp(replica) && (!passed || !slices.ContainsFunc(plan.GetMembers(), unmarked) && !slices.ContainsFunc(plan.GetRemovals(), movedAway))
+	return s.IsGivenUp(replica) && (!passed || recordsGiveUp(plan, replica))
+}
+
+func recordsGiveUp(plan *api.Shard, replica api.ReplicaID) bool {
+	marked := func(m *api.Member) bool { return m.Replica == replica && m.GivenUp }
+	return slices.ContainsFunc(plan.GetMembers(), marked) || slices.Contains(plan.GetWrittenOff(), replica)
+}
+
+// Unrecorded returns the replicas that are given up, though a plan does not say so.
+func (s *State) Unrecorded(plan *api.Shard) (ids []api.ReplicaID) {
+	for _, i := range s.vector {
+		if i.Number == givenUp && !IsStandIn(i.Replica) && !recordsGiveUp(plan, i.Replica) {
+			ids = append(ids, i.Replica)
+		}
+	}
+	return ids
+}
+
+// Unjudged returns the disputed give-ups that a replica in doubt keeps to itself, since a node that may hold their replicas has yet to answer.
+// Such a replica can tell that this disk is stale only if it hears the word from here. It would believe an empty replica that passed it on.
+func (s *State) Unjudged(f Facts) []api.ReplicaID {
+	disputed := slices.DeleteFunc(s.Unrecorded(f.Plan), func(id api.ReplicaID) bool { return !s.IsDisputed(id, f.Plan) })
+	if len(disputed) == 0 || !slices.ContainsFunc(s.maybeHandedTo(f), func(m *api.Member) bool { return s.recovery.answers[m.Replica] == nil && !s.IsGivenUp(m.Replica) }) {
+		return nil
+	}
+	return disputed
 }
 
 // IsDisputed reports whether a replica is given up by a word that the catalog has lost.

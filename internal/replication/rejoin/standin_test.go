@@ -47,7 +47,10 @@ func TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone(t *testing.T) {
 		"one that is removed":       {&wire.Group{Voters: []*api.Member{self}, Former: []api.ReplicaID{2}}, false, false, false},
 		"one that it never knew":    {&wire.Group{Voters: []*api.Member{self}}, true, true, true},
 	} {
-		plan := &api.Shard{Members: []*api.Member{self}, Version: 9, Removals: []*api.Removal{{Replica: 2, Node: 2, Version: 8, GivenUp: c.marked}}}
+		plan := &api.Shard{Members: []*api.Member{self}, Version: 9, Removals: []*api.Removal{{Replica: 2, Node: 2, Version: 8}}}
+		if c.marked {
+			plan.WrittenOff = []api.ReplicaID{2}
+		}
 		s := Resume(1, nil)
 		if s.Recover(Start{}); c.givenUp {
 			s.GiveUp(2, 0)
@@ -92,4 +95,17 @@ func TestADroppedVoterDoesNotWaitForALearnerThatIsDown(t *testing.T) {
 		waits = fmt.Errorf("it waits for %v", awaited)
 	}
 	xfail.Known(t, "a dropped voter that has rebooted waits for a learner", waits)
+}
+
+// The node has been drained twice, so the plan has only the removal of its second replica. The abandoned group may have followed a later version than that.
+func TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica(t *testing.T) {
+	self := &api.Member{Replica: 1, Node: 1}
+	plan := &api.Shard{Members: []*api.Member{self}, Version: 99, Removals: []*api.Removal{{Replica: 5, Node: 2, Version: 8}}}
+	s := Resume(1, nil)
+	s.Recover(Start{})
+	s.GiveUp(2, 50)
+	group := &wire.Group{Voters: []*api.Member{self}, PlacementVersion: 50}
+	if asked := s.maybeHandedTo(Facts{Node: 1, Group: group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); len(asked) != 1 || !s.IsDisputed(2, plan) {
+		t.Errorf("it asks %v, and the word is disputed: %t", asked, s.IsDisputed(2, plan))
+	}
 }

@@ -30,6 +30,10 @@ func TestWhichEmptyReplicasForgetTheirVectors(t *testing.T) {
 		"the teller was current":              {&wire.Lineage{Harmless: true}, intact, nil, false},
 		"its own disk is current":             {informant, intact, func(r *rig) { r.meta.NormalIn = r.set.Incarnation }, false},
 		"it has entries":                      {informant, intact, func(r *rig) { r.logs(2, nil) }, false},
+		"the catalog has lost a word on the judge": {informant, &wire.Lineage{Restarts: wentOnFrom(7)}, func(r *rig) {
+			r.meta.PlanAtGiveUp = &api.Shard{Id: r.shard, Version: 99, Members: []*api.Member{{Replica: 2}}}
+			r.rejoin.GiveUp(2, 50)
+		}, true},
 		"an operator has given the judge up": {informant, intact, func(r *rig) {
 			r.meta.PlanAtGiveUp = &api.Shard{Version: 99, Members: []*api.Member{{Replica: 2}}}
 			r.rejoin.GiveUp(2, 99)
@@ -42,7 +46,7 @@ func TestWhichEmptyReplicasForgetTheirVectors(t *testing.T) {
 		if c.before != nil {
 			c.before(r)
 		}
-		if forgets := rejoin.Misinformed(r.lineage(), c.judge, false); forgets != c.forgets {
+		if forgets := rejoin.Misinformed(r.lineage(), c.judge, r.rejoin.IsDisputed(2, r.plan())); forgets != c.forgets {
 			t.Errorf("if %s, it forgets: %t", name, forgets)
 		}
 	}

@@ -87,7 +87,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 		if old.Address == n.Address {
 			delete(l.roll.heard, old.Id) // It is down, and `status` need not wait to say so.
 		}
-		if err := l.mayReplace(old); err != nil {
+		if err := l.mayReplace(old, join.Run); err != nil {
 			return 0, err
 		}
 		e.node(old.Id).State = api.Node_REPLACED
@@ -104,13 +104,16 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 
 // mayReplace makes a new store wait while the old one of its name may be running, or is needed. An empty data
 // directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
-func (l *leader) mayReplace(old *api.Node) *api.Error {
+func (l *leader) mayReplace(old *api.Node, run uint64) *api.Error {
 	if l.roll.silence(old.Id) < downAfter {
 		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
 	}
 	if s := l.mayAwait(old); s != nil {
 		return api.Errorf(api.Error_UNAVAILABLE, "this data directory is empty, and shard %d may need the one that node %q had; "+
 			"check that its volume is mounted, or see `ledgerline status`", s.Id, old.Name)
+	}
+	if !l.leadersOutlive(old, run) {
+		return api.Errorf(api.Error_UNAVAILABLE, "the shards that node %q has held have yet to show that they serve without its data directory", old.Name)
 	}
 	return nil
 }
@@ -120,12 +123,29 @@ func (l *leader) mayReplace(old *api.Node) *api.Error {
 func (l *leader) mayAwait(n *api.Node) *api.Shard {
 	for _, s := range l.ahead.Shards() {
 		holds := slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == n.Id && !m.GivenUp })
-		held := slices.ContainsFunc(s.Removals, func(r *api.Removal) bool { return r.Node == n.Id }) && !abandoned(s)
-		if leader, _ := l.roll.heard.leader(s); (holds || held) && leader == 0 && !n.GivenUp {
+		if leader, _ := l.roll.heard.leader(s); (holds || hasHeld(n, s)) && leader == 0 && !n.GivenUp {
+			l.roll.contact(n.Id).missedAt = l.term.Now()
 			return s
 		}
 	}
 	return nil
+}
+
+func hasHeld(n *api.Node, s *api.Shard) bool {
+	return slices.ContainsFunc(s.Removals, func(r *api.Removal) bool { return r.Node == n.Id }) && !abandoned(s)
+}
+
+// leadersOutlive reports whether the shards that a store has held have each been heard to have a leader since a run first asked to do without it.
+// An earlier report is kept for some seconds, and may be from before a restore.
+func (l *leader) leadersOutlive(n *api.Node, run uint64) bool {
+	c := l.roll.contact(n.Id)
+	if c.missedBy != run {
+		c.missedBy, c.missedAt = run, l.term.Now()
+	}
+	return n.GivenUp || every(l.ahead.Shards(), func(s *api.Shard) bool {
+		leader, _ := l.roll.heard.leader(s)
+		return !hasHeld(n, s) || leader != 0 && l.roll.contact(leader).at > c.missedAt
+	})
 }
 
 func nodeNamed(view *topology.View, name string) *api.Node {
@@ -185,7 +205,7 @@ func (l *leader) tendNodes(e *edit) {
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Warn("node has come back with its earlier store", "name", n.Name)
 			return // The view does not show this yet, and another store of that name may have returned too.
-		case holdings(l.ahead)[n.Id] == 0 && l.mayAwait(n) == nil:
+		case holdings(l.ahead)[n.Id] == 0 && l.mayAwait(n) == nil && l.leadersOutlive(n, l.roll.firstCall):
 			e.nodes[n.Id] = nil
 		}
 	}

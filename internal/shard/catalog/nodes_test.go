@@ -106,20 +106,22 @@ func TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten(t *testing.
 		for _, m := range s.Members {
 			w.nodes[m.Node-1].stop()
 		}
-		w.run(downAfter + time.Second)
 		if replacedBefore { // Its other replicas have only now been rebuilt.
 			w.leader.(*leader).change(func(e *edit) { e.node(old.node.Id).State = api.Node_REPLACED })
-		} else {
-			w.refused(w.ask(join).Error, api.Error_UNAVAILABLE)
 		}
-		if w.run(time.Second); w.view().Node(old.node.Id) == nil {
-			t.Fatal("the store is forgotten")
+		for range 2 * downAfter / time.Second { // At first the catalog still has the dead leader's report.
+			if !replacedBefore {
+				w.refused(w.ask(join).Error, api.Error_UNAVAILABLE)
+			}
+			if w.run(time.Second); w.view().Node(old.node.Id) == nil {
+				t.Fatal("the store is forgotten")
+			}
 		}
 		for _, m := range s.Members {
 			w.nodes[m.Node-1].restart()
 		}
 		w.run(time.Second)
-		w.must(w.ask(join).Error)
+		w.join("n7")
 		w.until("the store is forgotten", func() bool { return w.view().Node(old.node.Id) == nil })
 	}
 }

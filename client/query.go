@@ -56,7 +56,7 @@ const (
 )
 
 // Lookup fills in the record that has a value of a unique index and returns its
-// version, or fails with [ErrNotFound]. It is always current, and needs no token.
+// version, or fails with [ErrNotFound]. It is always current, and needs no token, but a session's waits for its writes as any query does.
 // On any other index it reads the first record that matches. If thousands of stale entries come before that, a session's
 // lookup fails with [ErrNotCurrent]: it would take several pages, and the session's record could move past them unseen.
 func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err error) {

@@ -22,9 +22,9 @@ var goValues = json.JoinOptions(
 	jsontext.AllowInvalidUTF8(false),
 	json.MatchCaseInsensitiveNames(false), // See names.go.
 	json.WithMarshalers(json.JoinMarshalers(
-		json.MarshalFunc(func(b []byte) ([]byte, error) { return Bytes(b).MarshalJSON() }),
+		json.MarshalFunc(marshalBytes),
 		json.MarshalFunc(func(n stdjson.Number) ([]byte, error) { return []byte(n), nil }),
-		json.MarshalFunc(func(t time.Time) ([]byte, error) { return t.UTC().AppendFormat(nil, sortableTime), nil }),
+		json.MarshalFunc(marshalTime),
 	)),
 	json.WithUnmarshalers(json.JoinUnmarshalers(
 		unmarshalWith(func(v Value) ([]byte, bool) { return v.Bytes() }),
@@ -35,6 +35,20 @@ var goValues = json.JoinOptions(
 		unmarshalWith(func(v Value) (any, bool) { return v.Any(), true }),
 	)),
 )
+
+func marshalBytes(b []byte) ([]byte, error) {
+	if b == nil {
+		return []byte("null"), nil
+	}
+	return Bytes(b).MarshalJSON()
+}
+
+func marshalTime(t time.Time) ([]byte, error) {
+	if t = t.UTC(); t.Year() < 0 || t.Year() > 9999 {
+		return nil, errors.New("a time must be in the years 0 to 9999")
+	}
+	return t.AppendFormat(nil, sortableTime), nil
+}
 
 func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
 	return json.UnmarshalFunc(func(text []byte, into *T) error {
@@ -52,8 +66,8 @@ func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
 }
 
 // Marshal converts a struct or a map by the rules and tags of encoding/json,
-// except that a []byte becomes bytes, and a time.Time becomes RFC 3339 text in
-// UTC with nine decimals, which sorts in time order. A Doc is returned as it is.
+// except that a []byte other than nil becomes bytes, and a time.Time becomes RFC 3339
+// text in UTC with nine decimals, which sorts in time order. A Doc is returned as it is.
 func Marshal(from any) (Doc, error) {
 	if doc, ok := from.(Doc); ok {
 		return doc, nil
@@ -65,7 +79,7 @@ func Marshal(from any) (Doc, error) {
 	return FromJSON(text)
 }
 
-// Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any].
+// Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any], and an integer takes a whole number however it is spelled.
 //
 // A record's names differ by case, so a struct's field takes only the name in its tag. One without a name
 // in its tag takes its own name, or failing that the record's only one that differs from it in case alone.

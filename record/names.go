@@ -71,11 +71,15 @@ func pointee(t reflect.Type) reflect.Type {
 	return t
 }
 
-// appendFor appends a value as JSON whose names are spelled for a Go type, which may be nil.
+// appendFor appends a value as JSON whose names and whole numbers are spelled for a Go type, which may be nil.
 func appendFor(dst []byte, v Value, t reflect.Type) (_ []byte, err error) {
 	t = pointee(t)
 	doc, isMap := v.Map()
 	switch {
+	case t != nil && v.tag() == tagDecimal && reflect.Int <= t.Kind() && t.Kind() <= reflect.Uint64 && !unmarshalsItself(t):
+		if n, whole := v.Int(); whole {
+			v = Int(n)
+		}
 	case t == nil || !isMap && v.Kind() != KindList || unmarshalsItself(t):
 	case isMap && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map):
 		return appendFieldsFor(dst, doc, t)

@@ -337,3 +337,41 @@ func TestEmbeddedStructsTakeTheNamesThatEncodingJSONGivesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestNullAndEmptyBytesStayApart(t *testing.T) {
+	for _, text := range []string{`{"b":null}`, `{"b":{"$bytes":""}}`} {
+		doc, _ := record.FromJSON([]byte(text))
+		for _, into := range []any{new(map[string][]byte), new(map[string]any)} {
+			if err := record.Unmarshal(doc, into); err != nil {
+				t.Fatal(err)
+			}
+			if again, err := record.Marshal(into); err != nil || again.String() != text {
+				t.Errorf("%s comes back from a %T as %s, %v", text, into, again, err)
+			}
+		}
+	}
+}
+
+func TestATimeIsWrittenOnlyIfItCanBeReadBack(t *testing.T) {
+	west := time.FixedZone("", -7200)
+	for at, fits := range map[time.Time]bool{
+		time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC): true, time.Date(9999, 12, 31, 23, 0, 0, 0, time.UTC): true,
+		time.Date(-1, 1, 1, 0, 0, 0, 0, time.UTC): false, time.Date(9999, 12, 31, 23, 0, 0, 0, west): false,
+	} {
+		var back map[string]time.Time
+		doc, err := record.Marshal(map[string]time.Time{"at": at})
+		if (err == nil) != fits || fits && (record.Unmarshal(doc, &back) != nil || !back["at"].Equal(at)) {
+			t.Errorf("%v is written as %s, %v, and read as %v", at, doc, err, back)
+		}
+	}
+}
+
+func TestAnIntegerTakesAWholeNumberHoweverItIsSpelled(t *testing.T) {
+	for text, want := range map[string]uint8{"1.0": 1, "2e1": 20, "1.5": 0, "3e2": 0, "-1.0": 0, "1e30": 0} {
+		var into struct{ N *uint8 }
+		doc, _ := record.FromJSON([]byte(`{"n":` + text + `}`))
+		if err := record.Unmarshal(doc, &into); (err == nil) != (want != 0) || err == nil && *into.N != want {
+			t.Errorf("%s is read as %v, %v", text, into.N, err)
+		}
+	}
+}

@@ -81,8 +81,10 @@ func openOrders(db *client.Session, r *http.Request) (any, error) {
 // shop's servers shows them their own writes.
 func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		session := s.db.Session()
-		_ = session.Add(readToken(r)) // A damaged cookie is as good as none.
+		session, tokens := s.db.Session(), readTokens(r)
+		for _, token := range tokens {
+			_ = session.Add(token) // One from another cluster is as good as none.
+		}
 		result, err := serve(session, r)
 		switch {
 		case errors.Is(err, client.ErrDuplicate):
@@ -94,7 +96,7 @@ func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		default:
-			writeToken(w, session.Token())
+			writeToken(w, session.Token(), tokens)
 			w.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(w).Encode(result)
 		}

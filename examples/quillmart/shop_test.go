@@ -13,18 +13,22 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
-func TestShop(t *testing.T) {
+func openShop(t *testing.T) *client.Client {
 	db, err := client.Dial(t.Context(), client.Config{Addresses: localtest.Start(t, local.Config{Nodes: 1}).Addresses()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
+	t.Cleanup(func() { db.Close() })
 	for range 2 {
 		if err := createSchema(t.Context(), db); err != nil {
 			t.Fatal(err)
 		}
 	}
-	server := httptest.NewServer(shop{db}.handler())
+	return db
+}
+
+func TestShop(t *testing.T) {
+	server := httptest.NewServer(shop{openShop(t)}.handler())
 	defer server.Close()
 	visitor := server.Client()
 	visitor.Jar, _ = cookiejar.New(nil)

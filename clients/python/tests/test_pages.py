@@ -21,3 +21,10 @@ class PagesTest(unittest.TestCase):
         index = ledgerline.Client(["127.0.0.1:1"]).session(TOKEN).table("t").index("x")
         with mock.patch.object(ledgerline.Client, "_call", side_effect=[STOPPED, {"rows": [], "lag_ms": 0}]):
             self.assertRaises(ledgerline.NotCurrent, index.lookup, {"a": 1})
+
+    def test_every_page_has_the_options_that_were_given_as_generators(self) -> None:
+        index = ledgerline.Client(["127.0.0.1:1"]).table("t").index("x")
+        with mock.patch.object(ledgerline.Client, "_call", side_effect=[STOPPED, LAST]) as call:
+            list(index.rows({"a": 1}, filter=iter([("total", "gt", 10)]), tokens=iter([TOKEN])))
+        self.assertEqual(call.call_args.kwargs["filter"], [{"field": "total", "op": "gt", "value": 10}])
+        self.assertEqual(call.call_args.kwargs["tokens"], [TOKEN])

@@ -110,11 +110,12 @@ func TestShowsTheClusterAndRunsAQuery(t *testing.T) {
 		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), match) {
 			t.Errorf("the query was %s", body)
 		}
-		fmt.Fprint(w, `{"rows": [{"record": {"id": 98765432109876543210987, "note": "<img src=x>"}}], "lag_ms": 7}`)
+		fmt.Fprint(w, `{"rows": [{"record": {"id": 98765432109876543210987, "note": "<img src=x>"}}, {"record": {"id": 4.99999999999999999999, "note": 1e-324}}], "lag_ms": 7}`)
 	})
 	page := render(t, api, url.Values{"node": {"n3"}, "index": {"orders/by_merchant"}, "match": {match}})
 	expect(t, page, "8 of 9 up", "80,000", "lag 12 ms", "42% of 6B", "merchant = 1 over 8 shards", "<code>ledgerline status</code>",
 		">n3 · leads 1 of its 2 shards", "<td>98765432109876543210987</td>", "&lt;img src=x&gt;", "&lt;b&gt;n2")
+	expect(t, page, "<td>4.99999999999999999999</td>", "<td>1e-324</td>")
 }
 
 func TestListsWhatMadeABuildFail(t *testing.T) {

@@ -82,7 +82,10 @@ func TestNothingIsDeniedWhileTheCatalogIsDown(t *testing.T) {
 
 func TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite(t *testing.T) {
 	handler := New(&failing{})
-	for request, fields := range map[string]string{"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": ""} {
+	for request, fields := range map[string]string{
+		"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": "",
+		"POST t/indexes/x/pause": "", "POST t/indexes/x/resume": "", "POST t/indexes/x/spread": `"match":{"a":1},"width":2,`,
+	} {
 		method, path, _ := strings.Cut(request, " ")
 		body := fmt.Sprintf(`{%s"request_id":%q}`, fields, "order-17")
 		w := httptest.NewRecorder()

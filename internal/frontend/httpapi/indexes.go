@@ -17,7 +17,7 @@ type indexesReply struct {
 }
 
 type spreadBody struct {
-	common
+	change
 	describe.Spread
 }
 
@@ -68,15 +68,15 @@ func (s server) dropIndex(ctx context.Context, t target, b change) (done, error)
 	return s.alter(ctx, b, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: t.indexName()}})
 }
 
-func (s server) pauseBuild(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: t.indexName()}})
+func (s server) pauseBuild(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, b, &api.AlterRequest{Change: &api.AlterRequest_PauseBuild{PauseBuild: t.indexName()}})
 }
 
-func (s server) resumeBuild(ctx context.Context, t target, _ common) (done, error) {
-	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: t.indexName()}})
+func (s server) resumeBuild(ctx context.Context, t target, b change) (done, error) {
+	return s.alter(ctx, b, &api.AlterRequest{Change: &api.AlterRequest_ResumeBuild{ResumeBuild: t.indexName()}})
 }
 
 func (s server) spread(ctx context.Context, t target, b spreadBody) (done, error) {
 	declare := &api.DeclareSpread{Name: t.indexName(), Match: b.Match, Width: b.Width}
-	return s.alter(ctx, change{}, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: declare}})
+	return s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_Spread{Spread: declare}})
 }

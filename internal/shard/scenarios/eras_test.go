@@ -268,6 +268,23 @@ func TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss(t *t
 		restoreIndex()
 		login(emails, lost).gets(api.Error_INVALID)
 	})
+	t.Run("the former owner is at another shard", func(t *testing.T) {
+		s := begin(t)
+		emails := s.ready(unique("email"))
+		s.expect(s.home("ann") != s.home("bob"), "they share a shard")
+		s.signUp("ann", "a@x").succeeds()
+		s.Run(time.Second)
+		restores := []func(){s.home("ann").BackUp(), s.home("bob").BackUp(), emails.shard().BackUp()}
+		s.signUp("ann", "new@x").succeeds()
+		lost := s.signUp("bob", "a@x").token()
+		held := s.Hold(changes)
+		for _, restore := range restores {
+			restore()
+		}
+		early := login(emails, lost).waits(tick)
+		held.Release()
+		early.gets(api.Error_INVALID)
+	})
 }
 
 // The backup has a commit that its leader had logged, and that the next leader abandoned.

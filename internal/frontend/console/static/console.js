@@ -41,7 +41,7 @@ const pairs = doc => Object.entries(doc).map(([name, value]) => `${name} = ${JSO
 
 // Records' numbers have up to 38 digits, which a JavaScript number would round.
 const keepDigits = (_, value, context) =>
-  typeof value === 'number' && context && String(value) !== context.source && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value;
+  typeof value === 'number' && context && String(value) !== context.source ? JSON.rawJSON(context.source) : value;
 
 async function call(path, body) {
   const url = new URL(path, location.origin + location.pathname);

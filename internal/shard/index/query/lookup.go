@@ -24,9 +24,9 @@ import (
 // doubtPause is how often a lookup that has found no owner looks whether the doubt has ended.
 const doubtPause = 20 * time.Millisecond
 
-// A lookup is always current, so it waits only for tokens that may be of lost writes.
+// A lookup is always current, but the present does not reflect a write that a restore has lost. So it waits for its tokens as a page does.
 func (s *Server) lookUp(req *shard.Request, p plan) {
-	if s.state.FitsEras(p.positions) {
+	if s.state.Reflects(p.positions) {
 		s.lookUpNow(req, p)
 	} else {
 		s.entries.Await(req, p.positions, func() { s.lookUpNow(req, p) })

@@ -167,7 +167,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	case s.relayable(p):
 		s.relay(req, q, p)
 	case s.state.Unique():
-		return s.state.FitsEras(p.positions) && s.lookUpHit(req, p)
+		return s.state.Reflects(p.positions) && s.lookUpHit(req, p)
 	default:
 		return false
 	}

@@ -70,11 +70,7 @@ type storedEntries struct {
 }
 
 func (v *storedEntries) Await(req *shard.Request, positions []token.Position, read func()) {
-	ahead := func(at token.Position) bool {
-		source, _ := v.Source(at.Shard)
-		return at.LSN > v.Checkpoint(source)
-	}
-	if slices.ContainsFunc(positions, ahead) || !v.FitsEras(positions) {
+	if !v.Reflects(positions) {
 		req.Fail(freshness.NotCurrent(v.Index.Name, freshness.Unknown, v.term.Rand()))
 		return
 	}

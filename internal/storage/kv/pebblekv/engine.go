@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -69,6 +70,8 @@ type Engine struct {
 	stalls  atomic.Uint64
 	waited  atomic.Int64
 	damage  []error
+	// noteDamage keeps two who meet damage at once from spoiling each other's note.
+	noteDamage sync.Once
 }
 
 var _ kv.Engine = (*Engine)(nil)
@@ -121,7 +124,9 @@ func (e *Engine) must(err error) {
 	}
 	err = e.explain(err)
 	if errors.Is(err, ErrCorrupt) {
-		err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, damagedFile), []byte(err.Error())))
+		e.noteDamage.Do(func() {
+			err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, damagedFile), []byte(err.Error())))
+		})
 	}
 	if e.cfg.Fatal != nil {
 		e.cfg.Fatal(err)

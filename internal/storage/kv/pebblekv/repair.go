@@ -220,12 +220,12 @@ func (r *repair) copySpaces(to *Engine) error {
 
 func (r *repair) openDamaged(to *Engine) (*pebble.DB, error) {
 	options := pebble.Options{
-		FS: r.FS, ReadOnly: true, DisableWAL: true, Logger: logger{to},
+		FS: oneFormatFS{r.FS}, ReadOnly: true, DisableWAL: true, Logger: logger{to},
 		EventListener: &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	db, err := pebble.Open(r.Dir, options.Clone())
 	if err != nil {
-		options.FS, options.DisableConsistencyCheck = withoutMisfits{r.FS, misfits(err)}, true
+		options.FS, options.DisableConsistencyCheck = withoutMisfits{options.FS, misfits(err)}, true
 		return pebble.Open(r.Dir, &options)
 	}
 	return db, nil

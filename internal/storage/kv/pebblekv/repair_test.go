@@ -155,6 +155,27 @@ func TestDamageToATableCostsOnlyTheSpacesThatItTouches(t *testing.T) {
 	}
 }
 
+// No checksum covers a footer.
+func TestATableThatNamesAnotherFormatIsDamaged(t *testing.T) {
+	for _, format := range []byte{0, 1, 2, 3, 5, 6, 7} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			dir := written(t)
+			tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+			content, err := os.ReadFile(tables[0])
+			must(t, err)
+			content[len(content)-formatFromEnd] = format
+			must(t, os.WriteFile(tables[0], content, 0o600))
+			if spaces, damage := survivors(t, dir); !slices.Equal(spaces, spaceIDs[4:]) || len(damage) == 0 {
+				t.Errorf("%x are left; damage: %v", spaces, damage)
+			}
+			must(t, Inspect(Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}))
+			if _, err := os.Stat(filepath.Join(dir, damagedFile)); err != nil {
+				t.Errorf("an inspection leaves no note: %v", err)
+			}
+		})
+	}
+}
+
 func TestAnEngineThatCannotBeReadIsSetAsideAndNotDeleted(t *testing.T) {
 	dir := written(t)
 	harmFirst(t, dir, "MANIFEST-*", "missing")

@@ -1,0 +1,12 @@
+# After a restore, a login with a lost write's token was answered from before that write
+
+**How it showed.** The recorder's tester found it, in 5 runs of 5. An email had passed from one account to another, at another shard, and all nodes were restored to before that.
+While they came up, a lookup with the second account's token returned the first account. That was the truth by then, but the token had to be `invalid`. It is a remainder of [bug 5](bug-05-tokens-after-a-restore.md).
+
+**Cause.** A lookup went ahead if its tokens fitted the eras that the index had logged. Beyond a checkpoint every position fits the last of those. Only the holder's own shard then judged a token.
+
+**Fix.** `State.Reflects` also asks that each position is logged. Otherwise a follower leaves the lookup to its leader, which waits for the tokens as it does for a page. A leader at a standstill had that rule already, and now shares it.
+
+**Test.** `TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss`, "the former owner is at another shard".
+
+**Cost.** A login with a recent token goes to the leader and may wait for one fetch. It is `not_current` if the index lacks that write and no replica of the write's shard can be reached. A login without a token is as before.

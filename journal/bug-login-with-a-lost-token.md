@@ -7,6 +7,6 @@ While they came up, a lookup with the second account's token returned the first 
 
 **Fix.** `State.Reflects` also asks that each position is logged. Otherwise a follower leaves the lookup to its leader, which waits for the tokens as it does for a page. A leader at a standstill had that rule already, and now shares it.
 
-**Test.** `TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss`, "the former owner is at another shard".
+**Test.** `TestALoginWithALostWritesTokenIsRefusedBeforeItsIndexHasHeardOfTheLoss`, "the former owner is at another shard". The planted bug is `login-passes-an-unlogged-token`.
 
 **Cost.** A login with a recent token goes to the leader and may wait for one fetch. It is `not_current` if the index lacks that write and no replica of the write's shard can be reached. A login without a token is as before.

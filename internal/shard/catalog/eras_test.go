@@ -67,7 +67,7 @@ func TestStatusSaysWhenAGiveUpRisksNothing(t *testing.T) {
 	}
 }
 
-// The catalog may not have heard yet that 4 has taken the place of 1.
+// The catalog may not have heard yet that 4 has taken the place of 1, nor that any one is demoted.
 func TestAGiveUpDuringAMoveRisksWhatEitherGroupHolds(t *testing.T) {
 	for _, c := range []struct {
 		joining []api.ReplicaID
@@ -76,11 +76,13 @@ func TestAGiveUpDuringAMoveRisksWhatEitherGroupHolds(t *testing.T) {
 	}{
 		{nil, []api.NodeID{2, 3}, false},
 		{nil, []api.NodeID{2, 4}, false},
-		{nil, []api.NodeID{1, 4}, true},
-		{nil, []api.NodeID{1, 2}, true},
+		{nil, []api.NodeID{1, 4}, false},
+		{nil, []api.NodeID{1, 2}, false},
+		{nil, []api.NodeID{1}, true},
+		{nil, []api.NodeID{2}, true},
 		{[]api.ReplicaID{4}, []api.NodeID{2, 4}, false},
 		{[]api.ReplicaID{4}, []api.NodeID{1, 2}, false},
-		{[]api.ReplicaID{4}, []api.NodeID{1, 4}, true},
+		{[]api.ReplicaID{4}, []api.NodeID{1, 4}, false},
 		{[]api.ReplicaID{4}, []api.NodeID{2}, true},
 	} {
 		s := &api.Shard{Joining: c.joining}

@@ -16,5 +16,4 @@ for only that leaves one of two demoted.
 During a move so do two of five that stay, and after an earlier give-up one of three that stays.
 
 **What is left.** The verdict goes by the asked node's copy of the catalog, which lacks a give-up that was made while the catalog was down. So the command's list can miss a risk that two
-such commands make together, though `status` does not, since it counts every node that is down. And the catalog forgets an earlier give-up once that node is replaced or removed again.
-To be misjudged then, a shard must still be at two voters, of which the demoted one failed again between its answer and its promotion.
+such commands make together, though `status` does not, since it counts every node that is down.

@@ -93,7 +93,9 @@ func (m *moment) next() (all []*moment) {
 		for _, id := range removed {
 			if x := membership.Find(m.plan.Members, id); x != nil {
 				p := edit(0, "the catalog drops", id).plan
-				p.Removals = append(p.Removals, &api.Removal{Replica: id, GivenUp: x.GivenUp})
+				if x.GivenUp {
+					p.WrittenOff = append(p.WrittenOff, id)
+				}
 				p.Members = slices.DeleteFunc(p.Members, func(x *api.Member) bool { return x.Replica == id })
 			}
 		}
@@ -149,7 +151,7 @@ func (m *moment) key() string {
 		replicas = append(replicas, string(facts))
 	}
 	slices.Sort(replicas)
-	return fmt.Sprint(m.edits, slices.ContainsFunc(m.plan.Removals, (*api.Removal).GetGivenUp), m.plan.Replicas, m.seen.Replicas, m.plan == m.seen, m.group.Unsealed, m.group.PlacementVersion == m.seen.Version, replicas)
+	return fmt.Sprint(m.edits, len(m.plan.WrittenOff) > 0, m.plan.Replicas, m.seen.Replicas, m.plan == m.seen, m.group.Unsealed, m.group.PlacementVersion == m.seen.Version, replicas)
 }
 
 func appendFlags(to []byte, flags ...bool) []byte {
@@ -228,7 +230,7 @@ func TestOrdinaryGiveUpsAreCalledSafe(t *testing.T) {
 		return s
 	}
 	repaired := func(s *api.Shard) *api.Shard {
-		s.Removals = []*api.Removal{{Replica: 9, Node: 9, GivenUp: true}}
+		s.WrittenOff = []api.ReplicaID{9}
 		return s
 	}
 	for name, c := range map[string]struct {

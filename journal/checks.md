@@ -478,6 +478,23 @@ The simulation's tests now run once in CI, side by side, without the race detect
 `bench` in two parts and 20 s of `chaos` (seed 70417) all ran as described. The guide's rescues were not run. One rule in the design was out of date (full disks), `promises.md` left six clauses
 of the saved list unsaid, and one open refusal had no test or known issue (4,096 changes of a table's schema).
 
+**Tests of processes, a third time.** Whole packages ran with the race detector and `-parallel` 2 to 5, from `cbbe2b1c` to `4df4d4f2`, on ten shared CPUs with 21 to 76 runnable threads. None failed. **Only the four small ones reached twenty runs.**
+
+| Package | Runs |
+|---|--:|
+| `test/client`, `client`, `examples/quillmart`, `frontend/console` | 20 each |
+| `test/process` | 5 |
+| `test/hostile`, `test/cli`, `test/bench` | 3 each |
+| `test` | 2 |
+| `test/durability` | 1, and one that was stopped half way to lower the load |
+
+- Without the race detector, the three tests of processes that have expected failures ran 20 times each. One run **failed:** [`certs revoke` went by an old view](bug-revocation-by-an-old-view.md). With the fix that test and three newer ones passed 20 times each, and the package twice.
+- The other expected failures at `cbbe2b1c` ran 200 times each, but the scenarios' 10 times and the simulation's 5. None passed by chance.
+- The lag of 2.7 s is **still not traced.** The greatest lag in 18 audits was 662 ms, where refreshes come every 500. The lag is the age of the last refresh, so a stall of 2.2 s would report it.
+- The `unavailable` in a rolling restart is **still not traced.** In 12 more runs no call took 1.5 s. With each node stopped at random for a mean of 150, 400, 550 and 700 ms between turns of 30 to 60, two runs each, the slowest call took 3, 10, 10 and 19 s, and none failed.
+  But the four runs at 550 and 700 ms **failed:** in three the cluster was not healthy within a minute, with shards that had no leader, and the fourth ran out of time.
+- Someone else took out `ba63706b` and `be4e26fe`, and their tests failed. The first one's still passed without the receiver's check alone, and has a step for that now. The sender's check, which that makes redundant, has no test of its own.
+
 ### Each fix, taken out again
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.

@@ -14,6 +14,3 @@ for only that leaves one of two demoted.
 
 **The cost.** Some give-ups that lose nothing now name a risk and rebuild the indexes concerned: two of four, and one of two after an earlier give-up.
 During a move so do two of five that stay, and after an earlier give-up one of three that stays.
-
-**What is left.** The verdict goes by the asked node's copy of the catalog, which lacks a give-up that was made while the catalog was down. So the command's list can miss a risk that two
-such commands make together, though `status` does not, since it counts every node that is down.

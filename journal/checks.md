@@ -474,6 +474,9 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
+**The advice on give-ups,** at `db0c0b82`. The tester's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.
+The search of groups passes with `-edits 4`, and finds each of four weakenings of the verdict with 3. A first draft of the advice sent an operator round in circles beside a damaged node, and was not landed.
+
 **The documents against the code,** at `cbbe2b1c`. The README's and the API's examples, the demo, the guide's set-up with TLS (without systemd), keys, certificates, `export`, `import`, `extract`,
 `bench` in two parts and 20 s of `chaos` (seed 70417) all ran as described. The guide's rescues were not run. One rule in the design was out of date (full disks), `promises.md` left six clauses
 of the saved list unsaid, and one open refusal had no test or known issue (4,096 changes of a table's schema).

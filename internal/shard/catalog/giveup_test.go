@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -312,6 +313,26 @@ func TestStatusAdvisesGivingUpARunningNodeOnlyWhenNothingElseIsAwaited(t *testin
 		}
 		if got := strings.Join(advised, ", "); got != c.want {
 			t.Errorf("%s: the advice is %q", name, got)
+		}
+	}
+}
+
+// After a power cut n3 and n4 stay dark, and are given up one after the other. The catalog is down, so no view shows the first.
+func TestTheRisksOfAGiveUpCountAnEarlierOneThatIsNotRecorded(t *testing.T) {
+	catalog, table := founded(3, 3), founded(5, 3)
+	catalog.Id, table.Id, table.Members = api.CatalogShard, 2, table.Members[2:]
+	view := new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{catalog, table}})
+	for name, c := range map[string]struct {
+		reports []*wire.Report
+		risks   int
+	}{
+		"is down":                   {nil, 1},
+		"has yet to record it":      {[]*wire.Report{{Shard: api.CatalogShard, Term: 1, GivenUp: []api.ReplicaID{3}}}, 1},
+		"knows that there was none": {[]*wire.Report{{Shard: api.CatalogShard, Term: 1}}, 0},
+	} {
+		lost := WithUnrecorded(view, &wire.Lost{Nodes: []api.NodeID{4}}, map[api.NodeID]Heard{1: {Reports: c.reports}, 2: {}})
+		if risks := Risks(view, lost); len(risks) != c.risks {
+			t.Errorf("the catalog %s, and the risks are %v", name, risks)
 		}
 	}
 }

@@ -522,6 +522,8 @@ func (m *Era) CloneVT() *Era {
 	r.After = m.After
 	r.First = m.First
 	r.GivenUpBy = m.GivenUpBy
+	r.TablesAfter = m.TablesAfter
+	r.FirstTable = m.FirstTable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1404,6 +1406,12 @@ func (this *Era) EqualVT(that *Era) bool {
 		return false
 	}
 	if this.GivenUpBy != that.GivenUpBy {
+		return false
+	}
+	if this.TablesAfter != that.TablesAfter {
+		return false
+	}
+	if this.FirstTable != that.FirstTable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2799,6 +2807,16 @@ func (m *Era) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstTable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTable))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.TablesAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TablesAfter))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.GivenUpBy != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GivenUpBy))
@@ -3508,6 +3526,12 @@ func (m *Era) SizeVT() (n int) {
 	}
 	if m.GivenUpBy != 0 {
 		n += 9
+	}
+	if m.TablesAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TablesAfter))
+	}
+	if m.FirstTable != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstTable))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7111,6 +7135,44 @@ func (m *Era) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GivenUpBy = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesAfter", wireType)
+			}
+			m.TablesAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TablesAfter |= TableID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstTable", wireType)
+			}
+			m.FirstTable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstTable |= TableID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,8 +4,9 @@
 
 **The cause.** `extract` knew only the first name.
 
-**The fix.** It takes the last that was kept, if there is none of that name.
+**The fix.** It looks into all of them, latest first. A first fix took only the last, as the operator's tester saw by reading, and a store that was set aside left them all behind.
+They are now parts of the store, as is `data.new`, which has what a salvage had moved before it was cut short.
 
-**The test.** `TestACopyOfAStoreHasTheRemainsThatWereLastKept`.
+**The tests.** `TestACopyOfAStoreThatWasSetAsideHasAllItsRemains` and `TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt`.
 
 **The cost.** None.

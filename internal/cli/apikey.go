@@ -91,7 +91,8 @@ func listAPIKeysCommand() *cobra.Command {
 	}, func(ctx context.Context, r *remote, _ []string) error {
 		var keys []map[string]any
 		rows := [][]any{{"NAME", "GRANTS", "EXPIRES"}}
-		for _, key := range r.view(ctx).APIKeys() {
+		view, unconfirmed := r.listing(ctx)
+		for _, key := range view.APIKeys() {
 			var grants []string
 			for _, g := range key.Grants {
 				grants = append(grants, auth.FormatGrant(g))
@@ -103,7 +104,7 @@ func listAPIKeysCommand() *cobra.Command {
 			}
 			rows = append(rows, []any{key.Name, list(grants), expires})
 		}
-		return r.show(map[string]any{"api_keys": keys}, func() { r.grid(rows) })
+		return r.showList("api_keys", keys, unconfirmed, func() { r.grid(rows) })
 	})
 }
 

@@ -41,6 +41,8 @@ a cluster of three, add a fourth first.`,
 		if err := r.awaitEmpty(ctx, node); err != nil {
 			return err
 		}
+		status, _ := r.Status(ctx, &api.StatusRequest{})
+		fmt.Fprint(r.notes, lastCopiesOn(status, node))
 		return r.show(struct{}{}, func() { r.say("Node %s has no replicas, and can be switched off.", node) })
 	})
 }
@@ -77,4 +79,14 @@ func (r *remote) mayYetLearnOfDrain(ctx context.Context, node string) bool {
 	return slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
 		return n.Up && n.Node.GetName() == node && n.Node.State == api.Node_DRAINING && !n.Node.KnowsDrained
 	})
+}
+
+// lastCopiesOn warns of what a drain does not move.
+func lastCopiesOn(status *api.StatusReply, node string) string {
+	if !slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
+		return n.Node.GetName() == node && (n.OtherHistories.GetShelved() > 0 || len(n.OtherHistories.GetSetAside()) > 0)
+	}) {
+		return ""
+	}
+	return fmt.Sprintf("Warning: keep the disk of node %s. It has replicas that were shelved or set aside, and may have the only copy of some writes: see `ledgerline status`.\n", node)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/node/extract"
 )
 
@@ -72,6 +73,7 @@ func extractTable(ctx context.Context, table *extract.Table, dir string, notes i
 	path := filepath.Join(dir, fmt.Sprintf("%s-%d.jsonl", table.Name, table.Id))
 	var records int64
 	var shards []string
+	distinct := map[api.ShardID]bool{}
 	err := replaceFile(path, func(file io.Writer) error {
 		out := bufio.NewWriter(file)
 		for _, s := range table.Shards {
@@ -85,7 +87,10 @@ func extractTable(ctx context.Context, table *extract.Table, dir string, notes i
 			if s.Damaged {
 				name += " (damaged)"
 			}
-			shards = append(shards, name)
+			if distinct[s.ID] {
+				name += " (another copy, so a key may have two lines)"
+			}
+			shards, distinct[s.ID] = append(shards, name), true
 		}
 		return out.Flush()
 	})
@@ -93,6 +98,6 @@ func extractTable(ctx context.Context, table *extract.Table, dir string, notes i
 		return err
 	}
 	_, err = fmt.Fprintf(notes, "%s: %s records of table %s, whose key is %s, from %d of its %d shards: %s.\n",
-		path, humanize.Comma(records), table.Name, strings.Join(table.Key, ", "), len(shards), len(table.Ranges), strings.Join(shards, ", "))
+		path, humanize.Comma(records), table.Name, strings.Join(table.Key, ", "), len(distinct), len(table.Ranges), strings.Join(shards, ", "))
 	return err
 }

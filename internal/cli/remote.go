@@ -76,6 +76,24 @@ func (r *remote) view(ctx context.Context) *topology.View {
 	return new(topology.View).Apply(whole)
 }
 
+// listing is view for a command that lists what it has. An old copy must not pass for whole.
+func (r *remote) listing(ctx context.Context) (view *topology.View, unconfirmed bool) {
+	whole, stale := r.Catalog(ctx)
+	if stale != nil {
+		fmt.Fprintln(r.notes, "Warning: the catalog did not answer, so this is from a copy that may be old.")
+	}
+	return new(topology.View).Apply(whole), stale != nil
+}
+
+// showList marks a list for scripts as the HTTP API does.
+func (r *remote) showList(name string, list any, unconfirmed bool, forPeople func()) error {
+	shown := map[string]any{name: list}
+	if unconfirmed {
+		shown["unconfirmed"] = true
+	}
+	return r.show(shown, forPeople)
+}
+
 func (r *remote) tableNamed(ctx context.Context, name string) (*api.Table, error) {
 	whole, stale := r.Catalog(ctx)
 	view := new(topology.View).Apply(whole)

@@ -50,14 +50,15 @@ func tableListCommand() *cobra.Command {
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		var tables []describe.Table
 		rows := [][]any{{"TABLE", "KEY", "SHARDS", "REPLICAS", "INDEXES"}}
-		for _, table := range r.view(ctx).Tables() {
+		view, unconfirmed := r.listing(ctx)
+		for _, table := range view.Tables() {
 			t, name := describe.NewTable(table), table.Name
 			if t.Dropping {
 				name += " (dropping)"
 			}
 			tables, rows = append(tables, t), append(rows, []any{name, list(t.Key), t.Shards, t.Replicas, list(t.Indexes)})
 		}
-		return r.show(map[string]any{"tables": tables}, func() { r.grid(rows) })
+		return r.showList("tables", tables, unconfirmed, func() { r.grid(rows) })
 	})
 }
 

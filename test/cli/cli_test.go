@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -205,6 +206,26 @@ func TestDrain(t *testing.T) {
 	s.ok("drain n1", `n1 has no replicas`)
 	cluster.Kill(0)
 	s.ok("get notes id=1", `version`)
+}
+
+func TestAListFromAnOldCopyOfTheCatalogSaysSo(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{})
+	s := newShell(t, cluster)
+	s.ok("table list --json", `^\{"tables":\[\]\}\n$`)
+	cluster.Kill(1)
+	cluster.Kill(2)
+	s.addresses = cluster.Addresses()[0]
+	var lists sync.WaitGroup
+	for _, kind := range []string{"table", "index", "api-key"} {
+		cmd := s.command(kind + " list --json")
+		cmd.Args = append(cmd.Args, "--timeout", "9s") // All of it passes.
+		lists.Go(func() {
+			if out, err := cmd.CombinedOutput(); err != nil || !regexp.MustCompile(`(?s)may be old.*"unconfirmed":true`).Match(out) {
+				t.Errorf("%s list: %v\n%s", kind, err, out)
+			}
+		})
+	}
+	lists.Wait()
 }
 
 func TestDemo(t *testing.T) {

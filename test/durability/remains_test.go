@@ -68,6 +68,12 @@ func TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt(t *testing.T) {
 	})
 	l.awaitExit(a, "ledgerline extract")
 	extract()
+
+	// The remains were kept, and a later salvage has set aside none of this shard.
+	remains := filepath.Join(l.Nodes()[a].Dir, "data.damaged")
+	must(t, os.Rename(remains, remains+"-1"))
+	must(t, os.Mkdir(remains+"-2", 0o700))
+	extract()
 }
 
 // The writes are on two nodes. One of those is given up, and the other's copy is in its damaged files.

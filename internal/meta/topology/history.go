@@ -63,6 +63,11 @@ func (h History) Skipped(version uint64) bool {
 	return slices.ContainsFunc(h.Eras, func(e *api.Era) bool { return e.After < version && version < e.First })
 }
 
+// SkippedTable is Skipped for a table's id. A lost branch that had an era of its own may have used later ones too.
+func (h History) SkippedTable(id api.TableID) bool {
+	return slices.ContainsFunc(h.Eras, func(e *api.Era) bool { return e.TablesAfter < id && id < e.FirstTable })
+}
+
 // Order is how one history stands to another.
 type Order int
 

@@ -155,7 +155,12 @@ func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer,
 
 // fillFromRemains gives a replica whose state was damaged what can still be read of it.
 func fillFromRemains(engine *pebblekv.Engine, dir *datadir.Dir, meta *wire.ReplicaMeta) (found bool, err error) {
-	if found, err = engine.FillFromRemains(meta.Space); !found || err != nil {
+	for _, remains := range dir.Remains() {
+		if found, err = engine.FillFromRemains(meta.Space, remains); found || err != nil {
+			break
+		}
+	}
+	if !found || err != nil {
 		return false, err
 	}
 	whole, err := dir.LoadView()

@@ -87,7 +87,9 @@ func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 		}
 	}
 	l.last.Node += api.NodeID(jump(random))
+	era.TablesAfter = l.last.Table
 	l.last.Table += api.TableID(jump(random))
+	era.FirstTable = l.last.Table + 1
 	l.last.Build += api.BuildID(jump(random))
 	l.last.Shard += api.ShardID(jump(random))
 	l.last.Replica += api.ReplicaID(jump(random))

@@ -39,6 +39,12 @@ func TestNoIDIsGivenOutAgainAfterTheLogHasLostChanges(t *testing.T) {
 	if id := w.view().TableNamed("users").Id; id < w.orders().Id+skipped {
 		t.Errorf("the new table has id %d, which the lost changes may have used", id)
 	}
+	before, after := w.orders().Id, w.view().TableNamed("users").Id
+	for id, want := range map[api.TableID]bool{before: false, before + 1: true, after - 1: true, after: false} {
+		if w.view().History().SkippedTable(id) != want {
+			t.Errorf("between tables %d and %d, the era is wrong about %d", before, after, id)
+		}
+	}
 	if whole := w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: &api.CatalogRequest{Since: w.view().Version, Era: 99}}}); whole.GetCatalog().Delta.Since != 0 {
 		t.Error("a reader from another era is sent only the changes")
 	}

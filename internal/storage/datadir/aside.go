@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -22,7 +24,38 @@ const (
 	anyName = "\x00"
 )
 
-var storeParts = []string{logDir, logEndFile, dataDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile}
+var storeParts = []string{logDir, logEndFile, dataDir, salvagedDir, damagedDir, viewFile + copySuffix, viewFile, identityFile + copySuffix, identityFile}
+
+// keptNumbers returns the numbers of the directories that KeepDamaged has left, lowest and so oldest first.
+func keptNumbers(dir string) (numbers []int) {
+	entries, _ := os.ReadDir(dir) // A directory that cannot be read fails in other ways.
+	for _, e := range entries {
+		if number, err := strconv.Atoi(strings.TrimPrefix(e.Name(), damagedDir+"-")); err == nil && e.Name() == keptName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func keptName(number int) string { return fmt.Sprint(damagedDir, "-", number) }
+
+// partsOf names all that a store in a directory may consist of.
+func partsOf(dir string) (parts []string) {
+	for _, number := range keptNumbers(dir) {
+		parts = append(parts, keptName(number))
+	}
+	return append(parts, storeParts...)
+}
+
+// Remains returns the directories that may have files which a salvage has set aside, latest first.
+func (f *Dir) Remains() []string {
+	dirs := []string{f.DamagedDir()}
+	for _, number := range slices.Backward(keptNumbers(f.dir)) {
+		dirs = append(dirs, f.path(keptName(number)))
+	}
+	return dirs
+}
 
 // Retire moves a replaced store into a new subdirectory, which it returns, and leaves
 // room for a new one. Nothing is deleted. The directory must be opened again.
@@ -37,8 +70,8 @@ func (f *Dir) Retire() (string, error) {
 }
 
 func (f *Dir) finishRetiring() (string, error) {
-	gathered := f.path(retiringDir)
-	for _, part := range storeParts {
+	gathered, parts := f.path(retiringDir), partsOf(f.dir)
+	for _, part := range parts {
 		if !exists(f.path(part)) {
 			continue
 		}
@@ -47,7 +80,7 @@ func (f *Dir) finishRetiring() (string, error) {
 			return "", fmt.Errorf("%s holds part of a store that was being set aside, and another store is beside it; move it out of the directory, and keep it", gathered)
 		}
 	}
-	for _, part := range storeParts {
+	for _, part := range parts {
 		if err := os.Rename(f.path(part), filepath.Join(gathered, part)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
@@ -67,9 +100,7 @@ func (f *Dir) finishRetiring() (string, error) {
 
 // KeepDamaged gives the DamagedDir a name under which nothing deletes it, and returns that, or "" if there is none. It is safe for concurrent use.
 func (f *Dir) KeepDamaged() (kept string, err error) {
-	for number := 1; kept == "" || exists(kept); number++ {
-		kept = fmt.Sprint(f.DamagedDir(), "-", number)
-	}
+	kept = f.path(keptName(slices.Max(append(keptNumbers(f.dir), 0)) + 1))
 	if err := os.Rename(f.DamagedDir(), kept); errors.Is(err, fs.ErrNotExist) {
 		kept = ""
 	} else if err != nil {
@@ -103,18 +134,8 @@ func OpenCopy(store, into string) (*Dir, error) {
 			return nil, fmt.Errorf("directory %s is in use; stop its node first", store)
 		}
 	}
-	for _, part := range storeParts {
+	for _, part := range partsOf(store) {
 		if err := copyPart(filepath.Join(store, part), filepath.Join(into, part)); err != nil {
-			return nil, err
-		}
-	}
-	// The node gives the remains another name as soon as any one replica may need them kept.
-	kept := filepath.Join(store, damagedDir)
-	for number := 1; exists(fmt.Sprint(filepath.Join(store, damagedDir), "-", number)); number++ {
-		kept = fmt.Sprint(filepath.Join(store, damagedDir), "-", number)
-	}
-	if remains := filepath.Join(into, damagedDir); !exists(remains) {
-		if err := copyPart(kept, remains); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,7 @@
 //	*.copy          of each of those two, from which Open and LoadView repair the other
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
 //	log.end         how far the Raft log has got
+//	data.new/       what a salvage that is under way has taken out of data/
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
 //	replaced-*/     stores that have been set aside, which only an operator deletes (aside.go)
 //	INIT            permission to begin a cluster (permission.go)
@@ -39,6 +40,7 @@ const (
 	logDir       = "log"
 	logEndFile   = "log.end"
 	dataDir      = "data"
+	salvagedDir  = "data.new"
 	damagedDir   = "data.damaged"
 	checksumSize = 8
 

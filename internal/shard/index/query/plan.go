@@ -47,6 +47,9 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 		}
 		for _, at := range t.Positions {
 			if at.Table != s.Table.Id {
+				if catalog.History().SkippedTable(at.Table) { // It may have had this table's name.
+					return plan{}, token.NoSuchWrite(at.Shard)
+				}
 				continue
 			}
 			if _, ok := s.Source(at.Shard); !ok {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,17 +10,49 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// Each position becomes a waiter, and only open requests are counted against a bound.
-func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testing.T) {
+func defined() *state.Machine {
 	m := state.Open(1, memkv.New().Space(1), nil, nil)
 	m.Apply(wire.Encode(&wire.IndexCommand{Define: &api.Table{
 		Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}},
 		Indexes: []*api.Index{{Definition: &api.IndexDefinition{Partition: []string{"v"}}, Ranges: []*api.Range{{Shard: 1}}}},
 	}}))
+	return m
+}
+
+// judge has a query name a write to a table, after a restore that has passed over the ids from 6 to 69,999.
+func judge(table api.TableID) *api.Error {
+	catalog := &api.Shard{Id: api.CatalogShard, Eras: []*api.Era{{Id: 1, TablesAfter: 5, FirstTable: 70_000}}}
+	view := new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{catalog}})
+	q := &api.QueryRequest{Match: record.Doc{}.With("v", record.Int(1)), Tokens: []string{token.Encode(0, table, 9, 0, 1)}}
+	_, err := newPlan(defined().State, view, q)
+	return err
+}
+
+func TestTheTokenOfATableThatARestoreHasLostIsRefused(t *testing.T) {
+	for table, lost := range map[api.TableID]bool{5: false, 6: true, 70_000: false} {
+		if err := judge(table); (err.GetCode() == api.Error_INVALID) != lost {
+			t.Errorf("table %d: got %v", table, err)
+		}
+	}
+}
+
+// The lost branch had a power cut, and its ids jumped further than the restore's.
+func TestTheTokenOfATableThatWasMadeAfterALostPowerCutIsRefused(t *testing.T) {
+	var broken error
+	if judge(100_000) == nil {
+		broken = errors.New("the token is ignored")
+	}
+	xfail.Known(t, "the token of a lost table can be ignored", broken)
+}
+
+// Each position becomes a waiter, and only open requests are counted against a bound.
+func TestAQueryWaitsForEachSourceOnceHoweverManyPositionsItsTokensHave(t *testing.T) {
+	m := defined()
 	many := token.Token{}
 	for lsn := range api.LSN(30_000) {
 		many.Positions = append(many.Positions, token.Position{Shard: 2, LSN: 30_000 - lsn})

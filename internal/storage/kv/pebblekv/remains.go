@@ -33,16 +33,17 @@ func Inspect(cfg Config) error {
 	return writeFile(cfg.FS, r.path(damagedFile), []byte(readErr.Error()))
 }
 
-// FillFromRemains gives a space that a salvage has left out the keys that can still be read in the files that were set aside.
-// Each has its latest value: where any table is unreadable, the older values under it are left out too.
-func (e *Engine) FillFromRemains(id uint64) (found bool, err error) {
-	names, err := e.cfg.FS.List(e.cfg.DamagedDir)
+// FillFromRemains gives a space that a salvage has left out the keys that can still be read in the files that were set aside in a directory,
+// which is or once was the DamagedDir. Each has its latest value: where any table is unreadable, the older values under it are left out too.
+func (e *Engine) FillFromRemains(id uint64, dir string) (found bool, err error) {
+	names, err := e.cfg.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	// The latest comes first. An earlier one may have parts of the space from when it was sound, and has lost the others.
 	for number := len(names); number > 0 && !found; number-- {
 		r := &repair{Config: e.cfg}
+		r.DamagedDir = dir
 		r.Dir = r.asideDir(number)
 		db, openErr := r.openDamaged(e)
 		if openErr != nil {

@@ -279,7 +279,7 @@ func TestTheRemainsOfASpaceLackOnlyTheKeysOfItsBadBlock(t *testing.T) {
 	must(t, Inspect(cfg))
 	e, err := Open(cfg)
 	must(t, err)
-	found, err := e.FillFromRemains(spaceIDs[1])
+	found, err := e.FillFromRemains(spaceIDs[1], dir+".damaged")
 	must(t, err)
 	keys := 0
 	e.Space(spaceIDs[1]).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })

@@ -474,6 +474,9 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
+**The testers' finds in tokens, footers and clients.** Their five scripts passed on the fixes, once each. All of the simulation with 500 schedules ran twice: the first run failed for a plant that no longer fitted, and the second passed.
+So did 150 random restores from seed 8100000.
+
 **The documents against the code,** at `cbbe2b1c`. The README's and the API's examples, the demo, the guide's set-up with TLS (without systemd), keys, certificates, `export`, `import`, `extract`,
 `bench` in two parts and 20 s of `chaos` (seed 70417) all ran as described. The guide's rescues were not run. One rule in the design was out of date (full disks), `promises.md` left six clauses
 of the saved list unsaid, and one open refusal had no test or known issue (4,096 changes of a table's schema).

@@ -8,6 +8,7 @@ The two emptied themselves, and then the third withdrew. The catalog went on fro
 **Fix.** An index's replica now waits too. One of the catalog has its node poll the others, which is a canvass that binds nobody (`agent/canvass.go`). `status` names the nodes that the poll lacks, and not the replicas that wait for each other meanwhile, in any shard.
 Staging showed two siblings, for tables too. The third's disk may be current, since a node can be given up without a reboot: the wait now holds whoever the other is.
 And the view may already have dropped the third: a stale replica now takes the give-up from the plan's list of former members that were given up.
+That holds only while its node is given up too. At first it always did, and the fuzzer showed the loss of a later backup of a node that had returned (seeds 804845 and 804866 at `6a734f80`).
 The models are unchanged. They already let any message be lost, which is all that the wait does, and let a give-up arrive at any time.
 
 **Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, and `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`.

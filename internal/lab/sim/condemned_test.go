@@ -58,7 +58,8 @@ func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testi
 		w.serves("after the restore")
 
 		for _, m := range earlier {
-			if emptied := m.process.host.Stats().Rebuilds; emptied > 0 {
+			// Once the catalog has heard from the third, the other shards may go on from replicas that it has dropped.
+			if emptied := m.process.host.Stats().Rebuilds; emptied > 0 && !replaced {
 				w.fail("%s has emptied %d replicas", m, emptied)
 			}
 		}
@@ -100,4 +101,32 @@ func TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor(t *testing.T) {
 	w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{dark.disk.node}})
 	w.giveUp(dark)
 	w.serves("after the give-up")
+}
+
+// The third was given up and replaced, and its node has returned since. Its backup from before that is the latest of all, and is awaited.
+func TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile(t *testing.T) {
+	t.Parallel()
+	w, load := worldWithTables(t, 1, 3)
+	third := w.machines[2]
+	spare, _ := w.joinMachines(1)
+	w.drainAll(spare, 8*time.Second)
+	backups := w.copyDisks(w.othersThan(third))
+	for _, m := range w.machines {
+		m.reboot()
+	}
+	load.startClients()
+	w.rest()
+	load.stopped = true
+	w.await("the clients to finish", func() bool { return load.running == 0 })
+	backups[third] = third.copyDisk()
+	third.crash(true)
+	w.giveUp(third)
+	w.await("the replacements", func() bool { return len(w.view.Shard(api.CatalogShard).WrittenOff) > 0 })
+	w.sleep(2 * time.Second)
+	third.boot()
+	w.rest()
+	backups[spare[0]].view = w.view.Whole()
+	w.putBack(backups)
+	w.bootAll(backups)
+	w.serves("after the restore")
 }

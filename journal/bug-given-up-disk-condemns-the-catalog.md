@@ -9,9 +9,11 @@ The two emptied themselves, and then the third withdrew. The catalog went on fro
 Staging showed two siblings, for tables too. The third's disk may be current, since a node can be given up without a reboot: the wait now holds whoever the other is.
 And the view may already have dropped the third: a stale replica now takes the give-up from the plan's list of former members that were given up.
 That holds only while its node is given up too. At first it always did, and the fuzzer showed the loss of a later backup of a node that had returned (seeds 804845 and 804866 at `6a734f80`).
+The wait brought a bug too (seed 805746 at `d829e9cc`). An empty replica passed the waiting one's new incarnation on, the next restart named that, and the stale disk then passed for a live one.
+So a replica that a current disk has found stale is silent, and keeps to that word until its view decides. It does not store the word, which a backup would carry into another history.
 The models are unchanged. They already let any message be lost, which is all that the wait does, and let a give-up arrive at any time.
 
-**Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, and `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`.
+**Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`, `TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile` and `TestAStaleReplicaStaysSoWhileItWaitsForItsView`.
 
 **Cost.** One field in format 3. After a restore from uneven backups, a stale replica of the catalog gives way up to 2 s later, and only once every listed node is heard or given up. The canvass that follows needs the same, unless the other disk is current and the third voter demoted: there the wait is new.
 No stale replica is rebuilt while the catalog is down.

@@ -65,3 +65,23 @@ func TestAPlanFromBeyondTheViewIsDoubtedAndReported(t *testing.T) {
 		t.Errorf("it goes by that plan, or reports only %v", r.reportWaiting())
 	}
 }
+
+// An empty replica has passed this one's new incarnation on, and the shard has logged a restart that names it.
+func TestAStaleReplicaStaysSoWhileItWaitsForItsView(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.NormalIn = 0
+	r.recoverAgain()
+	naming := func(id, nonce uint64) *wire.Lineage {
+		return &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: id, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: nonce}}}}}
+	}
+	if r.sharesHistory(2, 2, naming(8, r.meta.Nonces[0]+1)) {
+		t.Fatal("it heeds a shard that has gone on from another copy of its disk")
+	}
+	r.unsynced, r.node.sent = 0, nil
+	r.tickRejoin(0)
+	r.tellVector(3, 3)
+	if heeds := r.sharesHistory(2, 2, naming(9, r.meta.Nonces[0])); heeds || len(r.node.sent) > 0 {
+		t.Errorf("it passes for a part of the live history: %t, and has sent %v", heeds, r.node.sent)
+	}
+}

@@ -165,6 +165,14 @@ func TestAChangeNamesTheCatalogAsItIsNow(t *testing.T) {
 	})
 }
 
+func TestAChangeWaitsItsWholeTimeForTheCatalog(t *testing.T) {
+	f := newFake(t)
+	c := f.dial(patient)
+	f.with(func() { f.catalogDown = true })
+	defer time.AfterFunc(2*time.Second, func() { f.with(func() { f.catalogDown = false }) }).Stop()
+	wantError(t, c.Table("t").Drop(t.Context()), nil)
+}
+
 func TestChangeIsUnknownOnlyIfANodeMayHaveIt(t *testing.T) {
 	f := newFake(t)
 	f.alterErrors = slices.Repeat([]*api.Error{api.AlterUnknown(&api.Error{})}, 10_000)

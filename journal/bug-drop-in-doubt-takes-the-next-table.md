@@ -14,6 +14,13 @@ That is true of both callers, since the two calls were open at once. It holds fo
 | The client uses the id in doubt again | A later drop that is meant would get the old answer, and the command has no memory. |
 | Name the table's id | That covers drops of tables, but not of indexes, nor creations. |
 
+**The fix's own bugs.** A tester who attacked it found three.
+- Changes were compared by a fingerprint of 64 bits, which can be inverted. A table's admin made an index whose change stood for its own revocation, which then succeeded and did nothing. They are now compared by SHA-256 (`TestNoChangeStandsForAnotherThatHasItsFingerprint`).
+- After 4,096 changes that moved no version, new ones were refused as too late. Every 1,024th now moves it (`TestChangesThatMoveNoVersionHaveNoNewOneRefused`).
+- The Go client waited only 1.5 s for the catalog (`TestAChangeWaitsItsWholeTimeForTheCatalog`).
+
+A revocation is never refused so, since no flood may stop one. So after 4,096 further revocations a late one can still take a new key of the same name.
+
 **Tests.** `TestAChangeThatWasAskedForAgainDoesNothingWhenItArrives`, `TestALateDropIsRefusedOnceTheOneThatOvertookItIsForgotten`, `TestAChangeNamesTheCatalogAsItIsNow`, and Python's `test_a_drop_that_was_made_again_spares_the_next_table`.
 
 **Cost.** A change takes one more round trip, in which Python lists the tables. While the catalog is down it is now `unavailable`, and was `outcome_unknown`. The request and the kept outcome have new fields, in format 3.

@@ -4,7 +4,7 @@
 
 **Cause.** The nodes keep their lists in their data directories. Only the CA's directory still had the revocation, and the guide spoke of API keys alone.
 
-**Fix.** A `status --check` that passes gives the nodes the list in its `--certs` directory, if it runs under an administrator's certificate. That is the restore's last step.
+**Fix.** A `status --check` that passes gives the nodes the list in its `--certs` directory, if that has an administrator's certificate. That is the restore's last step.
 Until then no node can know, unless the list has been copied into its directory of certificates. The README's known issues say so.
 
 **Test.** `TestAPassingCheckRevokesWhatARestoreOfEveryNodeHasRevived`.

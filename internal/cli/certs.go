@@ -174,6 +174,8 @@ func (r *remote) repeatRevocations(ctx context.Context) error {
 	if r.adminDir == "" {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // A drained node that is silent takes some seconds.
+	defer cancel()
 	lists, err := os.ReadFile(filepath.Join(r.adminDir, certs.ListFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -34,7 +34,7 @@ type remote struct {
 	notes io.Writer
 	// secure says that the cluster has TLS, and so asks for credentials.
 	secure bool
-	// adminDir is the directory of certificates, if the command shows one of them and no API key.
+	// adminDir is the directory of certificates, if it has an administrator's.
 	adminDir string
 }
 
@@ -62,7 +62,7 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 		}
 		defer c.Close()
 		r := &remote{Client: c, printer: printer{cmd.OutOrStdout(), *asJSON}, in: cmd.InOrStdin(), notes: cmd.ErrOrStderr(), secure: config.TLS != nil}
-		if r.secure && len(config.TLS.Certificates) > 0 && config.APIKey == "" {
+		if r.secure && len(config.TLS.Certificates) > 0 {
 			r.adminDir, _ = flags.GetString("certs")
 		}
 		return run(cmd.Context(), r, args)

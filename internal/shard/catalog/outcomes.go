@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -96,9 +98,18 @@ func (l *leader) earlier(req *api.AlterRequest) *wire.AlterOutcome {
 	return cmp.Or(l.machine.outcomes[req.GetRequestId()], l.unapplied[req.GetRequestId()])
 }
 
-// changeOf is the same for every request for one change.
-func changeOf(req *api.AlterRequest) uint64 {
-	return schema.AlterFingerprint(&api.AlterRequest{Change: req.Change})
+// changeOf is the same for every request for one change. Nobody must be able to make two alike, or one caller's change would stand for another's.
+func changeOf(req *api.AlterRequest) []byte {
+	sum := sha256.Sum256(wire.Encode(&api.AlterRequest{Change: req.Change}))
+	return sum[:]
+}
+
+// record logs an outcome. Now and then it also begins a new version, so that none is forgotten while the version that it was decided on is current.
+func (l *leader) record(e *edit, o *wire.AlterOutcome) {
+	e.outcomes = append(e.outcomes, o)
+	if l.recorded++; l.recorded%(maxOutcomes/4) == 1 && e.empty() {
+		e.node(l.ahead.Nodes()[0].Id)
+	}
 }
 
 // forgottenOn returns the latest version on which a scope's forgotten changes were decided.
@@ -117,7 +128,7 @@ func (l *leader) overtake(req *api.AlterRequest, subject *wire.AlterOutcome) boo
 	for _, outcomes := range []map[uint64]*wire.AlterOutcome{l.machine.outcomes, l.unapplied} {
 		for _, o := range outcomes {
 			// Other refusals may have passed without a new version.
-			settles := o.Change == subject.Change && o.DecidedOn >= seen && (o.Code == 0 || o.Code == uint32(api.Error_NOT_FOUND))
+			settles := o.DecidedOn >= seen && bytes.Equal(o.Change, subject.Change) && (o.Code == 0 || o.Code == uint32(api.Error_NOT_FOUND))
 			if settles && (latest == nil || cmp.Or(cmp.Compare(o.DecidedOn, latest.DecidedOn), cmp.Compare(o.RequestId, latest.RequestId)) > 0) {
 				latest = o
 			}
@@ -127,7 +138,7 @@ func (l *leader) overtake(req *api.AlterRequest, subject *wire.AlterOutcome) boo
 	case latest != nil:
 		subject.Code, subject.Message, subject.DecidedOn = latest.Code, latest.Message, latest.DecidedOn
 		subject.Table, subject.Build, subject.Version = latest.Table, latest.Build, latest.Version
-	case !subject.Revocation && seen <= l.machine.forgottenOn(subject.Scope) && seen < l.ahead.Version:
+	case !subject.Revocation && seen <= l.machine.forgottenOn(subject.Scope):
 		subject.Code, subject.Message = uint32(api.Error_INVALID), "the catalog has had too many changes since this one was asked for; ask again"
 	default:
 		return false

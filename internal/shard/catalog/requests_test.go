@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestADifferentChangeUnderAUsedIDIsRefused(t *testing.T) {
@@ -225,4 +227,32 @@ func TestALateDropIsRefusedOnceTheOneThatOvertookItIsForgotten(t *testing.T) {
 		t.Fatalf("the late drop got %v", err)
 	}
 	w.do(drawnAt(w.wall(), w.asked(w.dropTable("orders"))))
+}
+
+func TestChangesThatMoveNoVersionHaveNoNewOneRefused(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.do(drawnAt(w.wall(), w.createTable("orders", 12)))
+	for range maxOutcomes {
+		w.send(drawnAt(w.wall(), w.dropTable("scratch")))
+	}
+	w.run(time.Second)
+	index, drop := drawnAt(w.wall(), w.asked(w.createIndex(false))), drawnAt(w.wall(), w.asked(w.dropIndex()))
+	w.do(index)
+	w.do(drop)
+}
+
+// A fingerprint can be inverted, so a table's admin can give a change of its own any that it likes.
+func TestNoChangeStandsForAnotherThatHasItsFingerprint(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.do(w.createTable("mine", 1))
+	definition := &api.IndexDefinition{Partition: []string{"a"}, Shards: 1, Where: record.Doc{}.With("f2357", record.Text("V{n!$+z~"))}
+	forged := &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: &api.IndexName{Table: "mine", Index: "d"}, Definition: definition}}}
+	drop := w.asked(w.dropTable("orders"))
+	if schema.AlterFingerprint(forged) != schema.AlterFingerprint(&api.AlterRequest{Change: drop.GetAlter().Change}) {
+		t.Fatal("the fingerprints differ: compute the filter's value again")
+	}
+	w.do(w.request(forged))
+	if w.do(drop); w.orders() != nil {
+		t.Error("the drop has succeeded, and the table is there")
+	}
 }

@@ -37,6 +37,11 @@ A tester then broke the fix twice on real processes, with 34 of 80 writes shelve
 - The mark was at first on the removal, of which a plan keeps one for each node. A node that was drained twice lost it, and the word passed for rightful again.
 - An empty replica did not forget a vector that also gave a present member up, and one that was new never does. Either passed the word on. So a replica in doubt now tells a disputed word only to the former holders, until those have answered.
 
-**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved` and `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, with six planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+A second tester broke that in two more ways, with the same loss.
+- One of five replicas was not in doubt, and so told everyone. A disputed word now puts a replica in doubt by itself.
+- The two that had been given up had only crashed, and served on after the restore. Only one machine of the shard had rebooted, so no restart showed the abandoned disk to be stale, and the two took its word.
+  A current replica now says under which plan it has last had a leader. If that has passed the word without recording it, the word is **overruled**: it is refused, and the disk that brings it is shelved. This rule has no model.
 
-**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` is new in format 3.
+**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with eight planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+
+**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.

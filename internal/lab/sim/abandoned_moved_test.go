@@ -90,14 +90,10 @@ func afterALostGiveUp(t *testing.T, goOn func(*lostGiveUp)) {
 // loseGiveUp returns nil if the seed's placement does not let that be staged.
 func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	w, load := worldWithTables(t, seed, 8)
-	catalog := w.holders(api.CatalogShard)
-	at := slices.IndexFunc(w.view.Shards(), func(s *api.Shard) bool {
-		return s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(catalog, m) })
-	})
-	if at < 0 {
+	id := w.baseShardApartFromTheCatalog()
+	if id == 0 {
 		return nil
 	}
-	id := w.view.Shards()[at].Id
 	holders := w.holders(id)
 	last, former := holders[0], holders[1:]
 	monday, mondayAgain, view := w.copyDisks(w.machines), w.copyDisks(w.machines), last.disk.view
@@ -187,4 +183,53 @@ func (w *world) copyOn(m *machine, id api.ShardID) storedCopy {
 		}
 	}
 	return storedCopy{}
+}
+
+// The two that were given up had only crashed. They start again as they were, beside backups of all others, so only one of the shard's machines has rebooted.
+func TestAnAbandonedGiveUpGivesWayToAMajorityThatServes(t *testing.T) {
+	t.Parallel()
+	for seed, staged := uint64(0), 0; staged < 3; seed++ {
+		w, load := worldWithTables(t, seed, 8)
+		id := w.baseShardApartFromTheCatalog()
+		if id == 0 {
+			continue
+		}
+		holders := w.holders(id)
+		last, former := holders[0], holders[1:]
+		for _, m := range former {
+			m.crash(false)
+		}
+		monday, view := w.copyDisks(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(former, m) })), last.disk.view
+		w.forgetTruths(func(s *api.Shard) bool { return s.Id == id })
+		w.truths[id].forked = true
+		w.giveUpReplicas(id, func(m *machine) bool { return m != last })
+		w.sleep(300 * time.Millisecond)
+		tuesday := last.copyDisk()
+		tuesday.view = view
+		if slices.ContainsFunc(w.copiesOn(last.image()), func(c storedCopy) bool { return c.BornVersion > view.Version }) {
+			continue
+		}
+		staged++
+		w.putBack(monday)
+		w.bootAll(monday)
+		for _, m := range former {
+			m.boot()
+		}
+		w.sleep(8 * time.Second)
+		l := &lostGiveUp{world: w, load: load, id: id}
+		l.write()
+		l.restoreInAnyOrder(map[*machine]*disk{last: tuesday})
+		l.demand("the live history")
+	}
+}
+
+// baseShardApartFromTheCatalog returns 0 if there is none.
+func (w *world) baseShardApartFromTheCatalog() api.ShardID {
+	catalog := w.holders(api.CatalogShard)
+	for _, s := range w.view.Shards() {
+		if s.Kind == api.Shard_BASE && !slices.ContainsFunc(w.holders(s.Id), func(m *machine) bool { return slices.Contains(catalog, m) }) {
+			return s.Id
+		}
+	}
+	return 0
 }

@@ -12,14 +12,15 @@ import (
 // on altogether. No voter that it knows of need remember that, be it one of one. But the catalog made every member, so
 // a replica that is in such doubt goes on only by the latest catalog, and only once every member there has answered.
 
-// inDoubt reports whether most voters of the newest group known may be old copies, or are no longer there to say. So is one that knows of no group.
+// inDoubt reports whether most voters of the newest group known may be old copies, or are no longer there to say. So is one that knows of no group,
+// or that has a disputed give-up, since its own history may have been abandoned.
 func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
 	}
 	group, dropped := s.NewestGroup(f), s.unlistedVoters(f)
 	doubtful := func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
-	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0
+	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0 || f.Plan.GetId() != api.CatalogShard && len(s.disputed(f.Plan)) > 0
 }
 
 // LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.
@@ -99,7 +100,7 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 	}
 	group := s.NewestGroup(f)
 	// A plan has only the last removal from each node, so any of them may have held a replica that is disputed.
-	dispute := slices.ContainsFunc(s.Unrecorded(f.Plan), func(id api.ReplicaID) bool { return s.IsDisputed(id, f.Plan) && !contains(f.Plan.Members, id) })
+	dispute := slices.ContainsFunc(s.disputed(f.Plan), func(id api.ReplicaID) bool { return !contains(f.Plan.Members, id) })
 	for _, r := range f.Plan.GetRemovals() {
 		known := group.GetPlacementVersion() >= r.Version || slices.Contains(group.GetFormer(), r.Replica)
 		if contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica) {
@@ -147,11 +148,15 @@ func (s *State) Unrecorded(plan *api.Shard) (ids []api.ReplicaID) {
 // Unjudged returns the disputed give-ups that a replica in doubt keeps to itself, since a node that may hold their replicas has yet to answer.
 // Such a replica can tell that this disk is stale only if it hears the word from here. It would believe an empty replica that passed it on.
 func (s *State) Unjudged(f Facts) []api.ReplicaID {
-	disputed := slices.DeleteFunc(s.Unrecorded(f.Plan), func(id api.ReplicaID) bool { return !s.IsDisputed(id, f.Plan) })
+	disputed := s.disputed(f.Plan)
 	if len(disputed) == 0 || !slices.ContainsFunc(s.maybeHandedTo(f), func(m *api.Member) bool { return s.recovery.answers[m.Replica] == nil && !s.IsGivenUp(m.Replica) }) {
 		return nil
 	}
 	return disputed
+}
+
+func (s *State) disputed(plan *api.Shard) []api.ReplicaID {
+	return slices.DeleteFunc(s.Unrecorded(plan), func(id api.ReplicaID) bool { return !s.IsDisputed(id, plan) })
 }
 
 // IsDisputed reports whether a replica is given up by a word that the catalog has lost.

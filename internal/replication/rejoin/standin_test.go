@@ -109,3 +109,18 @@ func TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica(t *testing.T) {
 		t.Errorf("it asks %v, and the word is disputed: %t", asked, s.IsDisputed(2, plan))
 	}
 }
+
+// One old disk and one that is given up are no majority of five.
+func TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn(t *testing.T) {
+	var five []*api.Member
+	for id := range api.ReplicaID(5) {
+		five = append(five, &api.Member{Replica: id + 1, Node: api.NodeID(id + 1)})
+	}
+	s := Resume(1, nil)
+	s.Recover(Start{})
+	s.GiveUp(2, 50)
+	f := Facts{Node: 1, Group: &wire.Group{Voters: five, Index: 1}, Plan: &api.Shard{Id: 2, Members: five, Version: 99}, Lost: func(api.NodeID) bool { return false }}
+	if len(s.Unjudged(f)) == 0 {
+		t.Error("it tells everyone")
+	}
+}

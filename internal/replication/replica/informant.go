@@ -36,13 +36,16 @@ func (r *replica) noteInformant(from api.ReplicaID, theirs *wire.Lineage, news [
 	}
 }
 
-// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk.
+// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk, or a give-up that is overruled.
 func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, theirs *wire.Lineage, vector []*wire.Incarnation) bool {
-	switch mine := r.lineage(); {
+	switch mine, plan := r.lineage(), r.set.View().Shard(r.shard); {
 	case rejoin.Misinformed(mine, theirs, r.rejoin.IsDisputed(other, r.plan())):
 		theirs = theirs.CloneVT()
 		r.after(0, func() { r.forgetVector(slices.Concat(theirs.Restarts, theirs.Told)) })
-	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)):
+	case rejoin.Overruled(mine, theirs, r.rejoin.Vector(), vector, plan) && !r.rejoin.IsWrittenOff(other, plan):
+		restarts := theirs.CloneVT().Restarts
+		r.after(0, func() { r.startAfresh(restarts) })
+	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)), rejoin.Overruled(theirs, mine, vector, r.rejoin.Vector(), plan):
 		r.tellVectorSoon(node, other)
 	default:
 		return false

@@ -240,12 +240,15 @@ func TestADrainedNodeThatWasSuspendedAcceptsNoKeyWhenItWakes(t *testing.T) {
 
 // The former leader was frozen, and is the only one that the drained node reaches.
 func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
-	for _, missedTheDrain := range []bool{false, true} {
+	for _, c := range []struct {
+		missedTheDrain bool
+		unlisted       int
+	}{{false, 0}, {false, 1}, {true, 0}, {true, 1}} {
 		w, drained := worldWithADrainedNode(t)
 		drained.restart()
 		w.until("the catalog to note it", func() bool { return w.view().OutOfUse(4) })
 		deposed := w.leader
-		if missedTheDrain {
+		if c.missedTheDrain {
 			w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_UndrainNode{UndrainNode: "n4"}}))
 			w.failOver()
 			w.do(w.drain("n4"))
@@ -257,7 +260,7 @@ func TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey(t *testing.T) {
 		for _, n := range w.nodes {
 			n.stop()
 		}
-		w.leader, drained.unlisted = deposed, 1
+		w.leader, drained.unlisted = deposed, c.unlisted
 		drained.restart()
 		for range 100 {
 			if w.run(shard.TickInterval); drained.acceptsAKey() {

@@ -354,3 +354,20 @@ func TestAGapCastsNoDoubtOnTheEntryThatANewTermFollows(t *testing.T) {
 		t.Errorf("the idle log keeps %d entries of 2", kept)
 	}
 }
+
+// A deposed leader's entry was replaced in the frame that is lost, and the next frame goes on from its replacement.
+func TestAGapDoesNotBringBackAnEntryThatWasReplacedInIt(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	l := fill(t, mustOpen(t, cfg), 3)
+	for _, index := range []uint64{3, 4} {
+		l.Append([]*raftpb.Entry{{Index: &index, Term: new(uint64(2))}})
+		l.writer.Submit(nil)
+		mustSync(t, l.store)
+	}
+	summarize(t, l)
+	flipByte(t, l.store, l.slot(3).at)
+	l = reopenLog(t, cfg)
+	if l.Align(2, 1); l.LastIndex() != 2 {
+		t.Errorf("the log shows %d entries, though the third is lost", l.LastIndex())
+	}
+}

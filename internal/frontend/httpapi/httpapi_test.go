@@ -82,7 +82,10 @@ func TestNothingIsDeniedWhileTheCatalogIsDown(t *testing.T) {
 
 func TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite(t *testing.T) {
 	handler := New(&failing{})
-	for request, fields := range map[string]string{"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": ""} {
+	for request, fields := range map[string]string{
+		"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": "",
+		"POST t/indexes/x/pause": "", "POST t/indexes/x/resume": "", "POST t/indexes/x/spread": `"match":{"a":1},"width":2,`,
+	} {
 		method, path, _ := strings.Cut(request, " ")
 		body := fmt.Sprintf(`{%s"request_id":%q}`, fields, "order-17")
 		w := httptest.NewRecorder()
@@ -164,6 +167,16 @@ func TestOverloadDeniesNoEarlierTryOfAChange(t *testing.T) {
 		w := httptest.NewRecorder()
 		if handler.ServeHTTP(w, httptest.NewRequest(http.MethodDelete, "/v1/tables/t", strings.NewReader(body))); w.Code != want {
 			t.Errorf("%s: got %d %s", body, w.Code, w.Body)
+		}
+	}
+}
+
+func TestAListFromAnOldCopyDoesNotPassForWhole(t *testing.T) {
+	for path, want := range map[string]string{"/v1/tables": `}],"unconfirmed":true}`, "/v1/tables/known/indexes": `"unavailable"`} {
+		w := httptest.NewRecorder()
+		New(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		if !strings.Contains(w.Body.String(), want) {
+			t.Errorf("%s: got %s", path, w.Body)
 		}
 	}
 }

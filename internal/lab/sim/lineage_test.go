@@ -176,9 +176,12 @@ func relayAbandonedVector(t *testing.T, setBack time.Duration) error {
 	old.crash(true)
 	abandoned.crash(true)
 	old.disk, old.replaying, abandoned.disk, abandoned.replaying = monday[old], true, tuesday[abandoned], true
-	w.cut("the two old disks meet alone", time.Second, func(from, to *machine) bool { return from == live || to == live })
+	live.parted = api.CatalogShard // The two old disks meet alone, though its node answers their poll.
 	old.boot()
 	abandoned.boot()
+	w.await("the old replica of the catalog to be emptied", func() bool { return old.process.host.Stats().Rebuilds > 0 })
+	w.sleep(time.Second)
+	live.parted = 0
 	w.sleep(10 * time.Second)
 	if live.process.host.Stats().Rebuilds > 0 {
 		t.Errorf("%s has emptied intact replicas", live)
@@ -243,9 +246,10 @@ func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
 	w.sleep(time.Second)
 	emptied := w.machines[2]
 	emptied.crash(true)
-	monday[emptied].view = emptied.disk.view // A stranded machine hears nothing of the catalog.
-	emptied.disk, emptied.stranded = monday[emptied], id
+	emptied.disk, emptied.parted = monday[emptied], id
 	emptied.boot()
+	w.sleep(time.Second) // Its view must be confirmed, and a stranded machine hears nothing of the catalog.
+	emptied.parted, emptied.stranded = 0, id
 	w.await("the old replica to be emptied", func() bool { return emptied.hasShelved(id) })
 	w.sleep(time.Second)
 	if meta, group, _ := emptied.process.stored(id); len(meta.Restarts) == 0 || group.GetIndex() > 0 {

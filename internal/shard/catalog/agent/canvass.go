@@ -19,7 +19,7 @@ import (
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
 //
-// A poll is a canvass without that last round. It lets a replica of the catalog hear of every give-up before it empties itself for a disk that may be old.
+// A poll is a canvass without that last round. It lets a replica of the catalog hear of every give-up before it empties itself for another.
 
 const (
 	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.
@@ -43,7 +43,7 @@ type standing struct {
 	excused map[api.NodeID]bool
 	// canvass is nil unless this node's replica of the catalog is in doubt.
 	canvass *canvass
-	// poll is nil unless that replica wants one.
+	// poll is nil unless that replica is stale.
 	poll *canvass
 	// needed are the nodes by whose answers that replica goes on. They are awaited even if drained, since a binding would shut them out.
 	needed []api.NodeID
@@ -83,7 +83,7 @@ func (a *agent) tickStanding() {
 	case !a.confirmed:
 		a.askNodes()
 	}
-	a.tickPoll(slices.ContainsFunc(reports, (*wire.Report).GetWantsPoll))
+	a.tickPoll(slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Stale }))
 	a.confirm()
 	a.publish()
 }

@@ -46,7 +46,7 @@ func TestWhichEmptyReplicasForgetTheirVectors(t *testing.T) {
 		if c.before != nil {
 			c.before(r)
 		}
-		if forgets := rejoin.Misinformed(r.lineage(), c.judge, r.rejoin.IsDisputed(2, r.plan())); forgets != c.forgets {
+		if forgets := r.eitherIsMisinformed(2, 2, c.judge, nil); forgets != c.forgets {
 			t.Errorf("if %s, it forgets: %t", name, forgets)
 		}
 	}

@@ -123,10 +123,10 @@ paths:
       responses: *done
   /v1/tables/{table}/indexes/{index}/pause:
     parameters: *index
-    post: {operationId: pauseBuild, summary: Pause a build, responses: *done}
+    post: {operationId: pauseBuild, summary: Pause a build, description: A body may give a request_id and a seen_version., responses: *done}
   /v1/tables/{table}/indexes/{index}/resume:
     parameters: *index
-    post: {operationId: resumeBuild, summary: Resume a build, responses: *done}
+    post: {operationId: resumeBuild, summary: Resume a build, description: A body may give a request_id and a seen_version., responses: *done}
   /v1/tables/{table}/indexes/{index}/spread:
     parameters: *index
     post:
@@ -310,7 +310,7 @@ components:
       type: object
       additionalProperties: false
       required: [match, width]
-      properties: {match: *key, width: {type: integer, minimum: 1, maximum: 4096}, timeout_ms: *count}
+      properties: {match: *key, width: {type: integer, minimum: 1, maximum: 4096}, request_id: *request_id, seen_version: *seen_version, retry: *retry, timeout_ms: *count}
       examples:
         - {match: {merchant_id: 4}, width: 2}
 

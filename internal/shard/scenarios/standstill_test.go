@@ -61,6 +61,24 @@ func TestALoginAtAStandstillIsDeniedOnlyIfNoUndecidedCommandBearsOnIt(t *testing
 	emails.lookUp("d@x").gets(api.Error_UNAVAILABLE)
 }
 
+func TestALoginAtAStandstillHasItsTokensJudgedByTheirShards(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.signUp("ann", "a@x").succeeds()
+	s.Run(time.Second)
+	standStill := emails.shard().StandStillAfter()
+	kept := []string{s.open("bob", 1).token(), s.open("cat", 1).token()}
+	s.Run(time.Second)
+	standStill()
+
+	login := func(tokens ...string) *call {
+		return emails.query(&api.QueryRequest{Match: doc(`"email":"a@x"`), Tokens: tokens})
+	}
+	login(kept...).shows("ann")
+	login(kept[0], s.forged("cat")).gets(api.Error_INVALID)
+	login(s.forged("bob"), kept[1]).gets(api.Error_INVALID)
+}
+
 func TestAnIndexAtAStandstillAnswersNothingBesideAnUndecidedFenceOrEra(t *testing.T) {
 	for name, happen := range map[string]func(*scenario, build){
 		"fence": func(s *scenario, x build) {

@@ -2,9 +2,11 @@ package query
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -26,11 +28,26 @@ const doubtPause = 20 * time.Millisecond
 
 // A lookup is always current, but the present does not reflect a write that a restore has lost. So it waits for its tokens as a page does.
 func (s *Server) lookUp(req *shard.Request, p plan) {
-	if s.state.Reflects(p.positions) {
+	switch atStandstill := s.undecided != nil; {
+	case s.state.Reflects(p.positions):
 		s.lookUpNow(req, p)
-	} else {
+	case atStandstill && s.state.FitsEras(p.positions):
+		s.askSources(req, p.positions, func() { s.lookUpNow(req, p) })
+	default:
 		s.entries.Await(req, p.positions, func() { s.lookUpNow(req, p) })
 	}
+}
+
+// askSources is for a leader that fetches nothing. It has the positions that it lacks judged by their sources, one at a time.
+func (s *Server) askSources(req *shard.Request, positions []token.Position, done func()) {
+	i := slices.IndexFunc(positions, s.state.Lacks)
+	if i < 0 {
+		done()
+		return
+	}
+	source, _ := s.state.Source(positions[i].Shard)
+	read := &wire.Read{TokenEra: positions[i].Era, TokenLsn: positions[i].LSN}
+	s.readRecords(req, source, read, func(*wire.ReadReply) { s.askSources(req, positions[i+1:], done) })
 }
 
 func (s *Server) lookUpNow(req *shard.Request, p plan) {

@@ -14,7 +14,7 @@ import (
 )
 
 // A leader that cannot commit (replica/standstill.go) fetches nothing, so it has no lease and knows no lag. It answers from the stored entries
-// as any leader does whose sources have yet to answer: every row is checked, and a token beyond a checkpoint gets not_current.
+// as any leader does whose sources have yet to answer: every row is checked, and a page whose token is beyond a checkpoint is not_current.
 // It denies a unique value only if no undecided command bears on that, since it then knows all of its holders.
 
 type standstill struct{ server *Server }

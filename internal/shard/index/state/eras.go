@@ -16,13 +16,18 @@ import (
 // Eras returns those of a source that begin below its checkpoint, oldest first.
 func (s *State) Eras(source int) []*wire.Era { return slices.Clip(s.eras[source]) }
 
-// Reflects reports whether the shard has logged some positions of its sources, each in the era that it names.
-// Beyond a checkpoint the eras say nothing: the source may have lost the write, and begun one that has yet to come.
+// FitsEras reports whether some positions of the sources are each in the era that it names, as far as the logged eras show.
+func (s *State) FitsEras(positions []token.Position) bool {
+	return !slices.ContainsFunc(positions, func(at token.Position) bool { return wire.EraOf(s.eras[s.sources[at.Shard]], at.LSN) != at.Era })
+}
+
+// Lacks reports whether a position is beyond its source's checkpoint. There the eras say
+// too little: the source may have lost the write, and begun one that has yet to come.
+func (s *State) Lacks(at token.Position) bool { return at.LSN > s.Checkpoint(s.sources[at.Shard]) }
+
+// Reflects reports whether the shard has logged some positions, each in the era that it names.
 func (s *State) Reflects(positions []token.Position) bool {
-	return !slices.ContainsFunc(positions, func(at token.Position) bool {
-		source := s.sources[at.Shard]
-		return at.LSN > s.Checkpoint(source) || wire.EraOf(s.eras[source], at.LSN) != at.Era
-	})
+	return s.FitsEras(positions) && !slices.ContainsFunc(positions, s.Lacks)
 }
 
 // noteEras skips those that an earlier checkpoint had passed.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The third replica is set back to the abandoned history, the successors to before they came, and the two that were given up to when they had the writes.
@@ -232,4 +233,42 @@ func (w *world) baseShardApartFromTheCatalog() api.ShardID {
 		}
 	}
 	return 0
+}
+
+// Two of the catalog's replicas crash and are given up, while a dark node keeps the third from going on. That is undone, and later the third alone gets its disk of then.
+func TestAnAbandonedGiveUpMakesNoSecondCatalog(t *testing.T) {
+	t.Parallel()
+	for seed, staged := uint64(0), 0; staged < 3; seed++ {
+		w, _ := worldWithTables(t, seed, 6)
+		holders := w.holders(api.CatalogShard)
+		if len(holders) != 3 {
+			continue
+		}
+		staged++
+		others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(holders, m) })
+		last, crashed := holders[0], []*machine{holders[1], holders[2], others[0]}
+		monday := w.copyDisks([]*machine{last, others[1], others[2]})
+		for _, m := range crashed {
+			m.crash(false)
+		}
+		lost := &wire.Lost{Nodes: []api.NodeID{holders[1].disk.node, holders[2].disk.node}}
+		for _, p := range w.processes() {
+			p.do(func() { p.host.GiveUp(lost) })
+		}
+		w.sleep(time.Second)
+		tuesday := map[*machine]*disk{last: last.copyDisk()}
+		w.putBack(monday)
+		w.bootAll(monday)
+		for _, m := range crashed {
+			m.boot()
+		}
+		w.settle("after the first restore")
+		era := w.view.History().Era()
+		w.putBack(tuesday)
+		w.bootAll(tuesday)
+		w.settle("after the second")
+		if w.view.History().Era() != era {
+			w.fail("the abandoned disk has begun an era")
+		}
+	}
 }

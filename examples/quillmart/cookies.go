@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,14 +12,11 @@ import (
 // each token has a name of its own, and a reply deletes only those that its own token includes.
 //
 // A token grows with the shards that its visitor has written to, and a browser silently drops a cookie of over 4,096 bytes. So it travels in parts.
-const (
-	cookiePrefix = "writes-"
-	cookieBytes  = 3000
-)
+const cookieBytes = 3000
 
 func cookieName(token string, part int) string {
 	sum := sha256.Sum256([]byte(token))
-	return fmt.Sprintf("%s%x-%d", cookiePrefix, sum[:12], part)
+	return fmt.Sprintf("w%s-%d", base64.RawURLEncoding.EncodeToString(sum[:6]), part)
 }
 
 // readTokens returns the tokens of which a request has every part.
@@ -43,22 +41,30 @@ func readTokens(r *http.Request) (tokens []string) {
 	return tokens
 }
 
-// writeToken puts a token in the place of some that it includes.
+// writeToken puts a token in the place of some that it includes. curl's jar heeds only a deletion
+// that ends a reply, so the other parts are emptied, and expire in a second. Their names are short for that reason.
 func writeToken(w http.ResponseWriter, token string, included []string) {
-	setParts(w, token, false)
+	cookies := partsOf(token)
 	for _, old := range included {
 		if old != token {
-			setParts(w, old, true)
+			for _, part := range partsOf(old) {
+				part.Value, part.MaxAge = "", 1
+				cookies = append(cookies, part)
+			}
 		}
 	}
-}
-
-func setParts(w http.ResponseWriter, token string, deleted bool) {
-	for start := 0; start < len(token); start += cookieBytes {
-		cookie := &http.Cookie{Name: cookieName(token, start/cookieBytes), Path: "/", HttpOnly: true, MaxAge: -1}
-		if !deleted {
-			cookie.Value, cookie.MaxAge = token[start:min(start+cookieBytes, len(token))], 0
+	for i, cookie := range cookies {
+		if cookie.Value == "" && i == len(cookies)-1 {
+			cookie.MaxAge = -1
 		}
 		http.SetCookie(w, cookie)
 	}
+}
+
+func partsOf(token string) (parts []*http.Cookie) {
+	for start := 0; start < len(token); start += cookieBytes {
+		value := token[start:min(start+cookieBytes, len(token))]
+		parts = append(parts, &http.Cookie{Name: cookieName(token, len(parts)), Value: value, Path: "/", HttpOnly: true})
+	}
+	return parts
 }

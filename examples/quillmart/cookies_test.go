@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A browser keeps cookies by name.
+// A browser keeps cookies by name, and is slow enough for any to expire. Like curl, it heeds an outright deletion only at the end of a reply.
 type browser map[string]*http.Cookie
 
 func (b browser) request(method, path string) *http.Request {
@@ -22,10 +22,11 @@ func (b browser) request(method, path string) *http.Request {
 func (b browser) tokens() []string { return readTokens(b.request(http.MethodGet, "/")) }
 
 func (b browser) receive(reply *httptest.ResponseRecorder) {
-	for _, cookie := range reply.Result().Cookies() {
-		if cookie.MaxAge < 0 {
+	cookies := reply.Result().Cookies()
+	for i, cookie := range cookies {
+		if cookie.MaxAge > 0 || cookie.MaxAge < 0 && i == len(cookies)-1 {
 			delete(b, cookie.Name)
-		} else if len(cookie.String()) <= 4096 {
+		} else if cookie.MaxAge == 0 && len(cookie.String()) <= 4096 {
 			b[cookie.Name] = cookie
 		}
 	}

@@ -3,16 +3,31 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
 )
 
 // readPatience is how long a start waits for a disk that fails its reads, before it takes them for damage.
 const readPatience = 10 * time.Second
+
+// awaitStorage waits for as long as it takes, since a repair cannot be taken back. A node whose disk is dead stays down, and is replaced.
+func awaitStorage(ctx context.Context, log *slog.Logger, files vfs.FS, dirs ...string) error {
+	for reread.Away(files, dirs...) {
+		log.Error("several files cannot be read at all; the node waits for its disk, and repairs nothing meanwhile", "dirs", dirs)
+		if !sleep(ctx, 5*time.Second) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 // Repairable reports whether an error that stopped a node is damage that its next start will repair.
 func Repairable(err error) bool {

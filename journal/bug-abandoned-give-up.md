@@ -42,6 +42,10 @@ A second tester broke that in two more ways, with the same loss.
 - The two that had been given up had only crashed, and served on after the restore. Only one machine of the shard had rebooted, so no restart showed the abandoned disk to be stale, and the two took its word.
   A current replica now says under which plan it has last had a leader. If that has passed the word without recording it, the word is **overruled**: it is refused, and the disk that brings it is shelved. This rule has no model.
 
-**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with eight planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+A third tester showed that rule to be incomplete, since the replicas forget it when they restart. It could also shelve a disk that had rightly gone on by the word.
+But every one of these cases needed a disk whose log had the word while its saved view did not, and none showed without that. **So that is now the first rule:** a replica carries out a give-up, from its view or from a peer, only once it has saved a view as new.
+A restore that undoes the word then shows as a fork. The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
 
-**Cost.** After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.
+**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+
+**Cost.** A give-up takes up to a quarter of a second longer, and a replica that has missed the view waits for the catalog. After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.

@@ -159,6 +159,11 @@ func (s *State) disputed(plan *api.Shard) []api.ReplicaID {
 	return slices.DeleteFunc(s.Unrecorded(plan), func(id api.ReplicaID) bool { return !s.IsDisputed(id, plan) })
 }
 
+// LacksGiveUpAfter reports whether another's vector has a give-up that is news, and was given under a later version of the catalog.
+func (s *State) LacksGiveUpAfter(theirs []*wire.Incarnation, version uint64) bool {
+	return slices.ContainsFunc(theirs, func(i *wire.Incarnation) bool { return i.Number == givenUp && i.Nonce > version && !s.IsGivenUp(i.Replica) })
+}
+
 // IsDisputed reports whether a replica is given up by a word that the catalog has lost.
 func (s *State) IsDisputed(replica api.ReplicaID, plan *api.Shard) bool {
 	return s.IsGivenUp(replica) && !s.IsWrittenOff(replica, plan)

@@ -36,7 +36,7 @@ func (r *replica) noteInformant(from api.ReplicaID, theirs *wire.Lineage, news [
 	}
 }
 
-// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk, or a give-up that is overruled.
+// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk, or a give-up that is overruled or comes too early.
 func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, theirs *wire.Lineage, vector []*wire.Incarnation) bool {
 	switch mine, plan := r.lineage(), r.set.View().Shard(r.shard); {
 	case rejoin.Misinformed(mine, theirs, r.rejoin.IsDisputed(other, r.plan())):
@@ -47,6 +47,7 @@ func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, thei
 		r.after(0, func() { r.startAfresh(restarts) })
 	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)), rejoin.Overruled(theirs, mine, vector, r.rejoin.Vector(), plan):
 		r.tellVectorSoon(node, other)
+	case r.shard != api.CatalogShard && r.set.saved != nil && r.rejoin.LacksGiveUpAfter(vector, r.set.saved.Version): // See HeedGiveUps.
 	default:
 		return false
 	}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -83,5 +85,41 @@ func TestAStaleReplicaStaysSoWhileItWaitsForItsView(t *testing.T) {
 	r.tellVector(3, 3)
 	if heeds := r.sharesHistory(2, 2, naming(9, r.meta.Nonces[0])); heeds || len(r.node.sent) > 0 {
 		t.Errorf("it passes for a part of the live history: %t, and has sent %v", heeds, r.node.sent)
+	}
+}
+
+// The machines are restored one by one, and this one's backup is the latest.
+func TestAnAccusationEndsWhenTheAccuserHasBeenRestored(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.NormalIn = 0
+	r.recoverAgain()
+	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: r.meta.Nonces[0] + 1}}}}})
+	if accused := r.accuser != nil; !accused || !r.sharesHistory(2, 2, &wire.Lineage{Nonces: []uint64{5}}) || r.accuser != nil {
+		t.Errorf("it was accused: %t, and still goes by %v", accused, r.accuser)
+	}
+}
+
+func TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved(t *testing.T) {
+	for name, hear := range map[string]func(*rig, uint64){
+		"its view": func(r *rig, _ uint64) { r.set.HeedGiveUps() },
+		"a peer": func(r *rig, version uint64) {
+			word := []*wire.Incarnation{{Replica: 3, Number: math.MaxUint64, Nonce: version}}
+			r.receiveVector(2, &wire.CrashVector{From: 2, To: r.id, Vector: word, Lineage: &wire.Lineage{Harmless: true}}, 0)
+		},
+	} {
+		r := foundedBy(t, 1, 2, 3)
+		r.set.saved = r.set.View()
+		whole := r.set.View().Whole().CloneVT()
+		whole.Version++
+		whole.Shards[0].Members[2].GivenUp = true
+		r.node.view = new(topology.View).Apply(whole)
+		if hear(r, whole.Version); r.rejoin.IsGivenUp(3) {
+			t.Errorf("it takes the word from %s, and has not saved it", name)
+		}
+		r.set.saved = r.set.View()
+		if hear(r, whole.Version); !r.rejoin.IsGivenUp(3) {
+			t.Errorf("it never takes the word from %s", name)
+		}
 	}
 }

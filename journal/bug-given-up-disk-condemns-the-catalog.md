@@ -15,5 +15,6 @@ The models are unchanged. They already let any message be lost, which is all tha
 
 **Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`, `TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile` and `TestAStaleReplicaStaysSoWhileItWaitsForItsView`.
 
-**Cost.** One field in format 3. After a restore from uneven backups, a stale replica of the catalog gives way up to 2 s later, and only once every listed node is heard or given up. The canvass that follows needs the same, unless the other disk is current and the third voter demoted: there the wait is new.
+**Cost.** One field in format 3. After a restore from uneven backups, a stale replica of the catalog gives way up to 2 s later, and only once every listed node is heard or given up. The canvass that follows needs the same, unless only a minority is stale and the catalog has no majority without it.
+There the wait for a dead machine is new, and the fuzzer met it in 2 of 3,000 seeds. A give-up ends it. `TestAStaleReplicaOfTheCatalogIsRebuiltBesideADeadMachine` is expected to fail.
 No stale replica is rebuilt while the catalog is down.

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -13,7 +16,7 @@ import (
 // Were the two to empty themselves for it, an index would begin anew, and the catalog would go on from the views, which lack the outcomes of changes.
 func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(10) {
 		// The third's disk may be known to be current. The witness may know only that its replicas have been removed.
 		rebooted, replaced := seed%2 == 0, seed >= 2
 		w, _ := worldWithTables(t, seed, 3)
@@ -129,4 +132,27 @@ func TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile(t *testing.T) {
 	w.putBack(backups)
 	w.bootAll(backups)
 	w.serves("after the restore")
+}
+
+// The dead machine is demoted, so the two others could go on. But the stale replica cannot rule out that it knows of a give-up.
+func TestAStaleReplicaOfTheCatalogIsRebuiltBesideADeadMachine(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	restored, dead := w.machines[1], w.machines[2]
+	backups := w.copyDisks(w.machines[1:2])
+	for _, m := range w.machines {
+		m.reboot()
+	}
+	w.rest()
+	dead.crash(true)
+	w.sleep(shard.DefaultAbsentAfter + 3*time.Second)
+	w.putBack(backups)
+	w.bootAll(backups)
+	var waits error
+	if !w.wait(10*time.Second, func() bool { return restored.process.host.Stats().Rebuilds > 0 }) {
+		waits = errors.New("it waits for the dead machine")
+	}
+	xfail.Known(t, "a stale replica of the catalog waits for a dead machine", waits)
+	w.giveUp(dead)
+	w.serves("after the give-up")
 }

@@ -94,3 +94,19 @@ func TestAReplicaThatOnlyALostBranchMadeIsShelvedWhateverItsKind(t *testing.T) {
 		}
 	}
 }
+
+// The replica was given up in a history that the cluster has left, and the live one still lists it.
+func TestAShelvedReplicaIsKeptWhenItsIDIsListedAgain(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	s, space := r.set, r.meta.Space
+	s.shelve(r.replica)
+	s.create(r.plan(), r.plan().Members[0], 1)
+	if len(s.shelved) != 1 || s.Counters.Shelved.Load() != 1 || s.byShard[rigShard] == nil {
+		t.Fatalf("%d replicas are shelved, and %d are open", len(s.shelved), len(s.replicas))
+	}
+	kept, meta := s.shelved[0].log, &wire.ReplicaMeta{}
+	if wire.MustDecode(meta, kept.Meta()); kept.ID() == uint64(r.id) || kept.LastIndex() != 2 || meta.Space != space {
+		t.Errorf("the shelved log has the id %d, ends at %d, and names the space %d", kept.ID(), kept.LastIndex(), meta.Space)
+	}
+}

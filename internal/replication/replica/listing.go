@@ -131,6 +131,21 @@ func (s *Set) shelveSpace(r *replica, space uint64, applied *wire.Applied) *raft
 	return log
 }
 
+// vacate moves a shelved replica to an id of its own. A history in which it was never dropped may list it again, and its new log would take the old one's place.
+func (s *Set) vacate(id api.ReplicaID) {
+	at := slices.IndexFunc(s.shelved, func(r *replica) bool { return r.id == id })
+	if at < 0 {
+		return
+	}
+	r := s.shelved[at]
+	s.shelved = slices.Delete(s.shelved, at, at+1)
+	s.Counters.Shelved.Add(^uint32(0))
+	s.shelveCopy(r)
+	r.shelveFormerSpace()
+	r.dropFormerSpace()
+	r.log.Remove()
+}
+
 // tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.
 func (r *replica) tickUnlisted(now time.Duration) {
 	if r.dispensable() {
@@ -179,6 +194,7 @@ func (s *Set) fill() {
 }
 
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
+	s.vacate(m.Replica)
 	log := s.Logs.Create(uint64(m.Replica))
 	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
 	if membership.Find(sh.Founders, m.Replica) != nil {

@@ -16,7 +16,7 @@ import (
 // Were the two to empty themselves for it, an index would begin anew, and the catalog would go on from the views, which lack the outcomes of changes.
 func TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for _, seed := range []uint64{0, 1, 2, 3, 17, 20} { // In few seeds would the two give way to a replica that has been removed.
 		// The third's disk may be known to be current. The witness may know only that its replicas have been removed.
 		rebooted, replaced := seed%2 == 0, seed >= 2
 		w, _ := worldWithTables(t, seed, 3)

@@ -6,6 +6,9 @@
 
 **Fix.** An era of the catalog notes the ids of tables that it passes over. Any query whose token names one of them is `invalid`.
 
+That caused a new bug, which a tester found. A restored log that adopted a node's later eras gave out ids which those had passed over, so a new table's tokens were refused.
+It now goes on from beyond them (`TestNoTableGetsAnIDThatAnAdoptedEraHasPassedOver`).
+
 **Tests.** `TestTheTokenOfATableThatARestoreHasLostIsRefused` and `TestNoIDIsGivenOutAgainAfterTheLogHasLostChanges`.
 
 **Cost.** Two fields in format 3. A token does not have its table's name, so a session that wrote to a lost table fails at every table. So may one that wrote to a dropped table whose creation the catalog's log has lost.

@@ -214,3 +214,22 @@ func TestThePlanNamesTheLastReplicaThatWasRemoved(t *testing.T) {
 		return slices.ContainsFunc(w.view().Shard(s.Id).Removals, (&api.Removal{Replica: leaver.Replica, Node: leaver.Node, Version: 7}).EqualVT)
 	})
 }
+
+// The log is older than some eras, which only the nodes' copies have.
+func TestNoTableGetsAnIDThatAnAdoptedEraHasPassedOver(t *testing.T) {
+	w := newWorld(t, 3)
+	old := wire.Encode(&wire.CatalogChange{Delta: w.view().Whole(), Last: w.machine.last})
+	for era := range 3 {
+		w.term = shard.FirstTermOfEra(2) * api.Term(era+1)
+		w.failOver()
+		w.rest()
+	}
+	w.space = memkv.New().Space(1)
+	w.machine = Open(w.space, nil, Options{}).(*machine)
+	w.machine.Apply(old)
+	w.failOver()
+	w.do(w.createTable("orders", 2))
+	if history := w.view().History(); len(history.Eras) < 4 || history.SkippedTable(w.orders().Id) {
+		t.Errorf("the table has id %d, and the eras are %v", w.orders().Id, history.Eras)
+	}
+}

@@ -44,7 +44,7 @@ A second tester broke that in two more ways, with the same loss.
 
 A third tester showed that rule to be incomplete, since the replicas forget it when they restart. It could also shelve a disk that had rightly gone on by the word.
 But every one of these cases needed a disk whose log had the word while its saved view did not, and none showed without that. **So that is now the first rule:** a replica carries out a give-up, from its view or from a peer, only once it has saved a view as new.
-A restore that undoes the word then shows as a fork. The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
+A restore that undoes the word then shows as a fork. Until the save a stale replica gives way to nobody, which the random restores showed to be needed (seed 905158). The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
 
 **Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
 

@@ -123,3 +123,18 @@ func TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleReplicaDoesNotGiveWayToOneThatItsUnsavedViewGivesUp(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.NormalIn, r.set.standing = 0, &shard.Standing{Confirmed: true}
+	r.recoverAgain()
+	whole := r.set.View().Whole().CloneVT()
+	whole.Version++
+	whole.Shards[0].Members[1].GivenUp = true
+	r.node.view = new(topology.View).Apply(whole)
+	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: r.meta.Nonces[0] + 1}}}}})
+	if r.accuser == nil {
+		t.Error("it does not wait for the save")
+	}
+}

@@ -17,6 +17,42 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
+// putNotes writes accounts whose notes do not compress, so they can be found in the files.
+func (l *lab) putNotes(count int) []string {
+	notes := make([]string, count)
+	for id := range notes {
+		for len(notes[id]) < largeNote {
+			notes[id] += rand.Text()
+		}
+		_, err := l.table.Put(l.t.Context(), account{ID: id, Note: notes[id]})
+		must(l.t, err)
+	}
+	return notes
+}
+
+// extractsAllBut checks that a's store yields the notes, but for those that a bad block in one of them may hide.
+func (l *lab) extractsAllBut(spoiled int, notes []string) {
+	t, written := l.t, len(notes)
+	t.Helper()
+	dir := t.TempDir()
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found"))
+	files, _ := filepath.Glob(filepath.Join(dir, "found", "accounts-*.jsonl"))
+	lines, err := os.ReadFile(files[0])
+	must(t, err)
+	count := 0
+	for line := range bytes.Lines(lines) {
+		var found account
+		if must(t, json.Unmarshal(line, &found)); found.Note != notes[found.ID] {
+			t.Fatalf("account %d has changed", found.ID)
+		}
+		count++
+	}
+	// A block's range of keys may hide those of older tables too.
+	if count == written || count < written-spoiled-1 {
+		t.Fatalf("%d of %d accounts are left", count, written)
+	}
+}
+
 func TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt(t *testing.T) {
 	t.Parallel()
 	const written, spoiled = 300, 5
@@ -24,37 +60,11 @@ func TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt(t *testing.T) {
 	l := &lab{ledger: &ledger{t: t, client: dial(t, cluster.Addresses())}, Cluster: cluster}
 	l.table = l.client.Table("accounts")
 	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
-	notes := make([]string, written)
-	for id := range notes {
-		for len(notes[id]) < largeNote {
-			notes[id] += rand.Text() // It does not compress, so it can be found in the files.
-		}
-		_, err := l.table.Put(t.Context(), account{ID: id, Note: notes[id]})
-		must(t, err)
-	}
+	notes := l.putNotes(written)
 	l.Terminate(a)
 	l.damage(a, "data/*.sst", flipIn(notes[spoiled][100:120]))
 
-	extract := func() {
-		t.Helper()
-		dir := t.TempDir()
-		must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found"))
-		files, _ := filepath.Glob(filepath.Join(dir, "found", "accounts-*.jsonl"))
-		lines, err := os.ReadFile(files[0])
-		must(t, err)
-		count := 0
-		for line := range bytes.Lines(lines) {
-			var found account
-			if must(t, json.Unmarshal(line, &found)); found.Note != notes[found.ID] {
-				t.Fatalf("account %d has changed", found.ID)
-			}
-			count++
-		}
-		// A block's range of keys may hide those of older tables too.
-		if count == written || count < written-spoiled-1 {
-			t.Fatalf("%d of %d accounts are left", count, written)
-		}
-	}
+	extract := func() { l.extractsAllBut(spoiled, notes) }
 	extract() // The node has yet to find the damage.
 
 	_ = l.Restart(a)
@@ -74,6 +84,32 @@ func TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt(t *testing.T) {
 	must(t, os.Rename(remains, remains+"-1"))
 	must(t, os.Mkdir(remains+"-2", 0o700))
 	extract()
+}
+
+// Unlike a lone node, this one goes on after its salvage, and begins the lost state again. Nobody is left to refill it.
+func TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem(t *testing.T) {
+	t.Parallel()
+	const written, spoiled = 300, 5
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Args: func(int) []string { return smallLog }})
+	l := &lab{ledger: &ledger{t: t, client: dial(t, cluster.Addresses())}, Cluster: cluster}
+	l.table = l.client.Table("accounts")
+	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	l.awaitStatus(healthy)
+	l.Kill(c) // So every write is on a.
+	notes := l.putNotes(written)
+	_, err := l.table.Put(t.Context(), account{ID: written - 1, Note: notes[written-1]}) // With this one a learns that the others are committed.
+	must(t, err)
+	l.Kill(b)
+	l.Terminate(a)
+	l.damage(a, "data/*.sst", flipIn(notes[spoiled][100:120]))
+	store := l.Nodes()[a].Dir
+	must(t, os.WriteFile(filepath.Join(store, "data", "DAMAGED"), nil, 0o600)) // A read of that block leaves this note.
+	l.restart(a)
+	l.Terminate(a)
+	if _, err := os.Stat(filepath.Join(store, "data.damaged")); err != nil {
+		t.Fatal("the node has not salvaged:", err)
+	}
+	l.extractsAllBut(spoiled, notes)
 }
 
 // The writes are on two nodes. One of those is given up, and the other's copy is in its damaged files.

@@ -79,32 +79,33 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 	}
 
 	var tables []*Table
-	writer, spaces := logs.NewWriter(), engine.Spaces()
-	for _, r := range findReplicas(dir, logs, writer, engine) {
-		log, meta := r.log, r.meta
-		if meta.Kind != api.Shard_BASE || meta.Shelved != cfg.Shelved {
+	for _, r := range findReplicas(dir, logs, logs.NewWriter(), engine) {
+		if r.meta.Kind != api.Shard_BASE || r.meta.Shelved != cfg.Shelved {
 			continue
 		}
-		partial := false
-		if !slices.Contains(spaces, meta.Space) && !replica.Replayable(log, meta) {
-			if partial, err = fillFromRemains(engine, dir, meta); err != nil {
-				return err
-			}
-		}
-		machine, space, whole, err := replica.Replay(log, meta, engine, openBase)
-		defer space.Close()
+		states, err := statesOf(r, engine, dir)
 		if err != nil {
 			return err
 		}
-		table, records := base.Records(machine)
-		if table == nil {
-			continue // It has yet to get its first snapshot, or to take a write.
+		for _, meta := range states {
+			machine, space, whole, err := replica.Replay(r.log, meta, engine, openBase)
+			defer space.Close()
+			if err != nil {
+				return err
+			}
+			table, records := base.Records(machine)
+			if table == nil { // If it is whole, it has yet to get its first snapshot, or to take a write.
+				if !whole && len(states) == 1 {
+					cfg.Log.Warn("a replica is damaged, and none of its records can be read", "shard", meta.Shard)
+				}
+				continue
+			}
+			at := slices.IndexFunc(tables, func(t *Table) bool { return t.Id == table.Id })
+			if at < 0 {
+				at, tables = len(tables), append(tables, &Table{Table: table})
+			}
+			tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, !whole, records})
 		}
-		at := slices.IndexFunc(tables, func(t *Table) bool { return t.Id == table.Id })
-		if at < 0 {
-			at, tables = len(tables), append(tables, &Table{Table: table})
-		}
-		tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, partial || !whole, records})
 	}
 	slices.SortFunc(tables, func(a, b *Table) int { return cmp.Compare(a.Id, b.Id) })
 	return use(tables)
@@ -153,28 +154,57 @@ func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer,
 	return all
 }
 
-// fillFromRemains gives a replica whose state was damaged what can still be read of it.
-func fillFromRemains(engine *pebblekv.Engine, dir *datadir.Dir, meta *wire.ReplicaMeta) (found bool, err error) {
+// statesOf returns a meta for each state of a replica that is worth reading, the older first.
+//
+// A node that goes on after a salvage begins the lost space again, and refills it from the others. So that the space is there
+// says nothing: the remains count until the replica has got as far as they had. Until then each may have records that the other lacks.
+func statesOf(r stored, engine *pebblekv.Engine, dir *datadir.Dir) ([]*wire.ReplicaMeta, error) {
+	own, reach := []*wire.ReplicaMeta{r.meta}, replica.Reach(r.log, r.meta, engine)
+	empty := reach <= 1
+	if !empty && !r.meta.Damaged {
+		return own, nil
+	}
+	space, err := copyRemains(engine, dir, r.meta, func(space uint64) bool {
+		applied := replica.AppliedIn(engine, space)
+		return applied > max(reach, 1) || applied == 0 && empty
+	})
+	if space == 0 || err != nil {
+		return own, err
+	}
+	if empty {
+		own = nil // Its replay would drop the entries that follow the remains.
+	}
+	defineIfLost(engine, dir, r.meta.Shard, space)
+	return append(own, &wire.ReplicaMeta{Shard: r.meta.Shard, Kind: r.meta.Kind, Space: space, Damaged: true}), nil
+}
+
+// copyRemains returns a new space with what can still be read of a state that a salvage has left out, or 0.
+func copyRemains(engine *pebblekv.Engine, dir *datadir.Dir, meta *wire.ReplicaMeta, wanted func(space uint64) bool) (uint64, error) {
 	for _, remains := range dir.Remains() {
-		if found, err = engine.FillFromRemains(meta.Space, remains); found || err != nil {
-			break
+		for _, lost := range []uint64{meta.Space, meta.FormerSpace} {
+			if lost == 0 {
+				continue
+			}
+			if space, err := engine.CopyRemains(lost, remains, wanted); space != 0 || err != nil {
+				return space, err
+			}
 		}
 	}
-	if !found || err != nil {
-		return false, err
-	}
-	whole, err := dir.LoadView()
-	if err != nil {
-		return false, err
+	return 0, nil
+}
+
+func defineIfLost(engine kv.Engine, dir *datadir.Dir, of api.ShardID, id uint64) {
+	whole, _ := dir.LoadView() // Without it, only remains that have lost their table's definition go unread.
+	if whole == nil {
+		return
 	}
 	view := new(topology.View).Apply(whole)
-	if table := view.Table(view.Shard(meta.Shard).GetTable()); table != nil {
-		space := engine.Space(meta.Space)
+	if table := view.Table(view.Shard(of).GetTable()); table != nil {
+		space := engine.Space(id)
 		defer space.Close()
 		base.DefineIfLost(space, table)
 		space.Commit()
 	}
-	return true, nil
 }
 
 func openBase(id api.ShardID, _ api.Shard_Kind, space kv.Space, state []byte) shard.Machine {

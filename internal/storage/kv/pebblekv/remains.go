@@ -33,31 +33,40 @@ func Inspect(cfg Config) error {
 	return writeFile(cfg.FS, r.path(damagedFile), []byte(readErr.Error()))
 }
 
-// FillFromRemains gives a space that a salvage has left out the keys that can still be read in the files that were set aside in a directory,
+// CopyRemains copies, into a new space, the keys of a space that can still be read in the files that were set aside in a directory,
 // which is or once was the DamagedDir. Each has its latest value: where any table is unreadable, the older values under it are left out too.
-func (e *Engine) FillFromRemains(id uint64, dir string) (found bool, err error) {
+// Each salvage may have left some. It returns the first copy that is wanted, or 0.
+func (e *Engine) CopyRemains(id uint64, dir string, wanted func(space uint64) bool) (space uint64, err error) {
 	names, err := e.cfg.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return 0, nil
 	}
 	// The latest comes first. An earlier one may have parts of the space from when it was sound, and has lost the others.
-	for number := len(names); number > 0 && !found; number-- {
+	for number := len(names); number > 0; number-- {
 		r := &repair{Config: e.cfg}
-		r.DamagedDir = dir
+		files := &badBlocksFS{FS: r.FS}
+		r.FS, r.DamagedDir = files, dir
 		r.Dir = r.asideDir(number)
 		db, openErr := r.openDamaged(e)
 		if openErr != nil {
 			continue
 		}
-		found = e.copyReadable(db, id)
-		err = errors.Join(err, db.Close())
+		// The ids of replicas' spaces are odd, so this is not one that a log names and the engine has lost.
+		to := uint64(2)
+		for taken := e.Spaces(); slices.Contains(taken, to); {
+			to += 2
+		}
+		found := e.copyReadable(db, files, id, to)
+		if err = errors.Join(err, db.Close()); found && wanted(to) {
+			return to, err
+		}
 	}
-	return found, err
+	return 0, err
 }
 
-func (e *Engine) copyReadable(from *pebble.DB, id uint64) (found bool) {
+func (e *Engine) copyReadable(from *pebble.DB, files *badBlocksFS, id, to uint64) (found bool) {
 	keys, _ := storedRange(id, nil, nil)
-	filler := e.Fill(id)
+	filler := e.Fill(to)
 	defer filler.Close()
 	for at := keys.lower; at != nil; {
 		last, err := visitFrom(from, &pebble.IterOptions{LowerBound: at, UpperBound: keys.upper}, func(key, value []byte) {
@@ -70,7 +79,7 @@ func (e *Engine) copyReadable(from *pebble.DB, id uint64) (found bool) {
 		if last != nil {
 			at = last
 		}
-		at = pastDamage(from, at, keys.upper)
+		at = pastDamage(from, files, at, keys.upper)
 	}
 	filler.Flush()
 	return found
@@ -95,7 +104,7 @@ func visitFrom(db *pebble.DB, bounds *pebble.IterOptions, visit func(key, value 
 
 // pastDamage returns a place after a key at which reading works again, or nil if there is none before the end.
 // It takes keys for numbers. Ever longer steps get past the damage, and bisecting the last of them finds where it ends.
-func pastDamage(db *pebble.DB, after, end []byte) []byte {
+func pastDamage(db *pebble.DB, files *badBlocksFS, after, end []byte) []byte {
 	number := func(key []byte) *big.Int {
 		return new(big.Int).SetBytes(slices.Concat(key, make([]byte, searchBytes))[:searchBytes])
 	}
@@ -113,7 +122,9 @@ func pastDamage(db *pebble.DB, after, end []byte) []byte {
 		if it.First() {
 			first = bytes.Clone(it.Key())
 		}
-		return first, it.Close() == nil
+		err = it.Close()
+		files.note(err)
+		return first, err == nil
 	}
 	bad, good := number(after), new(big.Int)
 	var first []byte

@@ -279,14 +279,35 @@ func TestTheRemainsOfASpaceLackOnlyTheKeysOfItsBadBlock(t *testing.T) {
 	must(t, Inspect(cfg))
 	e, err := Open(cfg)
 	must(t, err)
-	found, err := e.FillFromRemains(spaceIDs[1], dir+".damaged")
+	space, err := e.CopyRemains(spaceIDs[1], dir+".damaged", func(uint64) bool { return true })
 	must(t, err)
 	keys := 0
-	e.Space(spaceIDs[1]).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
-	if !found || keys == spaceKeys || keys < spaceKeys*3/4 {
+	e.Space(space).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
+	if space == 0 || keys == spaceKeys || keys < spaceKeys*3/4 {
 		t.Errorf("%d of %d keys are left", keys, spaceKeys)
 	}
 	must(t, e.Close())
+}
+
+func TestTheSearchForTheEndOfABadBlockDoesNotKeepReadingIt(t *testing.T) {
+	dir := written(t)
+	harmFirst(t, dir, "*.sst", "flipped")
+	var reads atomic.Int64
+	cfg := Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}
+	cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, ".damaged") {
+			reads.Add(1)
+		}
+		return nil
+	}))
+	must(t, Inspect(cfg))
+	e, err := Open(cfg)
+	must(t, err)
+	_, err = e.CopyRemains(spaceIDs[1], dir+".damaged", func(uint64) bool { return true })
+	must(t, errors.Join(err, e.Close()))
+	if reads.Load() > 100 { // The space has some twenty blocks.
+		t.Errorf("it took %d reads", reads.Load())
+	}
 }
 
 func TestNoSalvageDeletesWhatAnEarlierOneHasSetAside(t *testing.T) {

@@ -474,6 +474,8 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
+**`extract` after a salvage.** The tester's script gave 8,999 of 9,000 records in 3 of 3 runs. One bad block of 60 KB took 11.5 s on a busy machine; the old program was stopped after 70 s.
+
 **The advice on give-ups,** at `db0c0b82`. The tester's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.
 The search of groups passes with `-edits 4`, and finds each of four weakenings of the verdict with 3. A first draft of the advice sent an operator round in circles beside a damaged node, and was not landed.
 

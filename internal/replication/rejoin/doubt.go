@@ -161,7 +161,9 @@ func (s *State) disputed(plan *api.Shard) []api.ReplicaID {
 
 // LacksGiveUpAfter reports whether another's vector has a give-up that is news, and was given under a later version of the catalog.
 func (s *State) LacksGiveUpAfter(theirs []*wire.Incarnation, version uint64) bool {
-	return slices.ContainsFunc(theirs, func(i *wire.Incarnation) bool { return i.Number == givenUp && i.Nonce > version && !s.IsGivenUp(i.Replica) })
+	return slices.ContainsFunc(theirs, func(i *wire.Incarnation) bool {
+		return i.Number == givenUp && i.Nonce > version && !s.IsGivenUp(i.Replica)
+	})
 }
 
 // IsDisputed reports whether a replica is given up by a word that the catalog has lost.

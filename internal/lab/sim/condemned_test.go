@@ -156,3 +156,42 @@ func TestAStaleReplicaOfTheCatalogIsRebuiltBesideADeadMachine(t *testing.T) {
 	w.giveUp(dead)
 	w.serves("after the give-up")
 }
+
+// The two had only crashed, and take a view that has dropped their replicas of the catalog. Were those to elect a leader, it would begin an era on that view.
+func TestAMajorityOfTheCatalogThatWasGivenUpAndDroppedBeginsNoEra(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, _ := worldWithTables(t, seed, 3)
+		last, pair := w.machines[0], slices.Clone(w.machines[1:])
+		spares, _ := w.joinMachines(2)
+		w.sleep(10 * time.Second)
+		if holders := w.holders(api.CatalogShard); slices.Contains(holders, spares[0]) || slices.Contains(holders, spares[1]) {
+			continue
+		}
+		for _, m := range pair {
+			m.crash(false)
+		}
+		w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{pair[0].disk.node, pair[1].disk.node}})
+		w.giveUp(pair...)
+		w.await("the replacements", func() bool { return len(last.process.host.View().Shard(api.CatalogShard).WrittenOff) == 2 })
+		w.sleep(time.Second)
+		era := last.process.host.View().History().Era()
+		for id, truth := range w.truths { // The tables' shards may have two leaders for a moment.
+			truth.forked = truth.forked || id != api.CatalogShard
+		}
+		for _, m := range append(spares, last) {
+			m.freeze(2 * time.Second)
+		}
+		for _, m := range pair {
+			m.disk.view, m.replaying = last.process.host.View().Whole(), true
+			m.boot()
+		}
+		w.sleep(10 * time.Second)
+		for _, p := range w.processes() {
+			if p.host.View().History().Era() != era {
+				w.fail("%s has another era", p.machine)
+			}
+		}
+		w.serves("after their return")
+	}
+}

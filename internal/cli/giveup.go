@@ -17,12 +17,12 @@ A machine that has rebooted cannot tell whether its disk is the latest, so it as
 the others. It waits if one has only just gone, or if one is missing after they
 have rebooted together. So does a shard that has lost a
 node while another was long absent. If the disks that are left are those that the
-nodes stopped with, giving up the missing node loses nothing.
+nodes stopped with, and undamaged, giving up the missing node loses nothing.
 
 Or a shard has lost most of its copies. It then goes on with the best that is left.
 Indexes that no longer agree with their tables are rebuilt.
 
-In the second case, or if a disk was restored from a copy, ACKNOWLEDGED WRITES
+In the second case, or if a disk is damaged or restored, ACKNOWLEDGED WRITES
 MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
 A node that returns after it was given up is filled again from the others.`
 

@@ -197,3 +197,27 @@ func nodeWithIndexButNotTable(t *testing.T, status *api.StatusReply) string {
 	t.Fatal("no node will do")
 	return ""
 }
+
+// The last writes were on A and C. C is lost, and A has lost its log, so the shards go on from B.
+func TestAGiveUpBesideADamagedNodeListsTheRisk(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	must(t, os.WriteFile(l.failpoints, []byte("demotion skip\n"), 0o600))
+	l.Kill(b)
+	l.write(30)
+	l.Kill(c)
+	l.PowerOff(a)
+	must(t, os.RemoveAll(filepath.Join(l.Nodes()[a].Dir, "log")))
+	l.restart(a, b)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return len(s.WaitingFor) == 0 }) {
+			return errors.New("some shard is not yet said to wait")
+		}
+		return nil
+	})
+
+	reply, err := l.giveUp(b, "n3")
+	if err != nil || !slices.ContainsFunc(reply.Risks, func(r *api.Risk) bool { return r.Table == "accounts" && len(r.MinorityLeft) > 0 }) {
+		t.Fatalf("giving up: %v, %v", reply, err)
+	}
+}

@@ -336,3 +336,27 @@ func TestTheRisksOfAGiveUpCountAnEarlierOneThatIsNotRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedReplicaIsLeftButVouchesForNoWrite(t *testing.T) {
+	for name, c := range map[string]struct {
+		replicas int
+		kind     api.Shard_Kind
+		lost     api.NodeID
+		damaged  []api.ReplicaID
+		risks    int
+	}{
+		"one of three":                 {3, api.Shard_BASE, 3, []api.ReplicaID{1}, 1},
+		"both that are left":           {3, api.Shard_BASE, 3, []api.ReplicaID{1, 2}, 1},
+		"one of five":                  {5, api.Shard_BASE, 3, []api.ReplicaID{1}, 0},
+		"the lost node has no replica": {3, api.Shard_BASE, 4, []api.ReplicaID{1, 2}, 0},
+		"an index is not rebuilt":      {3, api.Shard_INDEX, 3, []api.ReplicaID{1}, 0},
+	} {
+		s := founded(c.replicas, c.replicas)
+		s.Id, s.Kind = 2, c.kind
+		view := new(topology.View).Apply(&api.Delta{Version: 1, Shards: []*api.Shard{s}})
+		risks := Risks(view, &wire.Lost{Nodes: []api.NodeID{c.lost}}, c.damaged...)
+		if len(risks) != c.risks || c.risks > 0 && len(risks[0].NoneLeft) > 0 {
+			t.Errorf("%s: the risks are %v", name, risks)
+		}
+	}
+}

@@ -208,13 +208,15 @@ func TestAGiveUpBesideADamagedNodeListsTheRisk(t *testing.T) {
 	l.Kill(c)
 	l.PowerOff(a)
 	must(t, os.RemoveAll(filepath.Join(l.Nodes()[a].Dir, "log")))
-	l.restart(a, b)
+	l.restart(a) // Alone, so that the reports which the status shows are its own.
 	l.awaitStatus(func(status *api.StatusReply) error {
 		if slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool { return len(s.WaitingFor) == 0 }) {
 			return errors.New("some shard is not yet said to wait")
 		}
 		return nil
 	})
+	l.restart(b)
+	l.awaitStatus(asksToGiveUp("n3"))
 
 	reply, err := l.giveUp(b, "n3")
 	if err != nil || !slices.ContainsFunc(reply.Risks, func(r *api.Risk) bool { return r.Table == "accounts" && len(r.MinorityLeft) > 0 }) {

@@ -12,6 +12,7 @@ That holds only while its node is given up too. At first it always did, and the 
 The wait brought a bug too (seed 805746 at `d829e9cc`). An empty replica passed the waiting one's new incarnation on, the next restart named that, and the stale disk then passed for a live one.
 So a replica that a current disk has found stale is silent, and keeps to that word until its view decides. It does not store the word, which a backup would carry into another history.
 A tester then restored the machines one by one, and the latest backup shelved itself on the word of a disk that had since been set back, with 34 of 80 writes. So the word ends when that replica speaks again and is no longer current (`TestAnAccusationEndsWhenTheAccuserHasBeenRestored`).
+It also ends when that node is down, since a last copy shelved itself for accusers that had died (`TestAnAccusationEndsWhenTheAccuserIsDown`).
 The models are unchanged. They already let any message be lost, which is all that the wait does, and let a give-up arrive at any time.
 
 **Test.** `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`, with two planted bugs, `TestStatusNamesOnlyTheDarkNodeThatAStaleCatalogWaitsFor`, `TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile` and `TestAStaleReplicaStaysSoWhileItWaitsForItsView`.

@@ -100,6 +100,18 @@ func TestAnAccusationEndsWhenTheAccuserHasBeenRestored(t *testing.T) {
 	}
 }
 
+func TestAnAccusationEndsWhenTheAccuserIsDown(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.NormalIn = 0
+	r.recoverAgain()
+	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: r.meta.Nonces[0] + 1}}}}})
+	r.node.down = 2
+	if r.tickRejoin(0); r.accuser != nil {
+		t.Error("what may be the last copy will empty itself")
+	}
+}
+
 func TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved(t *testing.T) {
 	for name, hear := range map[string]func(*rig, uint64){
 		"its view": func(r *rig, _ uint64) { r.set.HeedGiveUps() },

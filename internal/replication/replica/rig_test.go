@@ -51,13 +51,14 @@ type loneNode struct {
 	sent []*wire.Envelope
 	// full is a peer whose disk is.
 	full api.NodeID
+	down api.NodeID
 }
 
 func (n *loneNode) View() *topology.View                { return n.view }
 func (n *loneNode) Send(_ api.NodeID, e *wire.Envelope) { n.sent = append(n.sent, e.CloneVT()) }
 
 func (n *loneNode) Peer(node api.NodeID) (peer liveness.Peer) {
-	if node == n.full {
+	if peer.Down = node == n.down; node == n.full {
 		peer.Disk = api.Disk_FULL
 	}
 	return peer

@@ -150,3 +150,16 @@ func TestAStaleReplicaDoesNotGiveWayToOneThatItsUnsavedViewGivesUp(t *testing.T)
 		t.Error("it does not wait for the save")
 	}
 }
+
+// A restore has left only a replica of the catalog that was once given up, and it has gone on without the others.
+func TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.shard = api.CatalogShard
+	r.rejoin.GiveUp(2, 1)
+	r.rejoin.GiveUp(3, 1)
+	version := uint64(shard.FirstTermOfEra(2)) + 1
+	r.node.view = new(topology.View).Apply(&api.Delta{Version: version, Shards: []*api.Shard{{Id: r.shard, Members: members(4), WrittenOff: []api.ReplicaID{1}, Version: version}}})
+	if r.set.HeedGiveUps(); r.rejoin.IsGivenUp(1) {
+		t.Error("it withdraws, and leaves the catalog without a copy")
+	}
+}

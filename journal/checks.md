@@ -479,6 +479,8 @@ The simulation's tests now run once in CI, side by side, without the race detect
 **The advice on give-ups,** at `db0c0b82`. The tester's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.
 The search of groups passes with `-edits 4`, and finds each of four weakenings of the verdict with 3. A first draft of the advice sent an operator round in circles beside a damaged node, and was not landed.
 
+**The list that `give-up` prints.** Beside a damaged node the tester's script lists the table in both modes, and nothing in its control. With two commands at once one of them lists it, in 2 of 2 runs.
+
 **The testers' finds in tokens, footers and clients.** Their five scripts passed on the fixes, once each. All of the simulation with 500 schedules ran twice: the first run failed for a plant that no longer fitted, and the second passed.
 So did 150 random restores from seed 8100000.
 

@@ -360,3 +360,20 @@ func TestADamagedReplicaIsLeftButVouchesForNoWrite(t *testing.T) {
 		}
 	}
 }
+
+// Both commands took their view before either was recorded, so the later learns of the earlier only from the catalog's reply.
+func TestOfTwoGiveUpsAtOnceTheLaterHearsOfTheEarlier(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	view, risks := w.view(), map[api.NodeID][]*api.Risk{}
+	var replies []**wire.Reply
+	for _, node := range []api.NodeID{2, 3} {
+		replies = append(replies, w.send(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{node}}}}))
+	}
+	for i, node := range []api.NodeID{2, 3} {
+		w.until("a reply", func() bool { return *replies[i] != nil })
+		risks[node] = Risks(view, &wire.Lost{Nodes: []api.NodeID{node}, Replicas: (*replies[i]).GetCatalog().GetGivenUp()})
+	}
+	if !slices.ContainsFunc(slices.Concat(risks[2], risks[3]), func(r *api.Risk) bool { return r.Table == "orders" }) || len(risks[2]) > 0 && len(risks[3]) > 0 {
+		t.Errorf("the risks are %v", risks)
+	}
+}

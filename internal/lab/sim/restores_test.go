@@ -529,6 +529,11 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 
 func (r *restorer) hasWaitedLong() bool { return r.now > r.healedAt+3*patience }
 
+func (p *process) isStale(shard api.ShardID) bool {
+	reports, _ := p.host.Reports()
+	return slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == shard && r.Stale })
+}
+
 // giveUpAwaited refuses unless each wait has two histories that look alike: those of operator.go, or else most voters may be old copies,
 // and a node that is silent, has lost its log or has another history may have had a later group. One that runs is stopped first.
 func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
@@ -540,6 +545,7 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
+			case p != nil && p.isStale(report.Shard): // It waits for its view, and `status` does not name it.
 			case p != nil && !r.gapped[p.machine.disk.store] && (!p.machine.replaying || !slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && (report.InDoubt || report.Stale) && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node)

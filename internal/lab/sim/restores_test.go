@@ -560,9 +560,10 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 		}
 	}
 	for _, s := range r.view.Shards() { // One that has no majority reports no wait.
-		silent := slices.DeleteFunc(slices.Clone(s.Members), func(m *api.Member) bool { return m.GivenUp || r.runs(m) })
+		left := slices.DeleteFunc(slices.Clone(s.Members), (*api.Member).GetGivenUp)
+		silent := slices.DeleteFunc(slices.Clone(left), r.runs)
 		for _, m := range silent {
-			if 2*len(silent) >= len(s.Members)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
+			if 2*len(silent) >= len(left)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
 				lost.Nodes = append(lost.Nodes, m.Node)
 			}
 		}

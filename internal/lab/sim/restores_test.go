@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -25,24 +26,42 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 	for seed := *first; seed < *first+*restores; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRestorer(seed)
-			defer func() {
-				if cause := recover(); cause != nil {
-					r.fail("panic: %v\n%s", cause, debug.Stack())
-				}
-				if r.err != nil {
-					t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
-				}
-			}()
-			for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
-				r.liveAndBackUp()
-				r.restoreSome(left > 1)
-			}
-			if !r.over() && r.chance(50) {
-				r.returnAbandonedBackups()
+			if r := playRestores(seed); r.err != nil {
+				t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
 			}
 		})
 	}
+}
+
+// A change to the store may shift a seed so that it passes with its bug still there. Search for another before you take it for fixed.
+func TestRestoresThatStallSettleWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	for issue, seed := range map[string]uint64{
+		"replicas wait for a member that only a lost plan lists":         809726,
+		"a dropped replica that has missed its give-up blocks its shard": 810282,
+	} {
+		t.Run(issue, func(t *testing.T) {
+			t.Parallel()
+			xfail.Known(t, issue, playRestores(seed).err)
+		})
+	}
+}
+
+func playRestores(seed uint64) (r *restorer) {
+	r = newRestorer(seed)
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
+		r.liveAndBackUp()
+		r.restoreSome(left > 1)
+	}
+	if !r.over() && r.chance(50) {
+		r.returnAbandonedBackups()
+	}
+	return r
 }
 
 type action struct {

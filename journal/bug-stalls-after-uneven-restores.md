@@ -1,0 +1,11 @@
+# Two stalls after uneven restores (open)
+
+**How they showed.** The restore fuzzer found both at `3d327732`, too late for a fix. A shard waits for a node that is running. No write was seen to be lost.
+
+**Causes,** as far as one trace of each shows.
+- Seed 809726. A second restore came while the catalog was recovering from the first. Its recovering replicas keep passing on a plan that no view has any more. They wait for a member of that plan, which its node has never heard of.
+- Seed 810282. Two old replicas know that the third was given up. The third has a later restart, so it heeds neither, and its view has dropped it without its ever seeing the mark. They wait for its node, where it does not answer.
+
+**What an operator can try.** Neither was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up.
+
+**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays both seeds, and is expected to fail.

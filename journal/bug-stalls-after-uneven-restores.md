@@ -1,11 +1,12 @@
-# Two stalls after uneven restores (open)
+# Three stalls after uneven restores (open)
 
-**How they showed.** The restore fuzzer found both at `3d327732`, too late for a fix. A shard waits for a node that is running. No write was seen to be lost.
+**How they showed.** The restore fuzzer found them at `3d327732`, too late for a fix. A shard does not serve, though all its nodes run. No write was seen to be lost.
 
 **Causes,** as far as one trace of each shows.
 - Seed 809726. A second restore came while the catalog was recovering from the first. Its recovering replicas keep passing on a plan that no view has any more. They wait for a member of that plan, which its node has never heard of.
 - Seed 810282. Two old replicas know that the third was given up. The third has a later restart, so it heeds neither, and its view has dropped it without its ever seeing the mark. They wait for its node, where it does not answer.
+- Seed 810728. An index's replica is restored to before a move, and goes on without one deleted voter. It is elected, but the other voter is then gone from its node too, so it commits nothing. How that one went was not traced.
 
-**What an operator can try.** Neither was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up.
+**What an operator can try.** None of this was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up. For the third, drop the index and create it again.
 
-**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays both seeds, and is expected to fail.
+**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays these seeds, and is expected to fail.

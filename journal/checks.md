@@ -474,9 +474,9 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
-**Random restores,** about 11,000 seeds from 800000, on the code as it changed from `35778f79` to `3d327732`. 27 **failed**, and no long run was made on the final code.
+**Random restores,** about 11,000 seeds from 800000, on the code as it changed from `35778f79` to `3d327732`. 28 **failed**, and no long run was made on the final code.
 - 21 came from [the wait of a stale replica](bug-given-up-disk-condemns-the-catalog.md). 15 named running nodes and three lost data, all since fixed. Three waited for a dead machine, which is a known issue.
-- One [overwrote a shelved replica](bug-shelved-replica-is-listed-again.md), since fixed. Two are [open stalls](bug-stalls-after-uneven-restores.md).
+- One [overwrote a shelved replica](bug-shelved-replica-is-listed-again.md), since fixed. Three are [open stalls](bug-stalls-after-uneven-restores.md).
 - Two were errors of the fuzzer's operator, since mended (808958, 810285). In 807262 a dark node was drained by the catalog's log but by no saved view, and the fuzzer took it for awaited. That is not mended.
 
 Schedules 7013098 and 7025356 were errors of the simulation. In one, answers from before an instant restore had a dropped replica deleted after it. In the other, the operator gave up a member that alone had some entries.

@@ -39,6 +39,7 @@ func TestRestoresThatStallSettleWithoutAnOperator(t *testing.T) {
 	for issue, seed := range map[string]uint64{
 		"replicas wait for a member that only a lost plan lists":         809726,
 		"a dropped replica that has missed its give-up blocks its shard": 810282,
+		"a restored leader needs a voter that has been deleted":          810728,
 	} {
 		t.Run(issue, func(t *testing.T) {
 			t.Parallel()

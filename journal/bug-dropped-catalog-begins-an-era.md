@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **What is left.** A table's replicas in that state may still elect a leader, until they hear from a member.
+
+At first a last copy that had rightly gone on after a restore withdrew too, and the catalog began anew in the same term (random restore 905983 at `921c2e61`). So only a replica that has fewer give-ups than its view does so (`TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp`).

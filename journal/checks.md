@@ -503,6 +503,33 @@ of the saved list unsaid, and one open refusal had no test or known issue (4,096
   But the four runs at 550 and 700 ms **failed:** in three the cluster was not healthy within a minute, with shards that had no leader, and the fourth ran out of time.
 - Someone else took out `ba63706b` and `be4e26fe`, and their tests failed. The first one's still passed without the receiver's check alone, and has a step for that now. The sender's check, which that makes redundant, has no test of its own.
 
+**The models.** The full `model/check` passed at `ba316b34`: 78 models hold, and all 137 with a rule removed break. Only `giveup.pml` came later. At `6b76bb8a` it holds, and breaks without each of its five rules.
+
+**The planted bugs.** All 182 were hunted at `cbbe2b1c`, and all 207 at `41ec11aa`, by a script that plants them as `./test.sh planted` does, but with fewer seeds. [The fourth hunt](planted-bugs.md#a-fourth-hunt) has the results.
+
+**Changed tests,** by someone who had made none of these changes. A verdict that names no fault is by reading.
+
+| Test | Verdict |
+|---|---|
+| `TestADiskIsLostWhileAnotherNodeIsDown` | As strict. A failpoint holds the demotion off, so it never stages again, and a write that needs the demotion fails it. It fails if a restart counts as a reboot, and passes with 13 s added. It cannot see an early demotion, which fails `TestAConnectedMajorityDoesNotWait`. Chaos draws from one more failpoint. |
+| `TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey` | It was **looser**: its new case took the place of the old, and it passed with no barrier for an empty node. It now has both, and fails for either fault. |
+| `TestWhichEmptyReplicasForgetTheirVectors`, and the plant `give-up-is-not-contested` | **Looser,** since the simulation and the model no longer need that rule. The test passed if the replica never said that a word is disputed, and now fails. No test was seen to hold the other side, where the replica that was given up contests the word. |
+| `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp` | Stricter. The first fails without either of its rules, and the second without the receiver's check. |
+| `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` | Stricter: no error is dropped, and every holder must have the live writes. Its former order, with the live disks 12 s late, is not among those that it draws. |
+| `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk`, `TestAnEmptiedReplicaHoldsUpNoRestore`, `relayAbandonedVector` | As strict. Their **staging** changed, since a stale replica now waits for its view, and each fails without its fix. The last had passed without it for a while. |
+| `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Two more seeds, and it catches its plant. |
+| `setAllBack` | Its **timing** changed after seed 7013098 failed. The test was wrong to restore in no time, before answers that had been sent arrived. No check changed. |
+| The simulation's operator | **Looser,** as the rule is: a stale replica of the catalog may wait for a dark node, on the same terms as one in doubt. |
+| The restore fuzzer's operator | **Looser** after seeds failed. It excuses that wait even beside a current majority, which is a known issue and no fix. It passes over a running replica that is stale, and counts no member that is given up towards a majority. What a shard must keep is unchanged. |
+| `TestAGiveUpDuringAMoveRisksWhatEitherGroupHolds` | Stricter: three give-ups no longer pass for safe, and two new cases hold what still is. |
+| `TestChangeIsUnknownOnlyIfANodeMayHaveIt`, Python's `losing_replies` | As strict. A change that was sent is still unknown, and the same replies are lost. |
+| The tests of long cookies, of a store's remains, of a former holder and of a stale catalog; the helpers in `gap_test.go`; the refitted plants | Stricter or the same. |
+
+Six tests that had become looser were tightened, each until it failed for a fault that was put in. `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` fails without its fix again.
+Its staging went wrong at 4 of 14 other seeds and then at 1 of 20, where a machine that was not restored had a replica, and now passes those that it stages.
+`TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` **failed** in 7 of 75 runs at `875b91d0`, with ten or more at once. In three [the cluster forked](bug-dropped-catalog-begins-an-era.md). In four the returning nodes never caught up with the catalog, which was **not traced**.
+With the fix its first half passed 108 times of 108, six or twelve at once, on a machine that was by then less busy.
+
 ### Each fix, taken out again
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.

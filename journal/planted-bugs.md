@@ -61,3 +61,19 @@ All 153 were hunted on `a8517e6`, by someone who had made none of them. The firs
 | It needs a coincidence. | The rest | A bug's file may now name a test that is aimed at it (`by:`), which no shift of the seeds can spoil. Nine got new tests, and for the rest one existed. |
 
 [The runs](checks.md) have the hunt that followed.
+
+## A fourth hunt
+
+Of 182 bugs, 177 were caught on `cbbe2b1c`. Most took under 60 seeds, and the slowest were aimed ones: `half-snapshot-passes` (4694), `index-drop-times-out` (1284) and `nothing-lent` (738).
+The other five now name a test. Why the schedules missed them was not traced.
+
+| Bug | Seeds that missed it | Now |
+|---|--:|---|
+| `gap-leaves-no-doubt` | 100 | No test of the log caught it either. `TestAGapDoesNotBringBackAnEntryThatWasReplacedInIt` is new. |
+| `no-target-on-votes`, `later-backup-not-rebuilt` | 90, 100 | A directed test of the simulation |
+| `lookup-outlives-its-index`, `token-ignores-era` | 220, 800 | A scenario |
+
+Thirteen bugs were planted in the late changes of the restore rule. One passed the test of its fix, since a later rule also covered that history, and got a new test.
+
+On `41ec11aa` there were 207, and 205 were caught, two of them by the tests that they came to name just afterwards. `restored-table-ignores-leases` and `forgotten-claim-commits` were **not caught** in the seeds that there was time for, at least 150.
+Both had been on `cbbe2b1c`, and a scenario fails for each. The six that were planted up to `921c2e61` were caught there.

@@ -9,4 +9,4 @@
 
 **What an operator can try.** None of this was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up. For the third, drop the index and create it again.
 
-**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays these seeds, and is expected to fail.
+**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays the first and the third, and is expected to fail. The second passes at `bfb25a82`, perhaps only because its timing has shifted, so no test shows it.

@@ -37,9 +37,8 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 func TestRestoresThatStallSettleWithoutAnOperator(t *testing.T) {
 	t.Parallel()
 	for issue, seed := range map[string]uint64{
-		"replicas wait for a member that only a lost plan lists":         809726,
-		"a dropped replica that has missed its give-up blocks its shard": 810282,
-		"a restored leader needs a voter that has been deleted":          810728,
+		"replicas wait for a member that only a lost plan lists": 809726,
+		"a restored leader needs a voter that has been deleted":  810728,
 	} {
 		t.Run(issue, func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -25,24 +26,42 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 	for seed := *first; seed < *first+*restores; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := newRestorer(seed)
-			defer func() {
-				if cause := recover(); cause != nil {
-					r.fail("panic: %v\n%s", cause, debug.Stack())
-				}
-				if r.err != nil {
-					t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
-				}
-			}()
-			for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
-				r.liveAndBackUp()
-				r.restoreSome(left > 1)
-			}
-			if !r.over() && r.chance(50) {
-				r.returnAbandonedBackups()
+			if r := playRestores(seed); r.err != nil {
+				t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
 			}
 		})
 	}
+}
+
+// A change to the store may shift a seed so that it passes with its bug still there. Search for another before you take it for fixed.
+func TestRestoresThatStallSettleWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	for issue, seed := range map[string]uint64{
+		"replicas wait for a member that only a lost plan lists": 809726,
+		"a restored leader needs a voter that has been deleted":  810728,
+	} {
+		t.Run(issue, func(t *testing.T) {
+			t.Parallel()
+			xfail.Known(t, issue, playRestores(seed).err)
+		})
+	}
+}
+
+func playRestores(seed uint64) (r *restorer) {
+	r = newRestorer(seed)
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	for left := between(r.schedule, 1, 3); left > 0 && !r.over(); left-- {
+		r.liveAndBackUp()
+		r.restoreSome(left > 1)
+	}
+	if !r.over() && r.chance(50) {
+		r.returnAbandonedBackups()
+	}
+	return r
 }
 
 type action struct {
@@ -529,6 +548,11 @@ func (r *restorer) followStatus(reports []*wire.Report) (refusal string, hopeles
 
 func (r *restorer) hasWaitedLong() bool { return r.now > r.healedAt+3*patience }
 
+func (p *process) isStale(shard api.ShardID) bool {
+	reports, _ := p.host.Reports()
+	return slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == shard && r.Stale })
+}
+
 // giveUpAwaited refuses unless each wait has two histories that look alike: those of operator.go, or else most voters may be old copies,
 // and a node that is silent, has lost its log or has another history may have had a later group. One that runs is stopped first.
 func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
@@ -540,6 +564,7 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
+			case p != nil && p.isStale(report.Shard): // It waits for its view, and `status` does not name it.
 			case p != nil && !r.gapped[p.machine.disk.store] && (!p.machine.replaying || !slices.Contains(report.OtherHistory, node)):
 			case !excused() || p == nil && (report.InDoubt || report.Stale) && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node)
@@ -554,9 +579,10 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 		}
 	}
 	for _, s := range r.view.Shards() { // One that has no majority reports no wait.
-		silent := slices.DeleteFunc(slices.Clone(s.Members), func(m *api.Member) bool { return m.GivenUp || r.runs(m) })
+		left := slices.DeleteFunc(slices.Clone(s.Members), (*api.Member).GetGivenUp)
+		silent := slices.DeleteFunc(slices.Clone(left), r.runs)
 		for _, m := range silent {
-			if 2*len(silent) >= len(s.Members)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
+			if 2*len(silent) >= len(left)-len(s.Joining) && !slices.ContainsFunc(reports, func(report *wire.Report) bool { return report.Shard == s.Id && report.Term != 0 }) {
 				lost.Nodes = append(lost.Nodes, m.Node)
 			}
 		}

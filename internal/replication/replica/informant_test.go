@@ -100,6 +100,18 @@ func TestAnAccusationEndsWhenTheAccuserHasBeenRestored(t *testing.T) {
 	}
 }
 
+func TestAnAccusationEndsWhenTheAccuserIsDown(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.meta.NormalIn = 0
+	r.recoverAgain()
+	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: r.meta.Nonces[0] + 1}}}}})
+	r.node.down = 2
+	if r.tickRejoin(0); r.accuser != nil {
+		t.Error("what may be the last copy will empty itself")
+	}
+}
+
 func TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved(t *testing.T) {
 	for name, hear := range map[string]func(*rig, uint64){
 		"its view": func(r *rig, _ uint64) { r.set.HeedGiveUps() },
@@ -136,5 +148,18 @@ func TestAStaleReplicaDoesNotGiveWayToOneThatItsUnsavedViewGivesUp(t *testing.T)
 	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: r.meta.Nonces[0] + 1}}}}})
 	if r.accuser == nil {
 		t.Error("it does not wait for the save")
+	}
+}
+
+// A restore has left only a replica of the catalog that was once given up, and it has gone on without the others.
+func TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.shard = api.CatalogShard
+	r.rejoin.GiveUp(2, 1)
+	r.rejoin.GiveUp(3, 1)
+	version := uint64(shard.FirstTermOfEra(2)) + 1
+	r.node.view = new(topology.View).Apply(&api.Delta{Version: version, Shards: []*api.Shard{{Id: r.shard, Members: members(4), WrittenOff: []api.ReplicaID{1}, Version: version}}})
+	if r.set.HeedGiveUps(); r.rejoin.IsGivenUp(1) {
+		t.Error("it withdraws, and leaves the catalog without a copy")
 	}
 }

@@ -12,4 +12,4 @@
 
 **What is left.** A table's replicas in that state may still elect a leader, until they hear from a member.
 
-At first a last copy that had rightly gone on after a restore withdrew too, and the catalog began anew in the same term (random restore 905983 at `921c2e61`). So only a replica that has fewer give-ups than its view does so (`TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp`).
+At first a last copy that had rightly gone on after a restore withdrew too, and the catalog began anew in the same term (random restore 905983 at `921c2e61`). A voter that a restored group needed did likewise (906433 at `ba810999`). So one that has recovered under such a view notes that, in format 3, and stays (`TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp`).

@@ -1010,6 +1010,8 @@ type ReplicaMeta struct {
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
 	// Only for the catalog: it has gone on by a canvass, and its node has yet to save a view that the leader has confirmed.
 	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
+	// It has recovered under a view that had written it off, so a restore has brought it back, and its group needs it.
+	Revived bool `protobuf:"varint,120,opt,name=revived,proto3" json:"revived,omitempty"`
 	// While it holds nothing: the restarts of a replica that it has found to be of the shard's present history.
 	Restarts []*Restart `protobuf:"bytes,42,rep,name=restarts,proto3" json:"restarts,omitempty"`
 	// While it holds nothing and recovers: where it last heard of a third replica's incarnation, if that disk may be stale.
@@ -1129,6 +1131,13 @@ func (x *ReplicaMeta) GetNormalIn() uint64 {
 func (x *ReplicaMeta) GetCanvassed() bool {
 	if x != nil {
 		return x.Canvassed
+	}
+	return false
+}
+
+func (x *ReplicaMeta) GetRevived() bool {
+	if x != nil {
+		return x.Revived
 	}
 	return false
 }
@@ -2539,7 +2548,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vcopied_from\x18\x0f \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"copiedFrom\x12\x1f\n" +
 	"\vcopy_cursor\x18\x10 \x01(\fR\n" +
-	"copyCursor\"\x86\a\n" +
+	"copyCursor\"\xa0\a\n" +
 	"\vReplicaMeta\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ledgerline.v1.Shard.KindR\x04kind\x12\x14\n" +
@@ -2549,7 +2558,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\adamaged\x18\a \x01(\bR\adamaged\x124\n" +
 	"\x06vector\x18\b \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1b\n" +
 	"\tnormal_in\x18\t \x01(\x06R\bnormalIn\x12\x1c\n" +
-	"\tcanvassed\x18) \x01(\bR\tcanvassed\x124\n" +
+	"\tcanvassed\x18) \x01(\bR\tcanvassed\x12\x18\n" +
+	"\arevived\x18x \x01(\bR\arevived\x124\n" +
 	"\brestarts\x18* \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x128\n" +
 	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12\x16\n" +
 	"\x06nonces\x18\x14 \x03(\x06R\x06nonces\x12\x1c\n" +

@@ -382,6 +382,7 @@ func (m *ReplicaMeta) CloneVT() *ReplicaMeta {
 	r.Damaged = m.Damaged
 	r.NormalIn = m.NormalIn
 	r.Canvassed = m.Canvassed
+	r.Revived = m.Revived
 	r.Informant = m.Informant.CloneVT()
 	r.Rejoining = m.Rejoining
 	r.FormerSpace = m.FormerSpace
@@ -1470,6 +1471,9 @@ func (this *ReplicaMeta) EqualVT(that *ReplicaMeta) bool {
 		return false
 	}
 	if !this.Informant.EqualVT(that.Informant) {
+		return false
+	}
+	if this.Revived != that.Revived {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3090,6 +3094,18 @@ func (m *ReplicaMeta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revived {
+		i--
+		if m.Revived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Informant != nil {
 		size, err := m.Informant.MarshalToSizedBufferVT(dAtA[:i])
@@ -4988,6 +5004,9 @@ func (m *ReplicaMeta) SizeVT() (n int) {
 	if m.Informant != nil {
 		l = m.Informant.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revived {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8425,6 +8444,26 @@ func (m *ReplicaMeta) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

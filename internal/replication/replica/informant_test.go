@@ -159,6 +159,9 @@ func TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp(t *testing.T) {
 	r.rejoin.GiveUp(3, 1)
 	version := uint64(shard.FirstTermOfEra(2)) + 1
 	r.node.view = new(topology.View).Apply(&api.Delta{Version: version, Shards: []*api.Shard{{Id: r.shard, Members: members(4), WrittenOff: []api.ReplicaID{1}, Version: version}}})
+	r.recoverAgain()
+	r.advanceRejoin()
+	r.rejoin = rejoin.Resume(r.id, r.rejoin.Vector()) // It has had its answers.
 	if r.set.HeedGiveUps(); r.rejoin.IsGivenUp(1) {
 		t.Error("it withdraws, and leaves the catalog without a copy")
 	}

@@ -49,3 +49,9 @@ A restore that undoes the word then shows as a fork. Until the save a stale repl
 **Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
 
 **Cost.** A give-up takes up to a quarter of a second longer, and a replica that has missed the view waits for the catalog. After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.
+
+## What is left
+
+A directory that was copied file by file while its node ran can have a give-up in its log that its view lacks. If the two live replicas restart as it comes, they have forgotten the plan under which they had a leader, take the word, and shelve their writes.
+`TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts` shows that, and is expected to fail. With only one restart the tester saw all three withdraw, on real processes and before the first rule. That form has no test.
+A fix would log the version of the plan with the first write under it.

@@ -10,6 +10,11 @@
 
 **The cost.** None.
 
-**What is left.** A table's replicas in that state may still elect a leader, until they hear from a member.
-
 At first a last copy that had rightly gone on after a restore withdrew too, and the catalog began anew in the same term (random restore 905983 at `921c2e61`). A voter that a restored group needed did likewise (906433 at `ba810999`). So one that has recovered under such a view notes that, in format 3, and stays (`TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp`).
+
+## What is left
+
+A table's replicas in that state still elect a leader, until they hear from a member, and that breaks P1. In the simulation two that returned without a reboot, and reached only each other, denied a record that the shard had acknowledged since.
+They also acknowledged a write, which was shelved once the links were mended. `TestATablesMajorityThatWasGivenUpServesNobody` shows both, and is expected to fail. After a power cut of the two, the wrong read does not show. None of this has been run on real processes.
+
+The test has two cases. In one the pair's views list them as written off, so they could withdraw as the catalog's do. In the other they have heard nothing, and are like nodes that were given up while they were only cut off, against which the guide warns.

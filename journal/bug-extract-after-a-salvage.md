@@ -14,6 +14,8 @@ It warns of a damaged replica of which it can read nothing. The search refuses a
 
 **What is left.** If the bad block held the remains' position, and the replica has been refilled in part, only the refilled part is read, and called damaged:
 such remains cannot be told from scraps of a space that was never lost. Entries that the node had logged and not applied go when it empties its log after the salvage.
+The remains are not found if `Set.load` has given the replica another space, since nothing names the old one then. Nor are they read once the replica is marked whole and has new entries, though after a give-up they may have more.
+All but the lost entries are cases of `TestTheRemainsCountUntilAReplicaHasGotAsFar` that are expected to fail. Those write the replica's meta by hand, so they do not show that a node gets there.
 
 **The tests.** `TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem`, `TestTheRemainsCountUntilAReplicaHasGotAsFar` and `TestTheSearchForTheEndOfABadBlockDoesNotKeepReadingIt`.
 

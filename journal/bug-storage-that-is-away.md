@@ -10,4 +10,5 @@
 
 **Cost.** Those reads. A node on which two files begin with a bad sector stays down, and is replaced like a dead one.
 
-**What is left.** By reading: an outage that begins during a start, after that look, or that spares the first bytes of the files, is still taken for damage after ten seconds.
+**What is left.** An outage that begins during a start, after that look, is still taken for damage after ten seconds. `TestAStartOutwaitsStorageThatGoesAwayAfterItsFirstLook` shows a sound log being lost so, and is expected to fail.
+By reading, so is one that spares the first bytes of the files. That has no test.

@@ -481,6 +481,10 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 Schedules 7013098 and 7025356 were errors of the simulation. In one, answers from before an instant restore had a dropped replica deleted after it. In the other, the operator gave up a member that alone had some entries.
 
+Schedule 7500266 **fails,** also at `85860781`, and looks like an error of the simulation, which is not mended. A login went to a replica of the index that was cut off. That asked a base replica on its own side for the record, and held the call for all its 4 s.
+The simulation's patient client does not ask other replicas while a node is up, as the Go client and the gateway do after 150 ms. With that switched on the schedule passes, though its calls then differ.
+The checker also reports 81 answers from a table that it does not know. A `create` is recorded only once it is acknowledged, and that one was still pending when the run ended, nine seconds into the partition. Why it took so long was not traced.
+
 **`extract` after a salvage.** The tester's script gave 8,999 of 9,000 records in 3 of 3 runs. One bad block of 60 KB took 11.5 s on a busy machine; the old program was stopped after 70 s.
 
 **The advice on give-ups,** at `db0c0b82`. The tester's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,6 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAStartOutwaitsStorageThatIsAwayButNotOneBadFile(t *testing.T) {
@@ -38,4 +43,39 @@ func TestAStartOutwaitsStorageThatIsAwayButNotOneBadFile(t *testing.T) {
 			}
 		})
 	}
+}
+
+// These are the steps of node.live. No byte is harmed, and the storage is back after a minute.
+func TestAStartOutwaitsStorageThatGoesAwayAfterItsFirstLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		must := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		cfg := raftlog.Config{FS: vfs.NewMem(), Dir: "/log"}
+		logs, err := raftlog.Open(cfg)
+		must(err)
+		writer := logs.NewWriter()
+		writer.Create(1).SetMeta([]byte("meta"))
+		writer.Submit(nil)
+		_, err = logs.Sync()
+		must(errors.Join(err, logs.Close()))
+
+		var awayUntil time.Time
+		files := errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && time.Now().Before(awayUntil) {
+				return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		must(awaitStorage(t.Context(), slog.New(slog.DiscardHandler), files, cfg.Dir))
+		awayUntil, cfg.FS = time.Now().Add(time.Minute), reread.New(files, readPatience)
+		logs, err = raftlog.Open(cfg)
+		must(err)
+		lost := errors.Join(logs.Damage()...)
+		must(logs.Close())
+		xfail.Known(t, "an outage that begins during a start is taken for damage", lost)
+	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -189,6 +191,37 @@ func (w *world) copyOn(m *machine, id api.ShardID) storedCopy {
 // The two that were given up had only crashed. They start again as they were, beside backups of all others, so only one of the shard's machines has rebooted.
 func TestAnAbandonedGiveUpGivesWayToAMajorityThatServes(t *testing.T) {
 	t.Parallel()
+	besideAMajorityThatServes(t, func(w *lostGiveUp, _ []*machine) {
+		w.restoreInAnyOrder(w.backups)
+		w.demand("the live history")
+	})
+}
+
+// The two forget, when they restart, that they have had a leader under a plan without the word.
+func TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts(t *testing.T) {
+	t.Parallel()
+	besideAMajorityThatServes(t, func(w *lostGiveUp, live []*machine) {
+		if w.err != nil {
+			return
+		}
+		for _, m := range live {
+			m.crash(false)
+		}
+		w.restoreInAnyOrder(w.backups)
+		for _, m := range live {
+			m.boot()
+		}
+		w.sleep(10 * time.Second)
+		var shelved error
+		if live[0].hasShelved(w.id) && live[1].hasShelved(w.id) {
+			shelved = errors.New("both replicas that have the live history's writes are shelved")
+		}
+		xfail.Known(t, "a directory that was copied file by file outranks a majority that restarts", shelved)
+	})
+}
+
+// besideAMajorityThatServes stages three worlds. The only backup is the third replica's, whose log has the word and whose view lacks it.
+func besideAMajorityThatServes(t *testing.T, goOn func(w *lostGiveUp, live []*machine)) {
 	for seed, staged := uint64(0), 0; staged < 3; seed++ {
 		w, load := worldWithTables(t, seed, 8)
 		id := w.baseShardApartFromTheCatalog()
@@ -217,10 +250,9 @@ func TestAnAbandonedGiveUpGivesWayToAMajorityThatServes(t *testing.T) {
 			m.boot()
 		}
 		w.sleep(8 * time.Second)
-		l := &lostGiveUp{world: w, load: load, id: id}
+		l := &lostGiveUp{world: w, load: load, id: id, backups: map[*machine]*disk{last: tuesday}}
 		l.write()
-		l.restoreInAnyOrder(map[*machine]*disk{last: tuesday})
-		l.demand("the live history")
+		goOn(l, former)
 	}
 }
 

@@ -1,6 +1,7 @@
 package extract
 
 import (
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,6 +26,9 @@ func TestTheRemainsCountUntilAReplicaHasGotAsFar(t *testing.T) {
 	const space, other = 7, 9
 	for name, c := range map[string]struct {
 		former  bool
+		renamed bool     // Set.load has given up a space that had no position
+		whole   bool     // the replica no longer counts as damaged
+		open    bool     // a known issue
 		own     uint64   // what the space has applied now
 		remains []uint64 // and at each salvage; 0 if that is lost
 		want    []uint64
@@ -36,6 +41,10 @@ func TestTheRemainsCountUntilAReplicaHasGotAsFar(t *testing.T) {
 		"refilled in part":     {own: 20, remains: []uint64{50}, want: []uint64{20, 50}},
 		"refilled":             {own: 50, remains: []uint64{50}, want: []uint64{50}},
 		"never lost":           {own: 50, remains: []uint64{0}, want: []uint64{50}},
+
+		"the position is lost, and it is refilled in part": {open: true, own: 20, remains: []uint64{0}, want: []uint64{20, 0}},
+		"renamed":                    {open: true, renamed: true, own: 1, remains: []uint64{50}, want: []uint64{50}},
+		"gone on from an older copy": {open: true, whole: true, own: 20, remains: []uint64{50}, want: []uint64{20, 50}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, err := datadir.Open(t.TempDir(), "n1")
@@ -60,9 +69,12 @@ func TestTheRemainsCountUntilAReplicaHasGotAsFar(t *testing.T) {
 			logs, err := raftlog.Open(raftlog.Config{Dir: dir.LogDir()})
 			must(t, err)
 			defer func() { must(t, logs.Close()) }()
-			meta := &wire.ReplicaMeta{Space: space, Damaged: true}
+			meta := &wire.ReplicaMeta{Space: space, Damaged: !c.whole}
 			if c.former {
 				meta.Space, meta.FormerSpace = other, space
+			}
+			if c.renamed {
+				meta.Space = other
 			}
 
 			states, err := statesOf(stored{logs.NewWriter().Create(1), meta}, engine, dir)
@@ -71,8 +83,14 @@ func TestTheRemainsCountUntilAReplicaHasGotAsFar(t *testing.T) {
 			for _, state := range states {
 				got = append(got, replica.AppliedIn(engine, state.Space))
 			}
+			var missed error
 			if !slices.Equal(got, c.want) {
-				t.Errorf("it reads the states at %v, not %v", got, c.want)
+				missed = fmt.Errorf("it reads the states at %v, not %v", got, c.want)
+			}
+			if c.open {
+				xfail.Known(t, "extract passes over remains: "+name, missed)
+			} else {
+				must(t, missed)
 			}
 		})
 	}

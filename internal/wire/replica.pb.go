@@ -1010,7 +1010,7 @@ type ReplicaMeta struct {
 	NormalIn uint64 `protobuf:"fixed64,9,opt,name=normal_in,json=normalIn,proto3" json:"normal_in,omitempty"`
 	// Only for the catalog: it has gone on by a canvass, and its node has yet to save a view that the leader has confirmed.
 	Canvassed bool `protobuf:"varint,41,opt,name=canvassed,proto3" json:"canvassed,omitempty"`
-	// It has recovered under a view that had written it off, so a restore has brought it back, and its group needs it.
+	// It has recovered under a view that had written it off, so a restore has brought it back, and its group may need it.
 	Revived bool `protobuf:"varint,120,opt,name=revived,proto3" json:"revived,omitempty"`
 	// While it holds nothing: the restarts of a replica that it has found to be of the shard's present history.
 	Restarts []*Restart `protobuf:"bytes,42,rep,name=restarts,proto3" json:"restarts,omitempty"`

@@ -135,12 +135,21 @@ func TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority(t *testing.T) 
 				theft.succeeds(t)
 			}
 			heal()
-			eventually(t, "the node to set its store aside", func() bool {
-				aside, _ := filepath.Glob(filepath.Join(s.Nodes()[2].Dir, "replaced-*"))
+			isAside := func(node int) bool {
+				aside, _ := filepath.Glob(filepath.Join(s.Nodes()[node].Dir, "replaced-*"))
 				return len(aside) > 0
+			}
+			// If the cut heals before the node has gone on by the word, its replica of the catalog drops that, and there is no fork.
+			eventually(t, "the node to set its store aside, or to drop the word", func() bool {
+				log, _ := os.ReadFile(s.Nodes()[2].Log)
+				return isAside(2) || early && strings.Contains(string(log), `will be rebuilt from the others" shard=1`+"\n")
 			})
+			awaitHealth(t, connect(t, s.Cluster), 3)
 			for node := range 3 {
 				eventually(t, "the majority's writes", callAll(node, "get", `{"key": {"id": %d}}`))
+			}
+			if isAside(0) || isAside(1) {
+				t.Error("a node of the majority has set its store aside")
 			}
 		})
 	}

@@ -47,7 +47,7 @@ func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, thei
 		r.after(0, func() { r.startAfresh(restarts) })
 	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)), rejoin.Overruled(theirs, mine, vector, r.rejoin.Vector(), plan):
 		r.tellVectorSoon(node, other)
-	case r.shard != api.CatalogShard && r.set.saved != nil && r.rejoin.LacksGiveUpAfter(vector, r.set.saved.Version): // See HeedGiveUps.
+	case r.shard != api.CatalogShard && r.set.saved != nil && !rejoin.GivesUp(vector, r.id) && r.rejoin.LacksGiveUpAfter(vector, r.set.saved.Version): // See HeedGiveUps.
 	default:
 		return false
 	}

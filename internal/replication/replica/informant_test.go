@@ -166,3 +166,39 @@ func TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp(t *testing.T) {
 		t.Error("it withdraws, and leaves the catalog without a copy")
 	}
 }
+
+// Two such replicas would elect a leader beside the live one.
+func TestAReplicaWithdrawsAsSoonAsItHearsThatItIsGivenUp(t *testing.T) {
+	later := func(r *rig, change func(*api.Shard)) {
+		whole := r.set.View().Whole().CloneVT()
+		whole.Version++
+		change(whole.Shards[0])
+		r.node.view = new(topology.View).Apply(whole)
+		r.set.HeedGiveUps()
+	}
+	for name, hear := range map[string]func(*rig){
+		"a mark": func(r *rig) { later(r, func(s *api.Shard) { s.Members[0].GivenUp = true }) },
+		"the list": func(r *rig) {
+			later(r, func(s *api.Shard) { s.Members, s.WrittenOff = s.Members[1:], []api.ReplicaID{1} })
+		},
+		"a peer": func(r *rig) {
+			word := []*wire.Incarnation{{Replica: 1, Number: math.MaxUint64, Nonce: 9}}
+			r.receiveVector(2, &wire.CrashVector{From: 2, To: r.id, Vector: word, Lineage: &wire.Lineage{Harmless: true}}, 0)
+		},
+	} {
+		r := foundedBy(t, 1, 2, 3)
+		if hear(r); r.rejoin.InRaft() {
+			t.Errorf("it has heard by %s, and goes on", name)
+		}
+	}
+}
+
+func TestAReplicaThatIsFoundStaleLeavesRaftWhileItWaitsForItsView(t *testing.T) {
+	r := foundedBy(t, 1, 2, 3)
+	r.logs(2, nil)
+	r.node.view = new(topology.View).Apply(&api.Delta{Version: 2, Shards: []*api.Shard{{Id: r.shard, Members: members(2, 3, 4)}}})
+	r.sharesHistory(2, 2, &wire.Lineage{Harmless: true, Restarts: []*wire.Restart{{Id: 8, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: 7}}}}})
+	if r.accuser == nil || r.rejoin.InRaft() {
+		t.Errorf("it is accused by %v, and in Raft: %t", r.accuser, r.rejoin.InRaft())
+	}
+}

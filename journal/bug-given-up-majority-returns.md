@@ -1,0 +1,14 @@
+# Two replicas that were given up led their shard again
+
+**How it showed.** The tester of a fix found it on real processes, in 12 runs of 12, with no restore and no partition. Two of a shard's nodes crashed and were given up, and the third went on.
+They were started again while the catalog was down, elected a leader, and served beside the live one. Thousands of acknowledged writes were shelved, and gets were stale. It never landed.
+
+**Cause.** Two fixes of the same day. [One](bug-abandoned-give-up.md) had a replica take a give-up only with a saved view, even its own. [The other](bug-given-up-disk-condemns-the-catalog.md) had a stale replica wait for a confirmed view, and left it in Raft meanwhile.
+
+**Fix.** A replica withdraws as soon as it hears that it is given up: from a peer, by a mark, or by the plan's list of former members. One that is found stale leaves Raft while it waits.
+
+**Tests.** `TestAReplicaWithdrawsAsSoonAsItHearsThatItIsGivenUp` and `TestAReplicaThatIsFoundStaleLeavesRaftWhileItWaitsForItsView`.
+
+**Cost.** One that has withdrawn may have a view that lacks the word.
+
+**What is left.** Until the two hear from anyone who knows, they cannot tell that they were given up. The tester's script showed 2 s of that with the live members paused, and one stale get in the first 10 ms after the two woke from a pause.

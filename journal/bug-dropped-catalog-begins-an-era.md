@@ -14,7 +14,7 @@ At first a last copy that had rightly gone on after a restore withdrew too, and 
 
 ## What is left
 
-A table's replicas in that state still elect a leader, until they hear from a member, and that breaks P1. In the simulation two that returned without a reboot, and reached only each other, denied a record that the shard had acknowledged since.
-They also acknowledged a write, which was shelved once the links were mended. `TestATablesMajorityThatWasGivenUpServesNobody` shows both, and is expected to fail. After a power cut of the two, the wrong read does not show. None of this has been run on real processes.
+A table's replicas [now withdraw in the same way](bug-given-up-majority-returns.md). But two that have heard nothing still elect a leader, and that breaks P1. In the simulation two that returned without a reboot, and reached only each other, denied a record that the shard had acknowledged since.
+They also acknowledged a write, which was shelved once the links were mended. `TestATablesMajorityThatWasGivenUpServesNobody` shows both, and is expected to fail. After a power cut of the two, the wrong read does not show.
 
-The test has two cases. In one the pair's views list them as written off, so they could withdraw as the catalog's do. In the other they have heard nothing, and are like nodes that were given up while they were only cut off, against which the guide warns.
+The test has two cases. In one the pair's views list them as written off, and that passes. In the other they have heard nothing, and are like nodes that were given up while they were only cut off, against which the guide warns.

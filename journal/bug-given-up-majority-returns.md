@@ -6,6 +6,7 @@ They were started again while the catalog was down, elected a leader, and served
 **Cause.** Two fixes of the same day. [One](bug-abandoned-give-up.md) had a replica take a give-up only with a saved view, even its own. [The other](bug-given-up-disk-condemns-the-catalog.md) had a stale replica wait for a confirmed view, and left it in Raft meanwhile.
 
 **Fix.** A replica withdraws as soon as it hears that it is given up: from a peer, by a mark, or by the plan's list of former members. One that is found stale leaves Raft while it waits.
+No replica gives way to a current one that the plan lists so, since that one is about to withdraw. Without this an index was left with no copy (`TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp`).
 
 **Tests.** `TestAReplicaWithdrawsAsSoonAsItHearsThatItIsGivenUp` and `TestAReplicaThatIsFoundStaleLeavesRaftWhileItWaitsForItsView`.
 

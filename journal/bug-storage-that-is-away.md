@@ -12,3 +12,5 @@
 
 **What is left.** An outage that begins during a start, after that look, is still taken for damage after ten seconds. `TestAStartOutwaitsStorageThatGoesAwayAfterItsFirstLook` shows a sound log being lost so, and is expected to fail.
 By reading, so is one that spares the first bytes of the files. That has no test.
+
+A tester saw that a node which waits so shows as up in `status`, and that `give-up` refuses it until it is stopped. That has no test.

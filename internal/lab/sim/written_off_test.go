@@ -71,6 +71,12 @@ func TestATablesMajorityThatWasGivenUpServesNobody(t *testing.T) {
 			if lacks(last, 1) || !pair[0].hasShelved(id) || !pair[1].hasShelved(id) {
 				w.fail("the pair has not given way")
 			}
+			if told {
+				if err := errors.Join(denied, lost); err != nil {
+					t.Error(err)
+				}
+				return
+			}
 			xfail.Known(t, "a table's majority that was given up answers reads", denied)
 			xfail.Known(t, "a table's majority that was given up takes writes", lost)
 		})

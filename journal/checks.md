@@ -543,6 +543,29 @@ Its staging went wrong at 4 of 14 other seeds and then at 1 of 20, where a machi
 `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` **failed** in 7 of 75 runs at `875b91d0`, with ten or more at once. In three [the cluster forked](bug-dropped-catalog-begins-an-era.md). In four the returning nodes never caught up with the catalog, which was **not traced**.
 With the fix its first half passed 108 times of 108, six or twelve at once, on a machine that was by then less busy.
 
+**The remaining changed tests,** from `48a42bb7` to `f930ebfd`, by a second reviewer, who had written none of them. A verdict that names no fault is by reading.
+
+| Test | Verdict |
+|---|---|
+| `TestALaterBackupOfAReplicaThatNoRestartNamesIsStale`, `TestAVoterRebootsBesideADeadMoverOfAJointGroup` | Stricter. The first catches its plant, and the second notices a joint group that spares an answer. |
+| `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` | Stricter, though it stages fewer placements. All three of its seeds fail without the fix. |
+| `TestTheGroupOfANodeThatIsGivenUpIsForgotten`, `TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan` | Stricter. Each fails for at least three faults. |
+| `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` | Stricter. It fails if a start deletes some of them. |
+| `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials` | Stricter. It fails if a drained node is not named. |
+| `TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp` | As strict. Its staging follows the new rule, and it fails without either half of that. |
+| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` | **Looser** in its early case, which now also takes a node that drops the word and keeps its store. Stricter in demanding health, and the majority's stores. Both cases failed, in one run, when such an era was heeded. |
+| `TestRestoresThatStallSettleWithoutAnOperator` | **Looser:** seed 810282 was dropped without a fix, so that stall has no test. Any error passes for the other two, which do still stall. |
+| The two simulated operators | **Looser,** as said above. The fuzzer's excuses a stale replica's wait in any shard, and not only in the catalog. |
+| The five plants that now name a test | They hold their rules, but no longer show that schedules would find the bug. |
+| `TestATablesMajorityThatWasGivenUpServesNobody`; the other changed tests and helpers | Stricter or the same. |
+
+**The plants again.** All 213 build at `85860781`. The 84 that name a test were hunted there, and 49 of them again at `f930ebfd`. The others were not hunted.
+- `give-up-from-beyond-the-view-is-told` and `dropped-given-up-disk-condemns` **passed** their simulations, the second only at the later commit. Each now names a new unit test, by this reviewer, which nobody else has checked.
+- `damaged-holder-is-dispensable` and `lost-state-had-nothing` failed their test with "has lost commands", which their files did not expect, so the hunt called them not caught.
+
+**`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` fails at other seeds** than its own: 2 of 30 at `31467a09`, and 9 of 60 at `41ec11aa`. In the two, the disks are each stale to the other, so the shard waits, as the rule says, and `status` names them.
+A copy of the test that then gives the abandoned node up did so at 26 of 120 seeds, and lost no write. One more seed failed it for a new member that had yet to be filled. The nine were not traced.
+
 ### Each fix, taken out again
 
 Somebody who wrote none of the fixes took them out, to see their tests fail. The 51 latest entries of the journal at `20a87c4e` were undone by hand, mostly part by part, and a sample of the parts of the largest.

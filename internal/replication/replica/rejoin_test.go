@@ -177,6 +177,20 @@ func TestAReplicaDoesNotEmptyItselfForOneThatWasGivenUp(t *testing.T) {
 	}
 }
 
+// The same where that disk may be old, and only the view says that it was given up and dropped.
+func TestAReplicaDoesNotEmptyItselfForAnOldDiskThatIsWrittenOff(t *testing.T) {
+	for writtenOff, empties := range map[api.ReplicaID]bool{2: false, 9: true} {
+		r := newRig(t, &api.Shard{Members: members(1, 3), Founders: members(1, 2, 3), WrittenOff: []api.ReplicaID{writtenOff}})
+		r.logs(2, nil)
+		r.meta.NormalIn, r.set.standing = 0, &shard.Standing{Confirmed: true}
+		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: 6}}}
+		r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}})
+		if r.set.Lane.Turn(); (r.set.Counters.Rebuilds.Load() > 0) != empties {
+			t.Errorf("replica %d is written off, and it empties itself: %t", writtenOff, !empties)
+		}
+	}
+}
+
 // It may seem stale only for what it has lost. The end of a log of another history must not pass for that.
 func TestADamagedReplicaThatStartsAfreshRemembersWhoseEntriesItLost(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)

@@ -13,3 +13,6 @@ No replica gives way to a current one that the plan lists so, since that one is 
 **Cost.** One that has withdrawn may have a view that lacks the word.
 
 **What is left.** Until the two hear from anyone who knows, they cannot tell that they were given up. The tester's script showed 2 s of that with the live members paused, and one stale get in the first 10 ms after the two woke from a pause.
+
+With the catalog down too, another tester saw two that woke from a pause serve for up to 9 s beside a third that ran, in 2 of 17 runs. All their writes were shelved. That is older than these fixes, and its cause is **not known**.
+One attempt had them take the word even after they had committed past the third's restart. The script still lost writes in 3 of 10 runs, so that did not land. Both had taken the third for down, so they may never have sent it anything that it could answer.

@@ -26,6 +26,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `bbe71ee1` | 270302 | 33 | 1,648,039 | No promise was broken, and 32 held. `rebuild` **could not be staged**: in its second round the index did not fall off the change log, for a reason that was not found. Run again, that plan held twice in two, as it did at `20a87c4e`. |
 | `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
 | `9268ff43` | 270304 | 33 | 1,661,193 | held, by the unchanged check. This one was run by an author of the fixes. |
+| `cbbe2b1c` | 270402 | 33 | 1,666,420 | held, by the unchanged check. Seed 270401 was begun a day before, and its result was lost with the machine. |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds then ended only a page that had left some row out, which seed 270301 met. They [now do so](bug-page-of-too-many-rounds.md) only once half of its time is spent too.
@@ -474,6 +475,27 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
+**Testers** who had written none of the code attacked real processes with loads and checkers of their own. Four took a part each for about an hour, from `cbbe2b1c`. Nine more each took some fixes for half an hour.
+**Every one found something.** Each bug's entry says who found it.
+
+| Part | What held | What broke |
+|---|---|---|
+| Every promise | 33 runs, 10.7 million tries, 1,100 faults | Tokens of lost writes passed, in two ways |
+| The core | 13 runs, 1.26 million writes, 6,000 queries on encodings | A bit in a table's footer stopped a node |
+| Clients | 600 s of three protocols under 168 faults | A drop in doubt took the next table, and five smaller bugs |
+| The operator's tools | 34 runs of 857 procedures, and the way from format 2 | `status` advised two give-ups that lost writes. Two gaps in revocation. Earlier builds of format 3 cannot run beside this one. |
+| Fixes of restores and give-ups (five testers) | Several hundred rounds of ordinary give-ups, reboots and restores | Each broke the fix before, mostly with shelved writes. Four of those faults were new with the fixes, and one is [still open](bug-given-up-majority-returns.md). |
+| Fixes of the catalog, of logins and of the advice | 4,709 changes by 14 admins, 100,000 logins, 117 runs that followed `status` | A forged change stood for a revocation. Read errors stopped a cluster for good. Nine smaller ones, most of them new with the fixes. |
+
+The last small fixes of the advice, of logins at a standstill and of the shop's cookies were only read, or not attacked. One tester's script, `rightful.py`, can no longer be staged, since a hung save of the view now holds the give-up back. Its variant with a saved view passes.
+
+**The whole.** `.ci/run` **failed** at `4b7ae6a2`, under a load of up to 340 from our other jobs: `TestNoWriteFailsOrRepeatsWhileNodesDo` got `overloaded`, and `TestDataIsServedWhileTheCatalogHasNoMajority` ran out of time. Neither was traced further.
+A run at `85860781` was stopped, when `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` was seen to fail elsewhere. It passed at `f930ebfd`. At `d9357a8d` 120 of the 121 outside reproductions passed, and `late_snapshot_answer…` could not be staged, as before.
+
+**Schedules.** 35,000 new seeds from 7002000 ran on the code as it changed, 6,000 of them at `85860781`, and six **failed.** Three were the store's and two the simulation's, all since mended.
+7029919 still fails: a report says that a shard waits for a lost node, while its leader serves. It seems to come from a removed replica, and was not traced further. The goal of 100,000 on the final code was not reached.
+The author of the restore rule also played about 6,000 random restores from 900000. Three failed by that day's fixes, and are mended. In 910932, of 1,000 at `f930ebfd`, an index whose only copy had applied its own removal stayed without a leader. That looks like [the known issue](bug-last-copy-is-a-learner.md).
+
 **Random restores,** about 11,000 seeds from 800000, on the code as it changed from `35778f79` to `3d327732`. 28 **failed**, and no long run was made on the final code.
 - 21 came from [the wait of a stale replica](bug-given-up-disk-condemns-the-catalog.md). 15 named running nodes and three lost data, all since fixed. Three waited for a dead machine, which is a known issue.
 - One [overwrote a shelved replica](bug-shelved-replica-is-listed-again.md), since fixed. Three are [open stalls](bug-stalls-after-uneven-restores.md).
@@ -622,6 +644,17 @@ The same after the third batch. The host was busy throughout, so the ranges over
 | 12,000 | `33e94de0` | 484 (452–511) | 3.4 (2.4–9.2) | 19 (13–54) |
 | 50,000 | `9fffcf1` | 208 (200–223) | 15 (7.4–22) | 87 (46–134) |
 | 50,000 | `33e94de0` | 214 (214–215) | 15 (12–15) | 96 (75–99) |
+
+And at the end of the round, with runs of 10 s on a third of the data. At 50,000 one run of each commit broke a limit of latency.
+
+| Rate | Commit | CPU, µs a call | Login p99, ms | Write p99, ms |
+|--:|---|--:|--:|--:|
+| 12,000 | `9fffcf1` | 422 (421–447) | 1.6 (1.5–1.9) | 11.8 (10.7–13.7) |
+| 12,000 | `f930ebfd` | 451 (436–454) | 1.7 (1.6–1.8) | 12.7 (12.1–13.0) |
+| 50,000 | `9fffcf1` | 182 (180–199) | 5.0 (5.0–6.1) | 24 (23–32) |
+| 50,000 | `f930ebfd` | 185 (181–187) | 5.1 (4.7–5.3) | 24 (21–27) |
+
+After a power cut of three nodes, 24 puts to a table of six shards had all succeeded in 0.26 s (0.26–0.27) at `9fffcf1`, and in 2.55 s (2.50–2.66) at `f930ebfd`. That is the canvass.
 
 ## The check of `067629a`
 

@@ -27,6 +27,9 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
 | `9268ff43` | 270304 | 33 | 1,661,193 | held, by the unchanged check. This one was run by an author of the fixes. |
 | `cbbe2b1c` | 270402 | 33 | 1,666,420 | held, by the unchanged check. Seed 270401 was begun a day before, and its result was lost with the machine. |
+| `d7b99dac` | 270403 | 33 | 1,688,779 | held, by the unchanged check. This commit has the round's final product code. |
+| `d7b99dac` | 270404 | 33 | 1,713,561 | 32 held, and `disks` **did not heal,** which breaks four promises. No write was lost, and no answer was wrong. A node got a backup from before its own re-imaging, and so came back empty, half a second after another had rebooted. 27 shards waited for it, and `status` named it. Its runner takes that for the known wait after a reboot beside a lost disk. Staged apart, it also stalls at `cbbe2b1c`, and a give-up ends it with every record. |
+| `d7b99dac` | 270405 | 33 | 1,677,627 | held, by the unchanged check |
 
 **The short pages** were the store's doing. A page without a filter, of an index that is checked on read, stopped at 192 rows of 200.
 One large record makes for rounds of three rows, and [the fix of bug 25](bug-25-rare-filter.md) ended a page after 64 rounds. Rounds then ended only a page that had left some row out, which seed 270301 met. They [now do so](bug-page-of-too-many-rounds.md) only once half of its time is spent too.

@@ -145,3 +145,29 @@ func TestEverMoreWritesAreToBeRefusedAsLevel0Deepens(t *testing.T) {
 		t.Errorf("by the number of sublevels, the shares are %v", shares)
 	}
 }
+
+// The drop is still in a memtable when the filler's table, which overlaps it, is handed to Pebble.
+func TestASpaceThatIsFilledAgainOutlastsAPowerCut(t *testing.T) {
+	for range 20 {
+		disk := vfs.NewCrashableMem()
+		e, err := Open(Config{FS: disk, Dir: "/state"})
+		must(t, err)
+		fill(e)
+		e.Drop(1)
+		filler := e.Fill(1)
+		filler.Add([]byte("key"), []byte("filled"))
+		filler.Flush()
+		after := disk.CrashClone(vfs.CrashCloneCfg{})
+		must(t, e.Close())
+
+		e, err = Open(Config{FS: after, Dir: "/state"})
+		must(t, err)
+		s := e.Space(1)
+		got := string(s.Get([]byte("key")))
+		s.Close()
+		must(t, e.Close())
+		if got != "filled" {
+			t.Fatalf("after the cut the key holds %q", got)
+		}
+	}
+}

@@ -8,15 +8,17 @@ The same tester saw it take 298 s to get past one bad block of 60 KB.
 By reading, there were siblings: the space that a rebuild had given up was never looked for, and a second salvage's remains, with only that first state, hid the first one's.
 The time went to Pebble, which searches a bad block for the flipped bit at every read, and the search for the damage's end read it hundreds of times.
 
-**The fix.** Positions decide. The remains count until the replica has got as far as they had, and are copied into a space of their own.
-A replica that is refilled in part yields both copies, the older first, and `extract` says that a key may have two lines.
-It warns of a damaged replica of which it can read nothing. The search refuses a block whose checksum it has seen to be wrong.
+**The first fix let positions decide.** The remains counted until the replica had got as far as they had. The search also refuses a block whose checksum it has seen to be wrong, which stays.
+Four cases were left: the bad block held the position; the replica had been given another space; it had gone further after a give-up, in a history without those writes; and entries that were logged but not stored went when the node emptied its log.
 
-**What is left.** If the bad block held the remains' position, and the replica has been refilled in part, only the refilled part is read, and called damaged:
-such remains cannot be told from scraps of a space that was never lost. Entries that the node had logged and not applied go when it empties its log after the salvage.
-The remains are not found if `Set.load` has given the replica another space, since nothing names the old one then. Nor are they read once the replica is marked whole and has new entries, though after a give-up they may have more.
-All but the lost entries are cases of `TestTheRemainsCountUntilAReplicaHasGotAsFar` that are expected to fail. Those write the replica's meta by hand, so they do not show that a node gets there.
+**The fix: guess nothing.** A salvage copies the log into the remains. `extract` reads every space of all remains, replays that log on it, and writes the records to files of their own.
+It finds spaces by the kept log, by the bounds of the tables, and by stepping over the damage. A first version stepped by whole spaces, as the salvage does, and missed one whose first block was bad.
+Remains without a log, as the last release left them, are read with the store's present log.
 
-**The tests.** `TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem`, `TestTheRemainsCountUntilAReplicaHasGotAsFar` and `TestTheSearchForTheEndOfABadBlockDoesNotKeepReadingIt`.
+**Why a copy of the log.** Hard links cost no room, but the log writes over its old segments. If the copy would take over half of the free space, the node goes on without it, since its replicas need the room to be refilled. The node and `extract` both say so.
 
-**The cost.** `extract` may copy remains that it then has no use for, in its scratch directory. Nodes do nothing new.
+**What cannot be read,** and is reported as damaged or warned of: the keys of a bad block; logged entries after a state whose position was in that block, unless the log reaches back to the shard's beginning; a space that no log names and whose table's definition is lost.
+
+**The tests.** `TestAllRemainsAreReadWhateverHasBecomeOfTheirReplica`, `TestASalvageKeepsTheWritesThatOnlyTheLogHad`, `TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem` and `TestTheSearchForTheEndOfABadBlockDoesNotKeepReadingIt`.
+
+**The cost.** A salvage copies the log. The files of the remains also repeat records of shards that were never lost, perhaps in older versions.

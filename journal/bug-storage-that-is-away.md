@@ -4,13 +4,20 @@
 
 **Cause.** After ten seconds a start took all that it could not read for lost, and a repair is not taken back.
 
-**Fix.** A start first tries the first byte of up to some 64 files of the log, and as many of the data. While more than one fails, the disk is away rather than damaged, and the node waits (`reread.Away`).
+**The first fix guessed.** A start tried the first byte of some 64 files of the log, and as many of the data. While more than one failed, the disk was away rather than damaged, and the node waited.
+An outage that began after that look, or spared the first bytes, was still damage after ten seconds. And a node that waited showed as up, so that `give-up` refused it.
 
-**Test.** `TestAStartOutwaitsStorageThatIsAwayButNotOneBadFile`. That a start does so was shown only by the tester's script, with real processes.
+**The rule now: an I/O error is never damage.** No number of tries tells a bad sector from storage that will be back.
 
-**Cost.** Those reads. A node on which two files begin with a bad sector stays down, and is replaced like a dead one.
+- At a start, a failed read is tried again each second, without end, below the log and the engine (`reread`). The log, the engine and the directory also return such an error as it is, where they used to note a gap, salvage, or take the second copy.
+- A failed read in a running node restarts it. The engine notes the file, and the next start reads all of it first. Otherwise a node with a bad sector in a table would serve, meet it again and restart, over and over.
+- A node that waits answers no inspection. So `status` shows it as down, and `give-up` takes it.
+- `extract` copies a store with zeros for the sectors that it cannot read. It used to fail there, which mattered less while a node would salvage.
 
-**What is left.** An outage that begins during a start, after that look, is still taken for damage after ten seconds. `TestAStartOutwaitsStorageThatGoesAwayAfterItsFirstLook` shows a sound log being lost so, and is expected to fail.
-By reading, so is one that spares the first bytes of the files. That has no test.
+**How the wait heeds SIGTERM.** The obvious way is to return an error from the read. But a salvage that is under way steps over whatever it cannot read, so that error could cost a space after all. The process exits from within the wait instead, which is a crash, and every repair bears those.
 
-A tester saw that a node which waits so shows as up in `status`, and that `give-up` refuses it until it is stopped. That has no test.
+**Found on the way,** by reading: a `stat` that failed made the identity look absent, and the directory new.
+
+**Cost.** One bad sector now costs a whole node's refill, where it cost one replica's.
+
+**Tests.** `TestNodesOutwaitTheirDisksAndAreDownMeanwhile`, `TestNoFailedReadOfTheLogIsTakenForDamage`, `TestABadSectorIsNoDamageButKeepsTheEngineFromOpening` and `TestACopyLacksOnlyTheSectorThatCannotBeRead`. They inject the errors above the kernel.

@@ -68,7 +68,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | With one sound table in another's place, a salvage kept a state with 1 of its 3,000 keys as whole. | Every harm broke a checksum, or the file. | A table of the wrong size counts as unreadable. | `TestATableInAnothersPlaceLeavesNoSpaceInPart`; `chaos` misplaces files |
 | A node took another node's `log/`, `data/` or segment for its own. Another's `identity.json`, or an older `view`, overwrote the good copy. | Files were changed, but never exchanged. | Both parts are labelled, the log's checksums start from the store's id, and the copy is consulted. | `TestAPartOfAnotherNodesDirectoryIsRefused`, `TestASoundFileInTheWrongPlaceDoesNotOverwriteTheCopy` |
 | A salvage needed room for all the data twice, so one bad block stopped a node whose disk was half full. Found by reading. | No test damaged a disk that was short of room, or crashed a salvage. | Old tables go as they are copied, and a crash resumes. | `TestASalvageNeedsLittleRoomAndSurvivesACrashAtEveryStep` |
-| Three seconds in which some reads failed on two nodes made both discard intact data, and the cluster needed `give-up`. `status` said that shards served whose leader had no majority. | Our disks failed only to write. | A read is tried again, and a start waits for the disk. | `TestReadsOutlastASpellOfErrorsButNotABadSector` |
+| Three seconds in which some reads failed on two nodes made both discard intact data, and the cluster needed `give-up`. `status` said that shards served whose leader had no majority. | Our disks failed only to write. | A read is tried again, and a start waits for the disk. | `TestReadsOutlastAnySpellOfErrorsUntilTheyStopWaiting` |
 | Any loss on a lone node stopped it for good. | The test expected that. | `node --accept-data-loss` | `TestALoneNodeGoesOnByTheOperatorsWord` |
 | While the catalog was down, `status` told the operator to start a node that was running on an empty disk. | One test caught it. | It says that the disk is empty, and waits for the others. | `TestAMajorityThatForgotDeniesNothing` |
 | A gateway that forwards through its own node resends every 0.7 s, and the node answers each withdrawn try in the end, on a lane. After 14 of them and a hang-up the call's inbox was full, and that lane would have stopped for good. Found by reading. | No test held a call for ten seconds on that way and then hung up. Connections forget a withdrawn try, and the local way was new. | The answer to a withdrawn local try is dropped too. | `TestAnswersToWithdrawnTriesDoNotBlockTheNode` |

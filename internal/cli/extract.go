@@ -28,7 +28,10 @@ of a node that is stopped. It is left as it is, and no cluster is asked or told 
 DIR needs room for the records and, meanwhile, for a copy of STORE.
 
 A store has only its node's shards, as they were when it last heard of them. Its last
-writes may be ones that were never acknowledged.`,
+writes may be ones that were never acknowledged.
+
+What can be read of damaged files goes to files of its own, named *.remains-N.jsonl.
+A record there may be older or newer than one of the same key in another file.`,
 		Example: "  ledgerline extract /var/lib/ledgerline/replaced-1 found\n  ledgerline extract --shelved /var/lib/ledgerline found",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -71,6 +74,9 @@ writes may be ones that were never acknowledged.`,
 
 func extractTable(ctx context.Context, table *extract.Table, dir string, notes io.Writer) error {
 	path := filepath.Join(dir, fmt.Sprintf("%s-%d.jsonl", table.Name, table.Id))
+	if table.Remains > 0 {
+		path = filepath.Join(dir, fmt.Sprintf("%s-%d.remains-%d.jsonl", table.Name, table.Id, table.Remains))
+	}
 	var records int64
 	var shards []string
 	distinct := map[api.ShardID]bool{}
@@ -82,6 +88,10 @@ func extractTable(ctx context.Context, table *extract.Table, dir string, notes i
 					return errors.Join(err, ctx.Err())
 				}
 				records++
+			}
+			if s.ID == 0 {
+				shards = append(shards, "a damaged one whose number is lost")
+				continue
 			}
 			name := fmt.Sprint(s.ID)
 			if s.Damaged {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -56,6 +57,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 			cfg.AcceptLoss = cfg.AcceptLoss && !restartedItself()
 			began := time.Now()
 			cfg.Fatal = func(err error) {
+				if errors.Is(err, context.Canceled) {
+					cfg.Log.Info("the node stops as it was told to", "reason", err)
+					os.Exit(0)
+				}
 				restartToRepair(cmd.Context(), cfg.Log, err, began)
 				cfg.Log.Error("the node stops, since it cannot trust its disk or its state", "directory", cfg.Dir, "error", err)
 				os.Exit(1)

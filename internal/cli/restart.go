@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/node"
+	"github.com/ledgerline/ledgerline/internal/storage/reread"
 )
 
 const (
@@ -78,6 +79,8 @@ func restartToRepair(ctx context.Context, log *slog.Logger, err error, began tim
 		return
 	case errors.Is(err, syscall.ENOSPC):
 		log.Error("the disk has no room at all; the node starts again until it has", "error", err)
+	case reread.IsIOError(err):
+		log.Error("the disk fails a read; the node starts again, and waits for it", "error", err, "restart_in", next.pause)
 	case next.pause > 0:
 		log.Error("the disk is damaged again and again; replace it, and keep it until `ledgerline status --check` passes", "found", err, "restart_in", next.pause)
 	default:

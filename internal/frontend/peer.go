@@ -57,7 +57,14 @@ func (p peer) Admit(ctx context.Context, req *wire.Join) (*wire.CatalogReply, er
 	return reply, err
 }
 
+// NoteFailedDisk says that the node cannot start, since its disk fails. Until it has started it then answers no
+// inspection, so that status shows it as down and an operator can give it up.
+func (s *Server) NoteFailedDisk() { s.diskFailed.Store(true) }
+
 func (p peer) Inspect(context.Context, *emptypb.Empty) (*wire.Inspection, error) {
+	if p.diskFailed.Load() && p.backend.Load() == nil {
+		return nil, api.Errorf(api.Error_UNAVAILABLE, "this node cannot read its disk")
+	}
 	found := &wire.Inspection{Identity: p.Transport.Identity()}
 	if b := p.backend.Load(); b != nil {
 		reports, replicas := b.Host.Reports()

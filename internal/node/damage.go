@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
@@ -15,23 +15,38 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/reread"
 )
 
-// readPatience is how long a start waits for a disk that fails its reads, before it takes them for damage.
-const readPatience = 10 * time.Second
+// diskPause is how long a start waits before it tries a failed read again.
+const diskPause = time.Second
 
-// awaitStorage waits for as long as it takes, since a repair cannot be taken back. A node whose disk is dead stays down, and is replaced.
-func awaitStorage(ctx context.Context, log *slog.Logger, files vfs.FS, dirs ...string) error {
-	for reread.Away(files, dirs...) {
-		log.Error("several files cannot be read at all; the node waits for its disk, and repairs nothing meanwhile", "dirs", dirs)
-		if !sleep(ctx, 5*time.Second) {
-			return ctx.Err()
-		}
+// awaitDisk is what a start does between the tries of a read. It never gives up, since a repair cannot be taken back.
+// Meanwhile the node counts as down, so one with a bad sector is replaced like one that is dead.
+//
+// A signal to stop ends the process on the spot, as a crash would. To return an error instead would hand it to
+// repairs that are under way, and to Pebble, which reports some failed reads as corruption.
+func (n *node) awaitDisk(ctx context.Context, failure error) {
+	n.server.NoteFailedDisk()
+	n.Log.Error("the disk fails a read; the node waits for it, and repairs nothing meanwhile", "error", failure)
+	if !sleep(ctx, diskPause) {
+		n.Fatal(fmt.Errorf("stopped while waiting for the disk: %w", ctx.Err()))
 	}
-	return nil
 }
 
-// Repairable reports whether an error that stopped a node is damage that its next start will repair.
+// Repairable reports whether a new start may get past the error that stopped a node: damage, or a read that failed.
 func Repairable(err error) bool {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && reread.IsIOError(failed) {
+		return failed.Op == "read" || failed.Op == "open"
+	}
 	return errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, pebblekv.ErrCorrupt)
+}
+
+// keepLog does without the copy on a disk that lacks the room, since the replicas need that to be filled again.
+func (n *node) keepLog(files *reread.FS, remains string) error {
+	err := n.dataDir.KeepLog(files, remains)
+	if errors.Is(err, syscall.ENOSPC) {
+		n.Log.Warn("there is no room to keep the log with the damaged files, so they will lack the latest writes")
+		return nil
+	}
+	return err
 }
 
 func (n *node) keepDamaged() {

@@ -35,9 +35,8 @@ func (l *lab) extractsAllBut(spoiled int, notes []string) {
 	t, written := l.t, len(notes)
 	t.Helper()
 	dir := t.TempDir()
-	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found"))
-	files, _ := filepath.Glob(filepath.Join(dir, "found", "accounts-*.jsonl"))
-	lines, err := os.ReadFile(files[0])
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/accounts-*.jsonl > all"))
+	lines, err := os.ReadFile(filepath.Join(dir, "all"))
 	must(t, err)
 	count := 0
 	for line := range bytes.Lines(lines) {
@@ -110,6 +109,33 @@ func TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem(t *testing.T) {
 		t.Fatal("the node has not salvaged:", err)
 	}
 	l.extractsAllBut(spoiled, notes)
+}
+
+// The last writes are only in the log, which a replica that has lost its state empties.
+func TestASalvageKeepsTheWritesThatOnlyTheLogHad(t *testing.T) {
+	t.Parallel()
+	const written = 300
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Args: func(int) []string { return smallLog }})
+	l := &lab{ledger: &ledger{t: t, client: dial(t, cluster.Addresses())}, Cluster: cluster}
+	l.table = l.client.Table("accounts")
+	must(t, l.table.Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	l.awaitStatus(healthy)
+	l.Kill(c) // So every write is on a.
+	notes := l.putNotes(written)
+	l.Terminate(a) // The engine stores all that it has applied.
+	l.restart(a)
+	eventually(t, func() error {
+		_, err := l.table.Put(t.Context(), account{ID: written, Note: "only-in-the-log"})
+		return err
+	})
+	l.Kill(a)
+	l.Kill(b)
+	l.damage(a, "data/*.sst", flipIn(notes[written/2][100:120]))
+	store := l.Nodes()[a].Dir
+	must(t, os.WriteFile(filepath.Join(store, "data", "DAMAGED"), nil, 0o600))
+	l.restart(a)
+	l.Terminate(a)
+	must(t, l.shell(t.TempDir(), a, "ledgerline extract "+store+" found && grep -q only-in-the-log found/*.remains-1.jsonl"))
 }
 
 // The writes are on two nodes. One of those is given up, and the other's copy is in its damaged files.

@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/replica"
@@ -41,11 +43,15 @@ type Config struct {
 // Table is what a store has of one table.
 type Table struct {
 	*api.Table
-	Shards []Shard
+	// Remains is 0 for the replicas that the store runs on. Otherwise it numbers, from the oldest, the salvage
+	// that set these aside. Their records may be older or newer than those of the same keys elsewhere.
+	Remains int
+	Shards  []Shard
 }
 
 // Shard is one replica of a base shard.
 type Shard struct {
+	// ID is 0 if nothing says any more which shard this was.
 	ID api.ShardID
 	// Damaged says that it has lost entries or state, and so may lack records, or have some as they were earlier.
 	Damaged bool
@@ -66,6 +72,7 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 	}
 	defer func() { err = errors.Join(err, logs.Close()) }()
 	files := pebblekv.Config{Dir: dir.DataDir(), DamagedDir: dir.DamagedDir(), MemoryBytes: engineBytes, Log: cfg.Log, Fatal: cfg.Fatal}
+	files.AddToRemains = func(remains string) error { return dir.KeepLog(vfs.Default, remains) }
 	if err := pebblekv.Inspect(files); err != nil {
 		return err
 	}
@@ -78,37 +85,60 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 		cfg.Log.Warn("the store is damaged, so records may be missing", "found", found)
 	}
 
-	var tables []*Table
-	for _, r := range findReplicas(dir, logs, logs.NewWriter(), engine) {
-		if r.meta.Kind != api.Shard_BASE || r.meta.Shelved != cfg.Shelved {
-			continue
-		}
-		states, err := statesOf(r, engine, dir)
-		if err != nil {
-			return err
-		}
-		for _, meta := range states {
-			machine, space, whole, err := replica.Replay(r.log, meta, engine, openBase)
-			defer space.Close()
-			if err != nil {
+	r := &reader{log: cfg.Log, dir: dir, engine: engine}
+	defer r.close()
+	if whole, _ := dir.LoadView(); whole != nil { // A store that has lost it still has the replicas which its logs name.
+		r.view = new(topology.View).Apply(whole)
+	}
+	if err := r.readAllRemains(); err != nil {
+		return err
+	}
+	for _, s := range r.findReplicas(logs, logs.NewWriter()) {
+		if s.meta.Kind == api.Shard_BASE && s.meta.Shelved == cfg.Shelved {
+			if err := r.replay(s, 0); err != nil {
 				return err
 			}
-			table, records := base.Records(machine)
-			if table == nil { // If it is whole, it has yet to get its first snapshot, or to take a write.
-				if !whole && len(states) == 1 {
-					cfg.Log.Warn("a replica is damaged, and none of its records can be read", "shard", meta.Shard)
-				}
-				continue
-			}
-			at := slices.IndexFunc(tables, func(t *Table) bool { return t.Id == table.Id })
-			if at < 0 {
-				at, tables = len(tables), append(tables, &Table{Table: table})
-			}
-			tables[at].Shards = append(tables[at].Shards, Shard{meta.Shard, !whole, records})
 		}
 	}
-	slices.SortFunc(tables, func(a, b *Table) int { return cmp.Compare(a.Id, b.Id) })
-	return use(tables)
+	slices.SortFunc(r.tables, func(a, b *Table) int { return cmp.Or(cmp.Compare(a.Id, b.Id), a.Remains-b.Remains) })
+	return use(r.tables)
+}
+
+// A reader gathers the tables of one store.
+type reader struct {
+	log    *slog.Logger
+	dir    *datadir.Dir
+	view   *topology.View // nil if it is lost
+	engine *pebblekv.Engine
+	tables []*Table
+	spaces []kv.Space
+}
+
+func (r *reader) close() {
+	for _, space := range r.spaces {
+		space.Close()
+	}
+}
+
+// replay adds a replica of a base shard to its table.
+func (r *reader) replay(s stored, remains int) error {
+	machine, space, whole, err := replica.Replay(s.log, s.meta, r.engine, openBase)
+	if r.spaces = append(r.spaces, space); err != nil {
+		return err
+	}
+	table, records := base.Records(machine)
+	if table == nil { // If it is whole, it has yet to get its first snapshot, or to take a write.
+		if !whole {
+			r.log.Warn("a copy of a shard is damaged, and none of its records can be read", "shard", s.meta.Shard)
+		}
+		return nil
+	}
+	at := slices.IndexFunc(r.tables, func(t *Table) bool { return t.Id == table.Id && t.Remains == remains })
+	if at < 0 {
+		at, r.tables = len(r.tables), append(r.tables, &Table{Table: table, Remains: remains})
+	}
+	r.tables[at].Shards = append(r.tables[at].Shards, Shard{s.meta.Shard, !whole, records})
+	return nil
 }
 
 type stored struct {
@@ -116,10 +146,9 @@ type stored struct {
 	meta *wire.ReplicaMeta
 }
 
-// findReplicas returns those that have a log, and those of the store's view that have lost theirs but still have their state.
-func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer, engine kv.Engine) (all []stored) {
-	var named []uint64
-	unnamed := map[api.ReplicaID]*raftlog.Log{} // Every record of their meta is lost.
+// loggedReplicas returns the replicas that a log names, and the logs that have lost every record of their meta.
+func loggedReplicas(logs *raftlog.Store, writer *raftlog.Writer) (all []stored, unnamed map[api.ReplicaID]*raftlog.Log) {
+	unnamed = map[api.ReplicaID]*raftlog.Log{}
 	for _, log := range logs.Logs() {
 		if log.ID() == 0 { // That one is the node's own.
 			continue
@@ -129,17 +158,30 @@ func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer,
 		if writer.Adopt(log); meta.Space == 0 {
 			unnamed[api.ReplicaID(log.ID())] = log
 		} else {
-			all, named = append(all, stored{log, meta}), append(named, meta.Space, meta.FormerSpace)
+			all = append(all, stored{log, meta})
 		}
 	}
-	whole, _ := dir.LoadView() // A store that has lost that too still has the replicas which its logs name.
-	if whole == nil || len(logs.Damage()) == 0 {
+	return all, unnamed
+}
+
+func spacesOf(all []stored) (named []uint64) {
+	for _, s := range all {
+		named = append(named, s.meta.Space, s.meta.FormerSpace)
+	}
+	return named
+}
+
+// findReplicas returns those that have a log, and those of the store's view that have lost theirs but still have their state.
+func (r *reader) findReplicas(logs *raftlog.Store, writer *raftlog.Writer) []stored {
+	all, unnamed := loggedReplicas(logs, writer)
+	if r.view == nil || len(logs.Damage()) == 0 {
 		return all
 	}
-	view, orphanOf := new(topology.View).Apply(whole), replica.FindOrphans(engine, named)
-	for _, sh := range view.Shards() {
+	orphanOf := replica.FindOrphans(r.engine, spacesOf(all))
+	for _, sh := range r.view.Shards() {
+		running := func(s stored) bool { return s.meta.Shard == sh.Id && !s.meta.Shelved }
 		for _, m := range sh.Members {
-			if view.Node(m.Node).GetStore() != dir.Store || slices.ContainsFunc(all, func(r stored) bool { return r.meta.Shard == sh.Id && !r.meta.Shelved }) {
+			if r.view.Node(m.Node).GetStore() != r.dir.Store || slices.ContainsFunc(all, running) {
 				continue
 			}
 			if space := orphanOf(m.Replica); space != 0 {
@@ -152,59 +194,6 @@ func findReplicas(dir *datadir.Dir, logs *raftlog.Store, writer *raftlog.Writer,
 		}
 	}
 	return all
-}
-
-// statesOf returns a meta for each state of a replica that is worth reading, the older first.
-//
-// A node that goes on after a salvage begins the lost space again, and refills it from the others. So that the space is there
-// says nothing: the remains count until the replica has got as far as they had. Until then each may have records that the other lacks.
-func statesOf(r stored, engine *pebblekv.Engine, dir *datadir.Dir) ([]*wire.ReplicaMeta, error) {
-	own, reach := []*wire.ReplicaMeta{r.meta}, replica.Reach(r.log, r.meta, engine)
-	empty := reach <= 1
-	if !empty && !r.meta.Damaged {
-		return own, nil
-	}
-	space, err := copyRemains(engine, dir, r.meta, func(space uint64) bool {
-		applied := replica.AppliedIn(engine, space)
-		return applied > max(reach, 1) || applied == 0 && empty
-	})
-	if space == 0 || err != nil {
-		return own, err
-	}
-	if empty {
-		own = nil // Its replay would drop the entries that follow the remains.
-	}
-	defineIfLost(engine, dir, r.meta.Shard, space)
-	return append(own, &wire.ReplicaMeta{Shard: r.meta.Shard, Kind: r.meta.Kind, Space: space, Damaged: true}), nil
-}
-
-// copyRemains returns a new space with what can still be read of a state that a salvage has left out, or 0.
-func copyRemains(engine *pebblekv.Engine, dir *datadir.Dir, meta *wire.ReplicaMeta, wanted func(space uint64) bool) (uint64, error) {
-	for _, remains := range dir.Remains() {
-		for _, lost := range []uint64{meta.Space, meta.FormerSpace} {
-			if lost == 0 {
-				continue
-			}
-			if space, err := engine.CopyRemains(lost, remains, wanted); space != 0 || err != nil {
-				return space, err
-			}
-		}
-	}
-	return 0, nil
-}
-
-func defineIfLost(engine kv.Engine, dir *datadir.Dir, of api.ShardID, id uint64) {
-	whole, _ := dir.LoadView() // Without it, only remains that have lost their table's definition go unread.
-	if whole == nil {
-		return
-	}
-	view := new(topology.View).Apply(whole)
-	if table := view.Table(view.Shard(of).GetTable()); table != nil {
-		space := engine.Space(id)
-		defer space.Close()
-		base.DefineIfLost(space, table)
-		space.Commit()
-	}
 }
 
 func openBase(id api.ShardID, _ api.Shard_Kind, space kv.Space, state []byte) shard.Machine {

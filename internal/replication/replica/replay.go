@@ -64,18 +64,6 @@ func AppliedIn(engine kv.Engine, id uint64) uint64 {
 	return applied.Index
 }
 
-// Reach returns the index up to which Replay would get at best. A replica that gets no further than 1, the first state, has no records.
-func Reach(log *raftlog.Log, meta *wire.ReplicaMeta, engine kv.Engine) uint64 {
-	applied := AppliedIn(engine, meta.Space)
-	if applied == 0 && meta.FormerSpace != 0 {
-		applied = AppliedIn(engine, meta.FormerSpace)
-	}
-	if Replayable(log, meta) || applied > 0 && log.FirstIndex() <= applied+1 {
-		return max(applied, log.LastIndex())
-	}
-	return applied
-}
-
 // FindOrphans returns a function that finds the space of a replica which has lost its whole log, or 0. It passes over those that logs name.
 func FindOrphans(engine kv.Engine, named []uint64) func(api.ReplicaID) uint64 {
 	found := findSpaces(engine)

@@ -9,8 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
-	"github.com/gofrs/flock"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A store that is set aside may hold the only copy of acknowledged writes. So it is moved whole or not at all, under a name
@@ -55,6 +56,42 @@ func (f *Dir) Remains() []string {
 		dirs = append(dirs, f.path(keptName(number)))
 	}
 	return dirs
+}
+
+// KeptLog returns where KeepLog puts the log, given the directory of one salvage's remains.
+func KeptLog(remains string) string { return filepath.Join(remains, logDir) }
+
+// KeepLog copies the Raft log, to which nobody may be writing, into the remains of a salvage. The log has the writes
+// that the engine had yet to store, and says whose each space is. A replica that has lost its state soon drops both.
+// It fails with ENOSPC, and leaves no copy, if that would take over half of the free space.
+func (f *Dir) KeepLog(files vfs.FS, remains string) error {
+	if err := files.RemoveAll(KeptLog(remains)); err != nil {
+		return err
+	}
+	names, err := files.List(f.LogDir())
+	if err != nil {
+		return err
+	}
+	var size uint64
+	for _, name := range names {
+		info, err := files.Stat(filepath.Join(f.LogDir(), name))
+		if err != nil {
+			return err
+		}
+		size += uint64(info.Size())
+	}
+	if usage, err := files.GetDiskUsage(remains); err == nil && size > usage.AvailBytes/2 {
+		return syscall.ENOSPC
+	}
+	// Links would not do, since the log writes over the files of its old segments.
+	if _, err := vfs.Clone(files, files, f.LogDir(), KeptLog(remains), vfs.CloneSync); err != nil {
+		return errors.Join(err, files.RemoveAll(KeptLog(remains)))
+	}
+	dir, err := files.OpenDir(remains)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Retire moves a replaced store into a new subdirectory, which it returns, and leaves
@@ -118,44 +155,6 @@ func (f *Dir) SetAside() (paths []string) {
 		}
 	}
 	return paths
-}
-
-// OpenCopy copies a store that no node runs on into an empty directory, and opens that. Whatever is then repaired, the original stays as it is.
-func OpenCopy(store, into string) (*Dir, error) {
-	if !Joined(store) {
-		return nil, fmt.Errorf("%s holds no store", store)
-	}
-	if path := filepath.Join(store, lockFile); exists(path) {
-		lock := flock.New(path)
-		defer lock.Close()
-		if locked, err := lock.TryRLock(); err != nil {
-			return nil, fmt.Errorf("lock directory %s: %w", store, err)
-		} else if !locked {
-			return nil, fmt.Errorf("directory %s is in use; stop its node first", store)
-		}
-	}
-	for _, part := range partsOf(store) {
-		if err := copyPart(filepath.Join(store, part), filepath.Join(into, part)); err != nil {
-			return nil, err
-		}
-	}
-	return Open(into, anyName)
-}
-
-func copyPart(from, to string) error {
-	switch info, err := os.Stat(from); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
-		return err
-	case info.IsDir():
-		return os.CopyFS(to, os.DirFS(from))
-	}
-	content, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(to, content, 0o600)
 }
 
 func exists(path string) bool {

@@ -23,8 +23,10 @@ func (f *Dir) replaceTwice(name string, data []byte) error {
 func (f *Dir) readEither(name string, accept func([]byte) bool) error {
 	original, originalErr := os.ReadFile(f.path(name))
 	second, secondErr := os.ReadFile(f.path(name + copySuffix))
-	if errors.Is(originalErr, os.ErrPermission) {
-		return originalErr
+	for _, err := range []error{originalErr, secondErr} {
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err // A file that cannot be read may be sound, and the later of the two.
+		}
 	}
 	secondSound := secondErr == nil && accept(second)
 	switch {

@@ -219,14 +219,14 @@ func (f *Dir) create(name string) error {
 // RandomID draws an id for a store, a run or a cluster. It is never 0.
 func RandomID() uint64 { return max(rand.Uint64(), 1) }
 
-// has reports whether a part is a file, or a directory with something in it.
+// has reports whether a part is a file, or a directory with something in it. One that the disk fails to show may be.
 func (f *Dir) has(part string) bool {
 	info, err := os.Stat(f.path(part))
 	if err != nil || !info.IsDir() {
-		return err == nil
+		return !errors.Is(err, os.ErrNotExist)
 	}
-	entries, _ := os.ReadDir(f.path(part))
-	return len(entries) > 0
+	entries, err := os.ReadDir(f.path(part))
+	return err != nil || len(entries) > 0
 }
 
 func (f *Dir) saveIdentity() error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +53,10 @@ func (f *endFile) open(d directory) (extent, error) {
 	}
 	f.file, f.owner = file, d.owner
 	var b [endBytes]byte
-	n, _ := file.ReadAt(b[:], 0)
+	n, err := file.ReadAt(b[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return extent{}, err
+	}
 	if n < endBytes || crc32.Update(f.owner, castagnoli, b[:12]) != le.Uint32(b[12:]) {
 		return extent{}, d.parent().sync()
 	}

@@ -112,7 +112,10 @@ func (r *recovery) replaySegment(number uint32) error {
 	if err != nil {
 		return err
 	}
-	unreadable := r.read(g)
+	r.bytes = slices.Grow(r.bytes[:0], g.size)[:g.size]
+	if _, err := io.ReadFull(io.NewSectionReader(g.file, 0, int64(g.size)), r.bytes); err != nil {
+		return errors.Join(err, g.file.Close()) // That is no gap: the bytes may all be there.
+	}
 	var intact bool
 	g.header, intact = decodeHeader(r.bytes, s.directory.owner)
 	intact = intact && g.number == number
@@ -137,29 +140,7 @@ func (r *recovery) replaySegment(number uint32) error {
 		}
 	}
 	r.replayFrames(g)
-	if unreadable > r.end {
-		r.gap("segment %d cannot be read after offset %d", number, r.end)
-	}
 	return nil
-}
-
-// read loads a segment, with zeros for the pages that the disk cannot read. It returns where the last of those ends.
-func (r *recovery) read(g *segment) (unreadable int) {
-	r.bytes = slices.Grow(r.bytes[:0], g.size)[:g.size]
-	readAt := func(b []byte, offset int) bool {
-		_, err := io.ReadFull(io.NewSectionReader(g.file, int64(offset), int64(len(b))), b)
-		return err == nil
-	}
-	if readAt(r.bytes, 0) {
-		return 0
-	}
-	for offset := 0; offset < g.size; offset += pageBytes {
-		if page := r.bytes[offset:min(offset+pageBytes, g.size)]; !readAt(page, offset) {
-			clear(page)
-			unreadable = offset + len(page)
-		}
-	}
-	return unreadable
 }
 
 // replayFrames goes on until no salt follows. A frame is begun only once those before

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -291,6 +292,10 @@ func (s *Store) read(e slot) (record, error) {
 	s.mu.Unlock()
 	b := make([]byte, e.size)
 	_, err := g.file.ReadAt(b, int64(e.at.offset()))
+	if err != nil && !errors.Is(err, io.EOF) {
+		// The entry may well be there. Failing the store keeps a caller that takes it for lost from making that durable.
+		return record{}, s.fail(fmt.Errorf("reading the Raft log: %w", err))
+	}
 	if err == nil && checksum(b) != e.checksum {
 		err = errors.New("an entry has a bad checksum")
 	}

@@ -1,9 +1,9 @@
-// Package reread is a file system that tries a failed read again before anybody believes it.
+// Package reread is a file system that tries a failed read again.
 //
-// A node takes what it cannot read for lost, and cannot take that back. But storage that several nodes
-// share fails for all of them at once, and often only for a moment. So while a node starts, which is when
-// it decides what it has lost, reads wait for the disk. Later they do not, since a whole lane would wait
-// with them. A read that fails then makes the node start again.
+// An I/O error says nothing about what a file holds. Storage that several nodes share fails for all of them at once,
+// and comes back with every byte. So while a node starts, which is when it decides what it has lost, a read waits for
+// the disk without end, and no repair ever sees the error. Later it does not, since a whole lane would wait with it.
+// A read that fails then makes the node start again.
 //
 // It also tells whether reads return at all.
 package reread
@@ -12,35 +12,34 @@ import (
 	"errors"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// Every read gets so many tries without a pause.
-	quickTries = 3
-	pause      = 10 * time.Millisecond
-)
+// Every read gets so many tries without a pause.
+const quickTries = 3
+
+// IsIOError reports whether the disk, or the way to it, has failed.
+func IsIOError(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EIO || errno == syscall.ENXIO || errno == syscall.ENOTCONN || errno == syscall.ETIMEDOUT
+}
 
 // FS is safe for concurrent use.
 type FS struct {
 	vfs.FS
-	pausesLeft atomic.Int64
+	wait      func(error)
+	impatient atomic.Bool
 	// open counts the reads under way, by the parity of the round in which they began.
 	open  [2]atomic.Int64
 	round atomic.Uint32
 }
 
-// New returns a file system whose reads may wait for so long in all, however many of them fail.
-func New(inner vfs.FS, patience time.Duration) *FS {
-	f := &FS{FS: inner}
-	f.pausesLeft.Store(int64(patience / pause))
-	return f
-}
+// New returns a file system whose reads call wait before each late try. To end the waiting, wait must not return.
+func New(inner vfs.FS, wait func(failure error)) *FS { return &FS{FS: inner, wait: wait} }
 
 // StopWaiting leaves reads only their quick tries.
-func (f *FS) StopWaiting() { f.pausesLeft.Store(0) }
+func (f *FS) StopWaiting() { f.impatient.Store(true) }
 
 // Progress reports whether the reads of the last round have all returned, and if so begins another. So
 // while any read hangs it reports true twice at most. Only one goroutine may call it.
@@ -65,7 +64,12 @@ func (f *FS) Unwrap() vfs.FS { return f.FS }
 // Open opens a file to read.
 func (f *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	defer f.begin().Add(-1)
-	return f.wrap(f.FS.Open(name, options...))
+	for tries := 1; ; tries++ {
+		inner, err := f.FS.Open(name, options...)
+		if !f.again(err, tries) {
+			return f.wrap(inner, err)
+		}
+	}
 }
 
 // OpenReadWrite opens or creates a file. Its writes are never tried again.
@@ -83,14 +87,14 @@ func (f *FS) wrap(inner vfs.File, err error) (vfs.File, error) {
 // again reports whether a read should get another try, and pauses before a late one.
 func (f *FS) again(err error, tries int) bool {
 	switch {
-	case err == nil || !errors.Is(err, syscall.EIO):
+	case err == nil || !IsIOError(err):
 		return false
 	case tries < quickTries:
 		return true
-	case f.pausesLeft.Add(-1) < 0:
+	case f.impatient.Load():
 		return false
 	}
-	time.Sleep(pause)
+	f.wait(err)
 	return true
 }
 

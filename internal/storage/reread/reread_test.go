@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestReadsOutlastASpellOfErrorsButNotABadSector(t *testing.T) {
+func TestReadsOutlastAnySpellOfErrorsUntilTheyStopWaiting(t *testing.T) {
 	var failures int
 	files := New(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind != errorfs.OpFileReadAt || failures == 0 {
@@ -17,7 +17,7 @@ func TestReadsOutlastASpellOfErrorsButNotABadSector(t *testing.T) {
 		}
 		failures--
 		return syscall.EIO
-	})), 10*pause)
+	})), func(error) {})
 	file, err := files.OpenReadWrite("file", vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.WriteAt([]byte("x"), 0)
@@ -28,10 +28,11 @@ func TestReadsOutlastASpellOfErrorsButNotABadSector(t *testing.T) {
 	for i, spell := range []struct {
 		failures int
 		want     error
-	}{{10, nil}, {10, syscall.EIO}, {quickTries - 1, nil}, {quickTries, syscall.EIO}} {
+	}{{100_000, nil}, {10, syscall.EIO}, {quickTries - 1, nil}, {quickTries, syscall.EIO}} {
 		failures = spell.failures
 		if _, err := file.ReadAt(make([]byte, 1), 0); !errors.Is(err, spell.want) {
 			t.Errorf("spell %d: got %v, want %v", i, err, spell.want)
 		}
+		files.StopWaiting()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"sync"
@@ -36,6 +37,8 @@ type Config struct {
 	Dir string
 	// DamagedDir is where the files of a damaged engine are set aside. It is beside Dir, and the owner deletes it.
 	DamagedDir string
+	// AddToRemains, unless nil, may put more into a directory that is about to be set aside. A crash makes it run again.
+	AddToRemains func(dir string) error
 	// MemoryBytes bounds the block cache and the memtables. They fill with use, and the
 	// cache seldom takes all that it could (watch.go). Without cgo they are on the Go heap.
 	MemoryBytes int64
@@ -71,7 +74,8 @@ type Engine struct {
 	waited  atomic.Int64
 	damage  []error
 	// noteDamage keeps two who meet damage at once from spoiling each other's note.
-	noteDamage sync.Once
+	noteDamage  sync.Once
+	lastScratch atomic.Uint64
 }
 
 var _ kv.Engine = (*Engine)(nil)
@@ -123,10 +127,15 @@ func (e *Engine) must(err error) {
 		return
 	}
 	err = e.explain(err)
-	if errors.Is(err, ErrCorrupt) {
+	leave := func(note, text string) {
 		e.noteDamage.Do(func() {
-			err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, damagedFile), []byte(err.Error())))
+			err = errors.Join(err, writeFile(e.cfg.FS, e.cfg.FS.PathJoin(e.cfg.Dir, note), []byte(text)))
 		})
+	}
+	if errors.Is(err, ErrCorrupt) {
+		leave(damagedFile, err.Error())
+	} else if failed, ok := errors.AsType[*fs.PathError](err); ok && failed.Op == "read" {
+		leave(unreadableFile, e.cfg.FS.PathBase(failed.Path))
 	}
 	if e.cfg.Fatal != nil {
 		e.cfg.Fatal(err)

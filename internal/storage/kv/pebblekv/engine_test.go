@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -170,4 +171,39 @@ func TestASpaceThatIsFilledAgainOutlastsAPowerCut(t *testing.T) {
 			t.Fatalf("after the cut the key holds %q", got)
 		}
 	}
+}
+
+func TestABadSectorIsNoDamageButKeepsTheEngineFromOpening(t *testing.T) {
+	disk := vfs.NewMem()
+	e, err := Open(Config{FS: disk, Dir: "first"})
+	must(t, err)
+	fill(e)
+	must(t, e.Close())
+	// An engine that has failed keeps its lock, so each step has a copy.
+	copyDir := func(from, to string) {
+		_, err := vfs.Clone(disk, disk, from, to)
+		must(t, err)
+	}
+	bad := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		atStart := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && op.Offset == 0
+		if atStart && strings.HasSuffix(op.Path, ".sst") {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	copyDir("first", "state")
+	wantFatal(t, bad, "cannot use the data in state", func(e *Engine) { e.Space(1).Get([]byte("key0")) })
+
+	copyDir("state", "later")
+	if _, err := Open(Config{FS: bad, Dir: "later"}); !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
+		t.Fatal("while the sector is bad, Open says", err)
+	}
+	e, err = Open(Config{FS: disk, Dir: "later"})
+	must(t, err)
+	s := e.Space(1)
+	if got := s.Get([]byte("key0")); string(got) != "value0" || len(e.Damage()) > 0 {
+		t.Errorf("once it can be read, the key holds %q, and the damage is %v", got, e.Damage())
+	}
+	s.Close()
+	must(t, e.Close())
 }

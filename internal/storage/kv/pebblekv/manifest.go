@@ -155,7 +155,7 @@ type manifest struct {
 func (r *repair) readManifest(name string) manifest {
 	m := manifest{name: name}
 	var err error
-	if m.bytes, err = readFile(r.FS, r.path(name)); isRefusal(err) { // One that is missing or unreadable has no records.
+	if m.bytes, err = readFile(r.FS, r.path(name)); isRefusal(err) { // One that is missing has no records.
 		m.refusal = err
 	}
 	for records := record.NewReader(bytes.NewReader(m.bytes), 0); ; m.records++ {

@@ -3,10 +3,12 @@ package pebblekv
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math/big"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,35 +35,81 @@ func Inspect(cfg Config) error {
 	return writeFile(cfg.FS, r.path(damagedFile), []byte(readErr.Error()))
 }
 
-// CopyRemains copies, into a new space, the keys of a space that can still be read in the files that were set aside in a directory,
-// which is or once was the DamagedDir. Each has its latest value: where any table is unreadable, the older values under it are left out too.
-// Each salvage may have left some. It returns the first copy that is wanted, or 0.
-func (e *Engine) CopyRemains(id uint64, dir string, wanted func(space uint64) bool) (space uint64, err error) {
-	names, err := e.cfg.FS.List(dir)
+// ListRemains returns what each salvage has left in a directory that is or once was a DamagedDir, oldest first.
+func ListRemains(damagedDir string) (dirs []string, err error) {
+	names, err := vfs.Default.List(damagedDir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil, nil
 	}
-	// The latest comes first. An earlier one may have parts of the space from when it was sound, and has lost the others.
-	for number := len(names); number > 0; number-- {
-		r := &repair{Config: e.cfg}
-		files := &badBlocksFS{FS: r.FS}
-		r.FS, r.DamagedDir = files, dir
-		r.Dir = r.asideDir(number)
-		db, openErr := r.openDamaged(e)
-		if openErr != nil {
-			continue
-		}
-		// The ids of replicas' spaces are odd, so this is not one that a log names and the engine has lost.
-		to := uint64(2)
-		for taken := e.Spaces(); slices.Contains(taken, to); {
-			to += 2
-		}
-		found := e.copyReadable(db, files, id, to)
-		if err = errors.Join(err, db.Close()); found && wanted(to) {
-			return to, err
+	number := func(name string) int {
+		n, _ := strconv.Atoi(name) // The first has no number.
+		return n
+	}
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(number(a), number(b)) })
+	for _, name := range names {
+		dirs = append(dirs, vfs.Default.PathJoin(damagedDir, name))
+	}
+	return dirs, err
+}
+
+// CopyRemains copies what can still be read of each space in one salvage's remains into a new space, and returns
+// the new ids by the old. Each key has its latest value: where a table is unreadable, the older values under it are
+// left out too. Known are spaces to look for besides those that the files show, since damage can hide one.
+func (e *Engine) CopyRemains(dir string, known []uint64) (copies map[uint64]uint64, err error) {
+	r := &repair{Config: e.cfg}
+	files := &badBlocksFS{FS: r.FS}
+	r.FS, r.Dir = files, dir
+	db, err := r.openDamaged(e)
+	if err != nil {
+		return nil, err
+	}
+	copies = map[uint64]uint64{}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(spacesIn(db, files), known...)))) {
+		if to := e.ScratchSpace(); e.copyReadable(db, files, id, to) {
+			copies[id] = to
 		}
 	}
-	return 0, err
+	return copies, db.Close()
+}
+
+// ScratchSpace returns the id of an empty space, another at each call. It is even, and those of replicas are odd.
+func (e *Engine) ScratchSpace() uint64 { return e.lastScratch.Add(2) }
+
+// spacesIn returns the spaces that have a readable key, and those with which a table begins or ends.
+func spacesIn(db *pebble.DB, files *badBlocksFS) (ids []uint64) {
+	levels, _ := db.SSTables() // Without options it reads nothing.
+	for _, table := range slices.Concat(levels...) {
+		ids = append(ids, binary.BigEndian.Uint64(table.Smallest.UserKey), binary.BigEndian.Uint64(table.Largest.UserKey))
+	}
+	// A read fails if any table in its range is gone, as most are after a salvage. So each stays between two bounds.
+	bounds := slices.Compact(slices.Sorted(slices.Values(ids)))
+	for i := 1; i < len(bounds); i++ {
+		end := storedKey(nil, bounds[i], nil)
+		for id := bounds[i-1] + 1; id < bounds[i]; id++ {
+			key, err := firstKey(db, storedKey(nil, id, nil), end)
+			if files.note(err); err != nil {
+				key = pastDamage(db, files, storedKey(nil, id, nil), end)
+			}
+			if key == nil {
+				break
+			}
+			id = binary.BigEndian.Uint64(key)
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// firstKey returns nil for a range that has none.
+func firstKey(db *pebble.DB, from, end []byte) (first []byte, err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err != nil {
+		return nil, err
+	}
+	if it.First() {
+		first = bytes.Clone(it.Key())
+	}
+	return first, it.Close()
 }
 
 func (e *Engine) copyReadable(from *pebble.DB, files *badBlocksFS, id, to uint64) (found bool) {
@@ -115,14 +163,7 @@ func pastDamage(db *pebble.DB, files *badBlocksFS, after, end []byte) []byte {
 		if n.Cmp(limit) >= 0 {
 			return nil, true
 		}
-		it, err := db.NewIter(&pebble.IterOptions{LowerBound: key(n), UpperBound: end})
-		if err != nil {
-			return nil, false
-		}
-		if it.First() {
-			first = bytes.Clone(it.Key())
-		}
-		err = it.Close()
+		first, err := firstKey(db, key(n), end)
 		files.note(err)
 		return first, err == nil
 	}

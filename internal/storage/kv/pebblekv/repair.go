@@ -29,8 +29,10 @@ import (
 
 const (
 	damagedFile = "DAMAGED"
-	copiedFile  = "COPIED"
-	newSuffix   = ".new"
+	// unreadableFile names a file of which a read has failed.
+	unreadableFile = "UNREADABLE"
+	copiedFile     = "COPIED"
+	newSuffix      = ".new"
 )
 
 // Open opens the engine in a directory, or creates it. It repairs what damage it finds, or has been left a note of.
@@ -39,6 +41,9 @@ func Open(cfg Config) (*Engine, error) {
 	cfg.DamagedDir = cmp.Or(cfg.DamagedDir, cfg.Dir+".damaged")
 	r := &repair{Config: cfg}
 	if err := r.finishSalvage(); err != nil {
+		return nil, err
+	}
+	if err := r.retryFailedRead(); err != nil {
 		return nil, err
 	}
 	e, err := r.open()
@@ -60,17 +65,16 @@ func Open(cfg Config) (*Engine, error) {
 // Damage lists what Open has repaired.
 func (e *Engine) Damage() []error { return e.damage }
 
-// isDamage tells files that have changed from a disk that is full, or may not be used.
+// isDamage tells files that have changed from a disk that fails, is full, or may not be used.
 func isDamage(err error) bool {
-	var path *fs.PathError
-	unreadable := errors.As(err, &path) && path.Op == "read" && errors.Is(err, syscall.EIO)
-	return unreadable || pebble.IsCorruptionError(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	cutShort := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return !isRefusal(err) && (cutShort || pebble.IsCorruptionError(err))
 }
 
-// isRefusal reports whether the system would not let a file be used, which says nothing about what is in it.
+// isRefusal reports whether the system could not or would not use a file, which says nothing about what is in it.
 func isRefusal(err error) bool {
 	var errno syscall.Errno
-	return errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO
+	return errors.As(err, &errno) && errno != syscall.ENOENT
 }
 
 // A repair is one Open.
@@ -88,6 +92,25 @@ func (r *repair) note(format string, args ...any) {
 func (r *repair) exists(path string) bool {
 	_, err := r.FS.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// retryFailedRead reads all of the file at which the last run stopped. Without that, a node with a bad sector would
+// start, take the lead of shards and stop again, over and over, and never be away for long enough to be replaced.
+func (r *repair) retryFailedRead() error {
+	name, err := readFile(r.FS, r.path(unreadableFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names, err := r.FS.List(r.Dir)
+	if slices.Contains(names, string(name)) {
+		_, err = readFile(r.FS, r.path(string(name)))
+	}
+	if err != nil {
+		return err
+	}
+	return r.FS.Remove(r.path(unreadableFile))
 }
 
 func (r *repair) open() (*Engine, error) {
@@ -141,6 +164,11 @@ func (r *repair) salvage() error {
 	if err := errors.Join(err, to.Close()); err != nil {
 		return err
 	}
+	if r.AddToRemains != nil {
+		if err := r.AddToRemains(r.Dir); err != nil {
+			return err
+		}
+	}
 	// Each may have the last of another space, so none takes another's place.
 	number := 1
 	for r.exists(r.asideDir(number)) {
@@ -186,7 +214,9 @@ func (r *repair) copySpaces(to *Engine) error {
 	// From soundFrom up to next, every read has succeeded.
 	for soundFrom, more := next, true; more; {
 		from, err := r.openDamaged(to)
-		if err != nil {
+		if isRefusal(err) {
+			return err
+		} else if err != nil {
 			r.Log.Error("none of the data can be read", "error", err.Error())
 			return nil
 		}
@@ -224,11 +254,11 @@ func (r *repair) openDamaged(to *Engine) (*pebble.DB, error) {
 		EventListener: &pebble.EventListener{BackgroundError: func(error) {}, DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	db, err := pebble.Open(r.Dir, options.Clone())
-	if err != nil {
+	if err != nil && !isRefusal(err) {
 		options.FS, options.DisableConsistencyCheck = withoutMisfits{options.FS, misfits(err)}, true
 		return pebble.Open(r.Dir, &options)
 	}
-	return db, nil
+	return db, err
 }
 
 // copiedBefore returns the space with which a salvage that was cut short goes on. Without a sound note it begins anew.

@@ -279,9 +279,9 @@ func TestTheRemainsOfASpaceLackOnlyTheKeysOfItsBadBlock(t *testing.T) {
 	must(t, Inspect(cfg))
 	e, err := Open(cfg)
 	must(t, err)
-	space, err := e.CopyRemains(spaceIDs[1], dir+".damaged", func(uint64) bool { return true })
+	copies, err := e.CopyRemains(dir+".damaged/first", nil)
 	must(t, err)
-	keys := 0
+	space, keys := copies[spaceIDs[1]], 0
 	e.Space(space).Scan(nil, nil, false, func(_, _ []byte) bool { keys++; return true })
 	if space == 0 || keys == spaceKeys || keys < spaceKeys*3/4 {
 		t.Errorf("%d of %d keys are left", keys, spaceKeys)
@@ -292,21 +292,24 @@ func TestTheRemainsOfASpaceLackOnlyTheKeysOfItsBadBlock(t *testing.T) {
 func TestTheSearchForTheEndOfABadBlockDoesNotKeepReadingIt(t *testing.T) {
 	dir := written(t)
 	harmFirst(t, dir, "*.sst", "flipped")
-	var reads atomic.Int64
+	var rereads atomic.Int64
+	var read sync.Map
 	cfg := Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}
 	cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, ".damaged") {
-			reads.Add(1)
+			if _, again := read.LoadOrStore(op, true); again {
+				rereads.Add(1)
+			}
 		}
 		return nil
 	}))
 	must(t, Inspect(cfg))
 	e, err := Open(cfg)
 	must(t, err)
-	_, err = e.CopyRemains(spaceIDs[1], dir+".damaged", func(uint64) bool { return true })
+	_, err = e.CopyRemains(dir+".damaged/first", nil)
 	must(t, errors.Join(err, e.Close()))
-	if reads.Load() > 100 { // The space has some twenty blocks.
-		t.Errorf("it took %d reads", reads.Load())
+	if rereads.Load() > 50 {
+		t.Errorf("%d reads were of a place that it had read before", rereads.Load())
 	}
 }
 

@@ -1694,7 +1694,9 @@ type OtherHistories struct {
 	// How many replicas it keeps closed, since only a lost change of the catalog made them.
 	Shelved uint32 `protobuf:"varint,2,opt,name=shelved,proto3" json:"shelved,omitempty"`
 	// The nodes whose history has forked from its own, by name, since it may not list them.
-	Rivals        []string `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	Rivals []string `protobuf:"bytes,3,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	// Its directory is a copy that nobody has adopted, and that has yet to catch up.
+	Copied        bool `protobuf:"varint,105,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1748,6 +1750,13 @@ func (x *OtherHistories) GetRivals() []string {
 		return x.Rivals
 	}
 	return nil
+}
+
+func (x *OtherHistories) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 // Damage is what a node has found wrong with its own disk.
@@ -2324,11 +2333,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12$\n" +
 	"\adetours\x18< \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"_\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"w\n" +
 	"\x0eOtherHistories\x12\x1b\n" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +
-	"\x06rivals\x18\x03 \x03(\tR\x06rivals\":\n" +
+	"\x06rivals\x18\x03 \x03(\tR\x06rivals\x12\x16\n" +
+	"\x06copied\x18i \x01(\bR\x06copied\":\n" +
 	"\x06Damage\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"\x97\x01\n" +

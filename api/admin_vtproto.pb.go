@@ -629,6 +629,7 @@ func (m *OtherHistories) CloneVT() *OtherHistories {
 	}
 	r := new(OtherHistories)
 	r.Shelved = m.Shelved
+	r.Copied = m.Copied
 	if rhs := m.SetAside; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1806,6 +1807,9 @@ func (this *OtherHistories) EqualVT(that *OtherHistories) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Copied != that.Copied {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3589,6 +3593,18 @@ func (m *OtherHistories) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Copied {
+		i--
+		if m.Copied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Rivals) > 0 {
 		for iNdEx := len(m.Rivals) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Rivals[iNdEx])
@@ -4712,6 +4728,9 @@ func (m *OtherHistories) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Copied {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8749,6 +8768,26 @@ func (m *OtherHistories) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rivals = append(m.Rivals, stringValue)
 			iNdEx = postIndex
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/chaos"
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // In these scenes one node's disk goes back to a copy. It then meets only a
@@ -125,6 +126,8 @@ func (s *stage) copyDisk() (restore func()) {
 	return func() {
 		s.lab.Kill(forgetful, third)
 		s.must(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(copied))))
+		_, err := datadir.Adopt(dir) // It then passes for a block-exact snapshot.
+		s.must(err)
 		s.lab.Revive(forgetful)
 	}
 }

@@ -39,6 +39,7 @@ func rootCommand() *cobra.Command {
 		devCommand(),
 		nodeCommand(),
 		initCommand(),
+		adoptCommand(),
 		certsCommand(),
 		versionCommand(),
 	)

@@ -86,6 +86,9 @@ func (p peer) GiveUp(_ context.Context, lost *wire.Lost) (*emptypb.Empty, error)
 			return nil, refusal
 		}
 	}
+	if err := p.refuseIfCopied(b); err != nil {
+		return nil, err
+	}
 	p.Log.Warn("an operator has given up replicas", "of_nodes", lost.Nodes, "and", lost.Replicas)
 	b.Host.GiveUp(lost)
 	return &emptypb.Empty{}, nil

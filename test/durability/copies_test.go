@@ -23,6 +23,7 @@ func TestABackupDoesNotStartBesideItsOriginal(t *testing.T) {
 	for node, dir := range copies {
 		l.Terminate(node)
 		must(t, os.CopyFS(dir, os.DirFS(l.Nodes()[node].Dir)))
+		adopt(t, dir)
 		l.restart(node)
 		l.awaitStatus(healthy)
 	}
@@ -52,6 +53,7 @@ func TestABackupDoesNotGoOnOnceItReachesItsOriginal(t *testing.T) {
 	for node, dir := range copies {
 		l.Terminate(node)
 		must(t, os.CopyFS(dir, os.DirFS(l.Nodes()[node].Dir)))
+		adopt(t, dir)
 		l.restart(node)
 		l.awaitStatus(healthy)
 	}

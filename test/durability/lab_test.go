@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // The nodes n1, n2 and n3.
@@ -80,7 +81,7 @@ func (l *lab) replaceDisk(node int) {
 	})
 }
 
-// backUp copies a node's disk as it is, and returns the function that puts the copy back.
+// backUp copies a node's disk as it is, and returns the function that puts the copy back and adopts it.
 func (l *lab) backUp(node int) (restore func()) {
 	dir := l.Nodes()[node].Dir
 	var backup string
@@ -92,7 +93,15 @@ func (l *lab) backUp(node int) (restore func()) {
 	return func() {
 		l.wipe(node)
 		must(l.t, os.CopyFS(dir, os.DirFS(backup)))
+		adopt(l.t, dir)
 	}
+}
+
+// adopt makes a copy pass for a block-exact snapshot, which is the harder case for the nodes.
+func adopt(t *testing.T, dir string) {
+	t.Helper()
+	_, err := datadir.Adopt(dir)
+	must(t, err)
 }
 
 // recovers checks that all is well again, and that it is not thanks to one node alone.

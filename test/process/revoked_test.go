@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -279,7 +280,11 @@ func TestAPassingCheckRevokesWhatARestoreOfEveryNodeHasRevived(t *testing.T) {
 	}
 	powerCut(func(dir, backup string) { must(t, os.CopyFS(backup, os.DirFS(dir))) })
 	operate("certs", "revoke", serial).succeeds(t)
-	powerCut(func(dir, backup string) { must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir))) })
+	powerCut(func(dir, backup string) {
+		must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+		_, err := datadir.Adopt(dir)
+		must(t, err)
+	})
 	for i := range s.Nodes() {
 		if code, _ := s.http(alice, i, "GET /v1/status", ""); code == http.StatusOK {
 			t.Errorf("node %d serves the revoked certificate", i)

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // fullDiskSlack lets a node whose disk is full still say so in its log.
@@ -93,8 +94,13 @@ func (n *nemesis) restoreDisk(i int) {
 	n.complain(replaceDir(n.Cluster.Nodes()[i].Dir, n.oldCopy(i)))
 }
 
+// replaceDir adopts the copy, so that it passes for a block-exact snapshot.
 func replaceDir(dir, with string) error {
-	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(with)))
+	if err := local.RestoreAsNewFiles(dir, with); err != nil || !datadir.Joined(dir) {
+		return err
+	}
+	_, err := datadir.Adopt(dir)
+	return err
 }
 
 func (n *nemesis) reviveDamaged(i int) func() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // Twin is a second process under a node's name, on a copy of its disk and at another address.
@@ -27,7 +29,10 @@ func (c *Cluster) Clone(i int) (*Twin, error) {
 	n.GRPC, n.HTTP, n.Dir = addresses[0], addresses[1], original.Dir+".twin"
 	n.Argv = append(slices.Clone(n.Argv), "--listen", n.GRPC, "--http", n.HTTP, "--dir", n.Dir)
 	t := &Twin{release: release}
-	if err = os.CopyFS(n.Dir, os.DirFS(original.Dir)); err == nil {
+	if err = os.CopyFS(n.Dir, os.DirFS(original.Dir)); err == nil && datadir.Joined(n.Dir) {
+		_, err = datadir.Adopt(n.Dir) // It then passes for a clone of the volume.
+	}
+	if err == nil {
 		t.process, err = spawn(n, nil, nil, nil)
 	}
 	if err != nil {

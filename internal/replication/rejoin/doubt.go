@@ -23,7 +23,13 @@ func (s *State) inDoubt(f Facts) bool {
 	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0 || f.Plan.GetId() != api.CatalogShard && len(s.disputed(f.Plan)) > 0
 }
 
-// LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it knows that its plan is the latest.
+// MayDecide reports whether a replica that is in doubt may act on its answers. It needs the latest plan for that.
+// It also takes its disk to be the one that its node stopped with, which a copy that has yet to catch up must not do.
+func (s *State) MayDecide(f Facts) bool {
+	return !f.PlanMayBeOld && (!f.Copied || s.recovery != nil && s.recovery.Current)
+}
+
+// LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it may decide.
 func (s *State) LacksOnlyPlan(f Facts) bool { return s.hasAnswers(f) && s.inDoubt(f) || s.MayFound(f) }
 
 // mayBeOld reports whether a replica's disk may have forgotten something that no log makes up for. It has not once some log reaches its recovery target.
@@ -221,7 +227,7 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 // Deleted returns the voters that the caller must give up. Every commit of their removal has been set back, and their nodes
 // have deleted them. That takes no operator, since nothing is left to wait for. It is for a voter to do, or else for one that has only just been removed.
 func (s *State) Deleted(f Facts) []*api.Member {
-	if f.PlanMayBeOld || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
+	if !s.MayDecide(f) || !s.LacksOnlyPlan(f) || s.recovery.Damaged {
 		return nil
 	}
 	deleted := slices.DeleteFunc(s.union(s.unlistedVoters(f), s.unlistedPromotees(f)...), func(v *api.Member) bool {

@@ -68,7 +68,7 @@ func (r *replica) empty(keep bool) {
 // foundAnew begins a shard of which no node has anything, with this replica as its only voter. The others join it as new members do.
 // That is a restore of the shard's first state, so the replica then recovers as any old copy does.
 func (r *replica) foundAnew() {
-	if facts := r.facts(); !r.rejoin.MayFound(facts) || facts.PlanMayBeOld {
+	if facts := r.facts(); !r.rejoin.MayFound(facts) || !r.rejoin.MayDecide(facts) {
 		return
 	}
 	r.logger.Error("every replica of this shard is empty, and no other node has one, so it begins anew")

@@ -140,7 +140,7 @@ func (a *agent) askNodes() {
 	switch c, now := a.canvass, a.env.Now(); {
 	case c.version != a.env.View().Version, c.binds != nil && (a.outnumbered || now-c.beganAt >= bindWithin && len(a.unheard(c)) > 0):
 		a.beginRound(nil)
-	case c.binds == nil && a.hasListened(c) && !a.outnumbered:
+	case c.binds == nil && a.hasListened(c) && !a.outnumbered && !a.viewIsCopied():
 		a.beginRound(slices.Sorted(maps.Keys(c.answered)))
 		round := a.canvass
 		a.bindDurably(round.binds, func() { round.answered[a.Node.Id] = true })
@@ -190,12 +190,17 @@ func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
 	answer := func() { a.tellHistory(from, &wire.History{Answers: told.Asks}) }
 	switch {
 	case told.Asks == 0 || a.inherited && len(told.Binds) == 0:
+	case a.viewIsCopied():
 	case len(told.Binds) > 0:
 		a.bindDurably(told.Binds, answer)
 	default:
 		answer()
 	}
 }
+
+// viewIsCopied reports whether this node must stay out of a canvass. A copy's view shows no more than a dark machine does:
+// the node's own disk may have given the others up since, and taken writes without them.
+func (a *agent) viewIsCopied() bool { return a.ViewIsCopied != nil && a.ViewIsCopied() }
 
 // bindDurably calls done once a restart would not end the binding. A disk that hangs must not hold the cluster up, though.
 func (a *agent) bindDurably(nodes []api.NodeID, done func()) {

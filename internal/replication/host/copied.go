@@ -1,0 +1,37 @@
+package host
+
+import "github.com/ledgerline/ledgerline/internal/storage/birthmark"
+
+// A store that is a copy becomes the node's own in two steps, and each is stored before it counts. Once it has saved a
+// view that the live catalog has confirmed, it may answer a canvass. Once all its replicas have caught up too, it is
+// like any other.
+
+// Origin says whether the store is a copy that has yet to catch up.
+func (h *Host) Origin() birthmark.Origin { return birthmark.Origin(h.origin.Load()) }
+
+// followOrigin stores each step that all workers have taken, until the store is the node's own.
+func (c *control) followOrigin() {
+	h, reached := c.host, birthmark.Own
+	if h.Origin() == birthmark.Own {
+		return
+	}
+	for _, w := range h.workers {
+		reached = max(reached, birthmark.Origin(w.origin.Load()))
+	}
+	if reached == h.Origin() {
+		c.After(reportInterval, c.followOrigin)
+		return
+	}
+	var err error
+	c.Offload(func() { err = h.cfg.StoreOrigin(reached) }, func() {
+		if err != nil {
+			c.Log().Warn("cannot record that this copied directory is catching up", "error", err)
+			c.After(endInterval, c.followOrigin)
+			return
+		}
+		if h.origin.Store(uint32(reached)); reached == birthmark.Own {
+			c.Log().Info("this copied directory has caught up, and now counts as the node's own")
+		}
+		c.followOrigin()
+	})
+}

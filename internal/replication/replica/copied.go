@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+)
+
+// AdvanceOrigin returns how far this lane's part of a copied store has caught up.
+//
+// It is not enough that the replicas which the copy holds have rejoined. The node's own disk may have held later ones,
+// which are made again, empty, only by the latest view, and only once an unlisted replica of their shard has gone.
+func (s *Set) AdvanceOrigin() birthmark.Origin {
+	if s.Origin == birthmark.Own || !s.standing.Confirmed || !s.hasSavedView() {
+		return s.Origin
+	}
+	s.Origin = birthmark.CatchingUp
+	if s.Rejoining() == 0 && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.unlisted }) {
+		s.Origin = birthmark.Own
+	}
+	return s.Origin
+}
+
+// hasSavedView reports whether a restart would find the node's present view.
+func (s *Set) hasSavedView() bool { return s.saved != nil && s.saved.Version >= s.View().Version }

@@ -1,0 +1,125 @@
+package birthmark
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// marked returns a directory with a birthmark, and the content that a backup of that would have.
+func marked(t *testing.T) (dir string, f *File, backup []byte) {
+	t.Helper()
+	dir = t.TempDir()
+	f = demand(t, dir, Own)
+	must(t, f.Renew())
+	backup, err := os.ReadFile(f.path)
+	must(t, err)
+	return dir, f, backup
+}
+
+func demand(t *testing.T, dir string, want Origin) *File {
+	t.Helper()
+	f, err := Open(dir)
+	if must(t, err); f.Origin() != want {
+		t.Fatalf("the origin is %d, not %d", f.Origin(), want)
+	}
+	return f
+}
+
+// letClockTick outlasts a tick of the kernel's coarse clock, for file systems that have nothing but birth times.
+func letClockTick() { time.Sleep(30 * time.Millisecond) }
+
+func TestACopyStaysOneUntilItsOriginIsSet(t *testing.T) {
+	dir, _, _ := marked(t)
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	must(t, demand(t, copied, Copied).Renew())
+	must(t, demand(t, copied, Copied).SetOrigin(CatchingUp))
+	must(t, demand(t, copied, CatchingUp).SetOrigin(Own))
+	demand(t, copied, Own)
+	demand(t, dir, Own)
+}
+
+// A file system may give every other birthmark the same inode.
+func TestARestoreInPlaceIsACopy(t *testing.T) {
+	for renewals := 1; renewals <= 4; renewals++ {
+		dir, f, backup := marked(t)
+		letClockTick()
+		for range renewals {
+			must(t, f.Renew())
+		}
+		must(t, os.WriteFile(f.path, backup, 0o600))
+		demand(t, dir, Copied)
+	}
+}
+
+// rsync would otherwise take the birthmark for unchanged, and leave it beside an old log.
+func TestNoTwoBirthmarksShareASecond(t *testing.T) {
+	_, f, _ := marked(t)
+	seen := map[int64]bool{}
+	for range 3 {
+		info, err := os.Stat(f.path)
+		if must(t, err); seen[info.ModTime().Unix()] {
+			t.Fatal("two birthmarks have the same time")
+		}
+		seen[info.ModTime().Unix()] = true
+		must(t, f.Renew())
+	}
+}
+
+func TestANewOwnerModeOrNameMakesNoCopy(t *testing.T) {
+	dir, f, _ := marked(t)
+	letClockTick()
+	must(t, os.Chown(f.path, os.Getuid(), os.Getgid()))
+	must(t, os.Chmod(f.path, 0o400))
+	must(t, os.Chtimes(f.path, time.Now(), time.Now()))
+	moved := filepath.Join(t.TempDir(), "moved")
+	must(t, os.Rename(dir, moved))
+	must(t, demand(t, moved, Own).Renew())
+	demand(t, moved, Own)
+}
+
+func TestACrashDuringARenewalMakesNoCopy(t *testing.T) {
+	dir, f, backup := marked(t)
+	for _, written := range []int{0, len(backup) / 2, len(backup)} {
+		must(t, os.WriteFile(f.path+".tmp", backup[:written], 0o600))
+		must(t, demand(t, dir, Own).Renew())
+		demand(t, dir, Own)
+	}
+}
+
+func TestDamageMakesNoCopy(t *testing.T) {
+	dir, f, sound := marked(t)
+	for at := range sound {
+		flipped := append([]byte(nil), sound...)
+		flipped[at] ^= 1
+		for _, damaged := range [][]byte{flipped, sound[:at]} {
+			must(t, os.WriteFile(f.path, damaged, 0o600))
+			if found, err := Open(dir); !errors.Is(err, ErrDamaged) || found.Origin() != Own {
+				t.Fatalf("damage at byte %d gives %v and %v", at, found, err)
+			}
+		}
+	}
+}
+
+func TestOnlyWhatBothSidesKnowIsCompared(t *testing.T) {
+	stored := identity{Born: 1, Inode: 2, Handle: 3, Volume: 4}
+	for actual, want := range map[identity]bool{
+		{}: true, {Inode: 2}: true, stored: true,
+		{Born: 9}: false, {Inode: 9}: false, {Inode: 2, Handle: 9}: false, {Born: 1, Inode: 2, Handle: 3, Volume: 9}: false,
+	} {
+		if stored.fits(actual) != want || actual.fits(stored) != want {
+			t.Errorf("whether %v fits %v should be %v", actual, stored, want)
+		}
+	}
+}

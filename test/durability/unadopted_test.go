@@ -1,0 +1,138 @@
+package durability
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+)
+
+// copyAll takes a backup of every node while the cluster is down.
+func (l *lab) copyAll() (backups []string) {
+	l.awaitStatus(healthy)
+	l.kill(a, b, c)
+	for i, n := range l.Nodes() {
+		backups = append(backups, l.t.TempDir())
+		must(l.t, os.CopyFS(backups[i], os.DirFS(n.Dir)))
+	}
+	l.restart(a, b, c)
+	return backups
+}
+
+func (l *lab) cutPower() {
+	for node := range l.Nodes() {
+		l.PowerOff(node)
+	}
+}
+
+func asksToAdopt(nodes string) func(*api.StatusReply) error {
+	return func(status *api.StatusReply) error {
+		said := strings.Join(status.Problems, "\n")
+		if !strings.Contains(said, "may be old: "+nodes) || !strings.Contains(said, "ledgerline adopt") ||
+			strings.Contains(said, "ledgerline give-up") {
+			return fmt.Errorf("status does not advise to adopt %s, and only that:\n%s", nodes, said)
+		}
+		return nil
+	}
+}
+
+// refusesWrites tries for longer than a cluster takes to recover from a power cut.
+func (l *lab) refusesWrites() {
+	l.t.Helper()
+	ctx, cancel := context.WithTimeout(l.t.Context(), 6*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		if l.put(ctx) == nil {
+			l.t.Fatal("the cluster has gone on from copies")
+		}
+	}
+}
+
+func TestCopiesThatAreStartedByMistakeDecideNothing(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(dir, backup string) error{
+		"as new files": local.RestoreAsNewFiles, "in place": local.RestoreInPlace, "over the files": local.RestoreOver,
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, 3, 100)
+			old := l.copyAll()
+			l.write(30)
+			l.cutPower()
+			var bringBack []func()
+			for node, n := range l.Nodes() {
+				bringBack = append(bringBack, l.backUp(node))
+				must(t, restore(n.Dir, old[node]))
+			}
+			for range 2 { // The first start must not make them pass for the nodes' own.
+				l.restart(a, b, c)
+				l.awaitStatus(asksToAdopt("3 nodes"))
+			}
+			l.refusesWrites()
+			l.cutPower()
+			for _, f := range bringBack {
+				f()
+			}
+			l.restart(a, b, c)
+			l.recovers(a)
+		})
+	}
+}
+
+func TestAGiveUpIsRefusedUntilACopyIsAdopted(t *testing.T) {
+	l := newLab(t, 3, 100)
+	old, dir := l.copyAll(), l.Nodes()[a].Dir
+	l.cutPower()
+	must(t, local.RestoreAsNewFiles(dir, old[a]))
+	l.restart(a)
+	l.awaitStatus(asksToAdopt("node n1"))
+	admin, lost := dial(t, l.Addresses()[:1]), &api.GiveUpRequest{Nodes: []string{"n2", "n3"}}
+	if _, err := admin.GiveUp(t.Context(), lost); !errors.Is(err, &api.Error{Code: api.Error_INVALID}) ||
+		!strings.Contains(err.Error(), "ledgerline adopt") {
+		t.Fatalf("a give-up at a copy ends with %v", err)
+	}
+	adopt := func() ([]byte, error) {
+		return exec.CommandContext(t.Context(), localtest.Binary(t), "adopt", dir).CombinedOutput()
+	}
+	if said, err := adopt(); err == nil || !strings.Contains(string(said), "in use") {
+		t.Fatalf("adopting the directory of a running node says %s", said)
+	}
+	l.Kill(a)
+	_, err := adopt()
+	must(t, err)
+	l.restart(a)
+	l.awaitStatus(asksToGiveUp("n2 n3"))
+	_, err = admin.GiveUp(t.Context(), lost)
+	must(t, err)
+	l.write(5)
+}
+
+// This is how an operator moves a cluster to other volumes, one node after the other.
+func TestCopiesThatHaveCaughtUpOutliveAPowerCut(t *testing.T) {
+	l := newLab(t, 3, 100)
+	old := l.copyAll()
+	for node, n := range l.Nodes() {
+		l.write(10)
+		l.PowerOff(node)
+		must(t, local.RestoreAsNewFiles(n.Dir, old[node]))
+		l.restart(node)
+		eventually(t, func() error {
+			log, err := os.ReadFile(n.Log)
+			if err == nil && !strings.Contains(string(log), "now counts as the node's own") {
+				return errors.New("the copy has not caught up")
+			}
+			return err
+		})
+		l.awaitStatus(healthy)
+	}
+	l.cutPower()
+	l.restart(a, b, c)
+	l.recovers(a)
+}

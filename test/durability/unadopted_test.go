@@ -111,7 +111,7 @@ func TestAGiveUpIsRefusedUntilACopyIsAdopted(t *testing.T) {
 	l.awaitStatus(asksToGiveUp("n2 n3"))
 	_, err = admin.GiveUp(t.Context(), lost)
 	must(t, err)
-	l.write(5)
+	eventually(t, func() error { return l.put(t.Context()) }) // The index is rebuilt first.
 }
 
 // This is how an operator moves a cluster to other volumes, one node after the other.

@@ -123,6 +123,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.Remove(c.path("cluster.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := c.refuseCopies(); err != nil {
+		return err
+	}
 	// Every node's directory is here, so if none belongs to a cluster there is none.
 	joined := false
 	for i := range c.cfg.Nodes {

@@ -2,10 +2,28 @@ package local
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
+
+// refuseCopies fails the start of a cluster that would wait for ever, since most of its directories are copies.
+func (c *Cluster) refuseCopies() error {
+	var commands []string
+	for i := range c.cfg.Nodes {
+		if dir := c.plan(i).Dir; datadir.IsCopy(dir) {
+			commands = append(commands, "\n  ledgerline adopt "+dir)
+		}
+	}
+	if len(commands) <= c.cfg.Nodes/2 {
+		return nil
+	}
+	return fmt.Errorf("%s is a copy, which may be old; to go on from it, run:%s", c.cfg.Dir, strings.Join(commands, ""))
+}
 
 // RestoreAsNewFiles deletes a directory, and copies a backup to its place.
 func RestoreAsNewFiles(dir, backup string) error {

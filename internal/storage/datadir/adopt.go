@@ -3,9 +3,16 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 )
+
+// IsCopy reports whether a directory is known to be a copy that has neither been adopted nor caught up.
+func IsCopy(dir string) bool {
+	mark, err := birthmark.Open(filepath.Join(dir, logDir))
+	return err == nil && mark.Origin() != birthmark.Own
+}
 
 // Adopt declares that a store was copied or moved on purpose, so that it counts as its node's own. It returns the
 // node's name. No node may be running on the directory.

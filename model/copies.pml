@@ -11,6 +11,10 @@
  *
  * Each -DNO_* removes one rule, and must fail.
  */
+#ifndef WRITES
+#define WRITES 1
+#endif
+
 #define OWN 0
 #define CATCHING_UP 1
 #define COPIED 2
@@ -22,7 +26,7 @@ bool renewed[3] = true;               /* since the backup was taken */
 bool up[3] = true, current[3] = true;
 byte acknowledged, next = 1;
 byte ownWrites;                       /* all that node 0 has ever had */
-bool restored;
+bool restored, gaveUp;
 
 #define serves(i) (up[i] && current[i])
 #define others(i) (!knowsGiveUp && serves((i + 1) % 3) && serves((i + 2) % 3))
@@ -58,16 +62,17 @@ proctype node(byte i) {
   :: d_step { serves(i) && serves(j) && (!knowsGiveUp || i == 1) ->
        writes[i] = writes[i] | writes[j]; writes[j] = writes[i];
        assert((acknowledged & ~writes[i]) == 0);
-       store(i); store(j); acknowledged = acknowledged | next; next = (next * 2) % 4 }
+       store(i); store(j); acknowledged = acknowledged | next; next = (next * 2) % (1 << WRITES) }
   :: d_step { i == 0 && serves(0) && knowsGiveUp ->
        assert((acknowledged & ~writes[0]) == 0);
-       store(0); acknowledged = acknowledged | next; next = (next * 2) % 4 }
+       store(0); acknowledged = acknowledged | next; next = (next * 2) % (1 << WRITES) }
 
   :: d_step { i == 0 && up[0] && !up[1] && !up[2] && !knowsGiveUp &&
 #ifndef NO_REFUSED_GIVE_UP
        origin[0] == OWN &&
 #endif
-       true -> knowsGiveUp = true; current[0] = true; acknowledged = acknowledged & ownWrites; renew(0) }
+       true -> knowsGiveUp = true; gaveUp = true;
+       current[0] = true; acknowledged = acknowledged & ownWrites; renew(0) }
 
   :: d_step { up[i] -> up[i] = false; current[i] = false }
   :: d_step { fits[i] ->
@@ -86,8 +91,9 @@ proctype node(byte i) {
        renew(i);
        assert(restored || origin[i] == OWN) }
 
-  /* Beside two current nodes, a copy first gets their view, and then their writes. */
-  :: d_step { up[i] && origin[i] == COPIED && others(i) -> origin[i] = CATCHING_UP; renew(i) }
+  /* A copy gets the latest view from a catalog that may live on other nodes, and its writes from two current ones. */
+  :: d_step { up[i] && origin[i] == COPIED -> origin[i] = CATCHING_UP; renew(i);
+       if :: i == 0 -> knowsGiveUp = gaveUp :: else fi }
   :: d_step { up[i] && !current[i] && others(i) ->
        writes[i] = writes[j] | writes[k]; current[i] = true; ownWrites = ownWrites | writes[0]; renew(i) }
   :: d_step { up[i] && origin[i] == CATCHING_UP &&

@@ -9,6 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
+var errMisfit = errors.New("the place to resume from does not fit the input")
+
 // Position is how far an import has got. Every line before Offset is dealt with.
 type Position struct {
 	Offset int64 `json:"offset"`
@@ -51,7 +53,7 @@ func (b Batch) restore(lines []*line) error {
 		return nil
 	}
 	if len(b.Marks) != len(lines) || strings.Trim(b.Marks, string([]byte{unwritten, sent, written, leftOut})) != "" {
-		return errors.New("the place to resume from does not fit the input")
+		return errMisfit
 	}
 	for i, l := range lines {
 		if l.mark = b.Marks[i]; l.mark == leftOut {

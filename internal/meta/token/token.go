@@ -5,6 +5,9 @@
 //
 //	format (1 byte) | cluster (8) | table, shard, era, LSN (varints), repeated | CRC-32C (4)
 //
+// An entry with shard 0 is no position, but a [Name]: its era is the hash, and its LSN repeats the table's id.
+// So a client that only keeps the highest LSN of each shard and era keeps the names too, without knowing of them.
+//
 // The checksum catches damage, not forgery. A query whose token names a
 // write that never was, or has been lost, is refused, once that write's shard has said so.
 package token
@@ -16,7 +19,11 @@ import (
 	"hash/crc32"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 const (
@@ -34,7 +41,22 @@ var (
 type Token struct {
 	Cluster   uint64
 	Positions []Position
+	// Names are those of the positions' tables. A token from before data format 4 has none.
+	Names []Name
 }
+
+// Name says what a table is called. A restore may lose a table and bring back an earlier one of the same name.
+// By the id alone, that one could not tell the lost table from any other that its node has yet to hear of.
+type Name struct {
+	Table api.TableID
+	Hash  uint64
+}
+
+// NameOf returns a table's Name. The hash has 56 bits, which take eight bytes in a token.
+func NameOf(t *api.Table) Name { return Name{t.Id, xxhash.Sum64String(t.Name) >> 8} }
+
+// Follows reports whether this is a later table of the same name as another.
+func (n Name) Follows(other Name) bool { return n.Hash == other.Hash && n.Table > other.Table }
 
 // Position is a place in one base shard's change log.
 type Position struct {
@@ -51,22 +73,38 @@ func Compare(a, b Position) int {
 	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Era, b.Era))
 }
 
-// Encode returns the token for one write.
+// OfWrite returns the token for one write. It names the table only once every node can read that.
+func OfWrite(view *topology.View, table *api.Table, shard api.ShardID, era uint64, lsn api.LSN) string {
+	t := Token{Cluster: view.Cluster, Positions: []Position{{table.Id, shard, era, lsn}}}
+	if view.Format >= version.Format4 {
+		t.Names = []Name{NameOf(table)}
+	}
+	return t.String()
+}
+
+// Encode returns a token that has one position, and no name.
 func Encode(cluster uint64, table api.TableID, shard api.ShardID, era uint64, lsn api.LSN) string {
-	return Token{cluster, []Position{{table, shard, era, lsn}}}.String()
+	return Token{Cluster: cluster, Positions: []Position{{table, shard, era, lsn}}}.String()
 }
 
 // String returns the token's text.
 func (t Token) String() string {
-	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 96), format), t.Cluster)
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 144), format), t.Cluster)
 	for _, p := range t.Positions {
-		b = binary.AppendUvarint(b, uint64(p.Table))
-		b = binary.AppendUvarint(b, uint64(p.Shard))
-		b = binary.AppendUvarint(b, p.Era)
-		b = binary.AppendUvarint(b, uint64(p.LSN))
+		b = p.append(b)
+	}
+	for _, n := range t.Names {
+		b = Position{Table: n.Table, Era: n.Hash, LSN: api.LSN(n.Table)}.append(b)
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 	return string(encoding.AppendEncode(b[len(b):], b))
+}
+
+func (p Position) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(p.Table))
+	b = binary.AppendUvarint(b, uint64(p.Shard))
+	b = binary.AppendUvarint(b, p.Era)
+	return binary.AppendUvarint(b, uint64(p.LSN))
 }
 
 // Parse reads a token's text. The caller must compare the cluster with its own.
@@ -100,7 +138,11 @@ func Parse(text string) (Token, error) {
 		if parts[0] > math.MaxUint32 || parts[1] > math.MaxUint32 {
 			return Token{}, damaged()
 		}
-		t.Positions = append(t.Positions, Position{api.TableID(parts[0]), api.ShardID(parts[1]), parts[2], api.LSN(parts[3])})
+		if p := (Position{api.TableID(parts[0]), api.ShardID(parts[1]), parts[2], api.LSN(parts[3])}); p.Shard == 0 {
+			t.Names = append(t.Names, Name{p.Table, p.Era})
+		} else {
+			t.Positions = append(t.Positions, p)
+		}
 	}
 	return t, nil
 }

@@ -71,7 +71,7 @@ func (x Drift_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drift_Kind.Descriptor instead.
 func (Drift_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type CatalogRequest struct {
@@ -152,6 +152,11 @@ type AlterRequest struct {
 	//	*AlterRequest_DrainNode
 	//	*AlterRequest_UndrainNode
 	//	*AlterRequest_SetReplicas
+	//	*AlterRequest_Reshard
+	//	*AlterRequest_SetExpiry
+	//	*AlterRequest_SetLabels
+	//	*AlterRequest_SetChanges
+	//	*AlterRequest_FinishRestore
 	//	*AlterRequest_CreateApiKey
 	//	*AlterRequest_RevokeApiKey
 	Change isAlterRequest_Change `protobuf_oneof:"change"`
@@ -294,6 +299,51 @@ func (x *AlterRequest) GetSetReplicas() *SetReplicas {
 	return nil
 }
 
+func (x *AlterRequest) GetReshard() *Reshard {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_Reshard); ok {
+			return x.Reshard
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetSetExpiry() *SetExpiry {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetExpiry); ok {
+			return x.SetExpiry
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetSetLabels() *SetLabels {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetLabels); ok {
+			return x.SetLabels
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetSetChanges() *SetChanges {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_SetChanges); ok {
+			return x.SetChanges
+		}
+	}
+	return nil
+}
+
+func (x *AlterRequest) GetFinishRestore() *FinishRestore {
+	if x != nil {
+		if x, ok := x.Change.(*AlterRequest_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
 func (x *AlterRequest) GetCreateApiKey() *APIKey {
 	if x != nil {
 		if x, ok := x.Change.(*AlterRequest_CreateApiKey); ok {
@@ -383,6 +433,29 @@ type AlterRequest_SetReplicas struct {
 	SetReplicas *SetReplicas `protobuf:"bytes,25,opt,name=set_replicas,json=setReplicas,proto3,oneof"`
 }
 
+type AlterRequest_Reshard struct {
+	// Returns at once. The table or index serves meanwhile, and has wanted_shards until it is done.
+	Reshard *Reshard `protobuf:"bytes,35,opt,name=reshard,proto3,oneof"`
+}
+
+type AlterRequest_SetExpiry struct {
+	// Returns once every shard has logged it, so nothing expires by the old field afterwards.
+	SetExpiry *SetExpiry `protobuf:"bytes,30,opt,name=set_expiry,json=setExpiry,proto3,oneof"`
+}
+
+type AlterRequest_SetLabels struct {
+	SetLabels *SetLabels `protobuf:"bytes,40,opt,name=set_labels,json=setLabels,proto3,oneof"`
+}
+
+type AlterRequest_SetChanges struct {
+	// Returns once every shard has logged it, so a new feed has every write that begins later.
+	SetChanges *SetChanges `protobuf:"bytes,50,opt,name=set_changes,json=setChanges,proto3,oneof"`
+}
+
+type AlterRequest_FinishRestore struct {
+	FinishRestore *FinishRestore `protobuf:"bytes,51,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
 type AlterRequest_CreateApiKey struct {
 	// Gives the nodes a few seconds to hear of it. The catalog sets the id.
 	CreateApiKey *APIKey `protobuf:"bytes,11,opt,name=create_api_key,json=createApiKey,proto3,oneof"`
@@ -413,6 +486,16 @@ func (*AlterRequest_UndrainNode) isAlterRequest_Change() {}
 
 func (*AlterRequest_SetReplicas) isAlterRequest_Change() {}
 
+func (*AlterRequest_Reshard) isAlterRequest_Change() {}
+
+func (*AlterRequest_SetExpiry) isAlterRequest_Change() {}
+
+func (*AlterRequest_SetLabels) isAlterRequest_Change() {}
+
+func (*AlterRequest_SetChanges) isAlterRequest_Change() {}
+
+func (*AlterRequest_FinishRestore) isAlterRequest_Change() {}
+
 func (*AlterRequest_CreateApiKey) isAlterRequest_Change() {}
 
 func (*AlterRequest_RevokeApiKey) isAlterRequest_Change() {}
@@ -426,7 +509,22 @@ type CreateTable struct {
 	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
 	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts. See
 	// journal/five-replicas.md.
-	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// As in Table.
+	Expires string `protobuf:"bytes,30,opt,name=expires,proto3" json:"expires,omitempty"`
+	// These are as in Table.
+	PartitionFields uint32       `protobuf:"varint,40,opt,name=partition_fields,json=partitionFields,proto3" json:"partition_fields,omitempty"`
+	Types           []*FieldType `protobuf:"bytes,43,rep,name=types,proto3" json:"types,omitempty"`
+	NarrowNumbers   bool         `protobuf:"varint,44,opt,name=narrow_numbers,json=narrowNumbers,proto3" json:"narrow_numbers,omitempty"`
+	Labels          []*Label     `protobuf:"bytes,45,rep,name=labels,proto3" json:"labels,omitempty"`
+	// They are ready when the table is. Their names need no table.
+	Indexes []*CreateIndex `protobuf:"bytes,41,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// If the name is taken, the answer is CONDITION_FAILED, even for a table just like this one.
+	IfAbsent bool `protobuf:"varint,42,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Gives it a change feed.
+	Changes *ChangeRetention `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	// With this it serves nobody until FinishRestore.
+	Origin        *Origin `protobuf:"bytes,52,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +587,269 @@ func (x *CreateTable) GetReplicas() uint32 {
 	return 0
 }
 
+func (x *CreateTable) GetExpires() string {
+	if x != nil {
+		return x.Expires
+	}
+	return ""
+}
+
+func (x *CreateTable) GetPartitionFields() uint32 {
+	if x != nil {
+		return x.PartitionFields
+	}
+	return 0
+}
+
+func (x *CreateTable) GetTypes() []*FieldType {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *CreateTable) GetNarrowNumbers() bool {
+	if x != nil {
+		return x.NarrowNumbers
+	}
+	return false
+}
+
+func (x *CreateTable) GetLabels() []*Label {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *CreateTable) GetIndexes() []*CreateIndex {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *CreateTable) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+func (x *CreateTable) GetChanges() *ChangeRetention {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CreateTable) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+type SetLabels struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Set           []*Label               `protobuf:"bytes,2,rep,name=set,proto3" json:"set,omitempty"`
+	Remove        []string               `protobuf:"bytes,3,rep,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLabels) Reset() {
+	*x = SetLabels{}
+	mi := &file_api_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLabels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLabels) ProtoMessage() {}
+
+func (x *SetLabels) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLabels.ProtoReflect.Descriptor instead.
+func (*SetLabels) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetLabels) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetLabels) GetSet() []*Label {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *SetLabels) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+type SetChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Without it, the feed or the hold ends.
+	Retention *ChangeRetention `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Unless 0, this is about a backup's hold instead of the feed. That lapses after keep_s, unless it is set again.
+	Backup        uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChanges) Reset() {
+	*x = SetChanges{}
+	mi := &file_api_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChanges) ProtoMessage() {}
+
+func (x *SetChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChanges.ProtoReflect.Descriptor instead.
+func (*SetChanges) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetChanges) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetChanges) GetRetention() *ChangeRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *SetChanges) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+// FinishRestore lets a table serve, with the settings that had to wait for that.
+type FinishRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// As in Origin.
+	From          string           `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Expires       string           `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Changes       *ChangeRetention `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	MinShards     uint32           `protobuf:"varint,5,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestore) Reset() {
+	*x = FinishRestore{}
+	mi := &file_api_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestore) ProtoMessage() {}
+
+func (x *FinishRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
+func (*FinishRestore) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FinishRestore) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *FinishRestore) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FinishRestore) GetExpires() string {
+	if x != nil {
+		return x.Expires
+	}
+	return ""
+}
+
+func (x *FinishRestore) GetChanges() *ChangeRetention {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FinishRestore) GetMinShards() uint32 {
+	if x != nil {
+		return x.MinShards
+	}
+	return 0
+}
+
 type SetReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the catalog.
@@ -501,7 +862,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +874,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +887,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetReplicas) GetTable() string {
@@ -543,17 +904,134 @@ func (x *SetReplicas) GetReplicas() uint32 {
 	return 0
 }
 
+type SetExpiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// As Table.expires. If it is empty, records no longer expire.
+	Field         string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetExpiry) Reset() {
+	*x = SetExpiry{}
+	mi := &file_api_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetExpiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetExpiry) ProtoMessage() {}
+
+func (x *SetExpiry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetExpiry.ProtoReflect.Descriptor instead.
+func (*SetExpiry) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetExpiry) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SetExpiry) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+type Reshard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Empty for the table itself.
+	Index string `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	// It replaces any number that was asked for earlier, and not yet reached.
+	Shards        uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reshard) Reset() {
+	*x = Reshard{}
+	mi := &file_api_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reshard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reshard) ProtoMessage() {}
+
+func (x *Reshard) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reshard.ProtoReflect.Descriptor instead.
+func (*Reshard) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reshard) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Reshard) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *Reshard) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 type CreateIndex struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          *IndexName             `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Definition    *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       *IndexName             `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Definition *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	// Only a restore sets this, to the `from` of its table's Origin. A table's first index ends its loading, so others wait until it serves.
+	RestoredFrom  string `protobuf:"bytes,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateIndex) Reset() {
 	*x = CreateIndex{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +1043,7 @@ func (x *CreateIndex) String() string {
 func (*CreateIndex) ProtoMessage() {}
 
 func (x *CreateIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +1056,7 @@ func (x *CreateIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndex.ProtoReflect.Descriptor instead.
 func (*CreateIndex) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateIndex) GetName() *IndexName {
@@ -595,6 +1073,13 @@ func (x *CreateIndex) GetDefinition() *IndexDefinition {
 	return nil
 }
 
+func (x *CreateIndex) GetRestoredFrom() string {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return ""
+}
+
 type IndexName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -605,7 +1090,7 @@ type IndexName struct {
 
 func (x *IndexName) Reset() {
 	*x = IndexName{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +1102,7 @@ func (x *IndexName) String() string {
 func (*IndexName) ProtoMessage() {}
 
 func (x *IndexName) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +1115,7 @@ func (x *IndexName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexName.ProtoReflect.Descriptor instead.
 func (*IndexName) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexName) GetTable() string {
@@ -659,7 +1144,7 @@ type DeclareSpread struct {
 
 func (x *DeclareSpread) Reset() {
 	*x = DeclareSpread{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +1156,7 @@ func (x *DeclareSpread) String() string {
 func (*DeclareSpread) ProtoMessage() {}
 
 func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +1169,7 @@ func (x *DeclareSpread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareSpread.ProtoReflect.Descriptor instead.
 func (*DeclareSpread) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeclareSpread) GetName() *IndexName {
@@ -718,7 +1203,7 @@ type AlterReply struct {
 
 func (x *AlterReply) Reset() {
 	*x = AlterReply{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1215,7 @@ func (x *AlterReply) String() string {
 func (*AlterReply) ProtoMessage() {}
 
 func (x *AlterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1228,7 @@ func (x *AlterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AlterReply.ProtoReflect.Descriptor instead.
 func (*AlterReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AlterReply) GetVersion() uint64 {
@@ -765,14 +1250,18 @@ type IndexStatusReply struct {
 	Spreads     []*Spread `protobuf:"bytes,7,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	Intents     uint64    `protobuf:"varint,8,opt,name=intents,proto3" json:"intents,omitempty"`
 	// For each index shard, the changes that it has applied since its birth.
-	Changes       []uint64 `protobuf:"varint,9,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	Changes []uint64 `protobuf:"varint,9,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// From 0 to 1, while the index has wanted_shards.
+	ReshardProgress float64 `protobuf:"fixed64,20,opt,name=reshard_progress,json=reshardProgress,proto3" json:"reshard_progress,omitempty"`
+	// The shadow that is being built for that has been paused.
+	ReshardPaused bool `protobuf:"varint,21,opt,name=reshard_paused,json=reshardPaused,proto3" json:"reshard_paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexStatusReply) Reset() {
 	*x = IndexStatusReply{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1273,7 @@ func (x *IndexStatusReply) String() string {
 func (*IndexStatusReply) ProtoMessage() {}
 
 func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1286,7 @@ func (x *IndexStatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatusReply.ProtoReflect.Descriptor instead.
 func (*IndexStatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexStatusReply) GetTable() string {
@@ -863,6 +1352,20 @@ func (x *IndexStatusReply) GetChanges() []uint64 {
 	return nil
 }
 
+func (x *IndexStatusReply) GetReshardProgress() float64 {
+	if x != nil {
+		return x.ReshardProgress
+	}
+	return 0
+}
+
+func (x *IndexStatusReply) GetReshardPaused() bool {
+	if x != nil {
+		return x.ReshardPaused
+	}
+	return false
+}
+
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -872,14 +1375,16 @@ type VerifyRequest struct {
 	Cursor []byte  `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// repair mends entries without a rebuild. The gain was not measured. It is off since drift should never happen, and a repair wipes out
 	// the evidence. Turn it on once you have kept the list of what differs. See journal/verifying-an-index.md.
-	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	// In place of a base shard, some hashes. Their records are followed through splits and merges.
+	Span          *HashSpan `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1396,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1409,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifyRequest) GetTable() string {
@@ -942,6 +1447,13 @@ func (x *VerifyRequest) GetRepair() bool {
 	return false
 }
 
+func (x *VerifyRequest) GetSpan() *HashSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 type VerifyReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Checked uint32                 `protobuf:"varint,1,opt,name=checked,proto3" json:"checked,omitempty"`
@@ -949,14 +1461,16 @@ type VerifyReply struct {
 	// How many looked wrong, but changed too often to be judged.
 	Unsettled uint32 `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// Empty at the end of the shard.
-	Cursor        []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The span now lies on several shards, so nothing was checked. Each of these parts goes on from the request's cursor.
+	Parts         []*HashSpan `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1482,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1495,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifyReply) GetChecked() uint32 {
@@ -1012,6 +1526,13 @@ func (x *VerifyReply) GetCursor() []byte {
 	return nil
 }
 
+func (x *VerifyReply) GetParts() []*HashSpan {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Drift is an entry that differs from its record, and not for lag.
 type Drift struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1029,7 +1550,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1562,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1575,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Drift) GetKind() Drift_Kind {
@@ -1110,7 +1631,7 @@ type RevocationLists struct {
 
 func (x *RevocationLists) Reset() {
 	*x = RevocationLists{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1643,7 @@ func (x *RevocationLists) String() string {
 func (*RevocationLists) ProtoMessage() {}
 
 func (x *RevocationLists) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1656,7 @@ func (x *RevocationLists) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationLists.ProtoReflect.Descriptor instead.
 func (*RevocationLists) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevocationLists) GetPem() []byte {
@@ -1156,7 +1677,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1689,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1702,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -1212,7 +1733,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1745,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1758,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -1273,7 +1794,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1806,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1819,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -1338,7 +1859,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1871,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1884,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -1437,7 +1958,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1970,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1983,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusReply struct {
@@ -1477,14 +1998,16 @@ type StatusReply struct {
 	// Advice about things that are not unhealthy yet.
 	Notes []string `protobuf:"bytes,15,rep,name=notes,proto3" json:"notes,omitempty"`
 	// The data format that the cluster is at.
-	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	// The backups, and then the consumers of change feeds. Each lag is as of now.
+	Progress      []*Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +2019,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +2032,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -1568,6 +2091,13 @@ func (x *StatusReply) GetFormat() uint32 {
 	return 0
 }
 
+func (x *StatusReply) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Node     *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1588,7 +2118,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +2130,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +2143,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1701,7 +2231,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +2243,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +2256,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -1763,7 +2293,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2305,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2318,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -1818,7 +2348,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2360,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2373,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -1879,7 +2409,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2421,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2434,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -1937,14 +2467,19 @@ type ShardStatus struct {
 	HealthyReplicas uint32       `protobuf:"varint,3,opt,name=healthy_replicas,json=healthyReplicas,proto3" json:"healthy_replicas,omitempty"`
 	Consistency     *Consistency `protobuf:"bytes,12,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// The nodes that its replicas wait for, to rejoin after a restart.
-	WaitingFor    []NodeID `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	WaitingFor []NodeID `protobuf:"varint,4,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// What it is resharded by: the disk that its leader's replica takes, and its requests and commands a second.
+	Bytes uint64 `protobuf:"varint,20,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load  uint32 `protobuf:"varint,21,opt,name=load,proto3" json:"load,omitempty"`
+	// The records of a base shard.
+	Rows          uint64 `protobuf:"varint,50,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2491,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2504,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -2007,17 +2542,40 @@ func (x *ShardStatus) GetWaitingFor() []NodeID {
 	return nil
 }
 
+func (x *ShardStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLoad() uint32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type GiveUpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of a node that answers, only the damaged replicas that cannot rejoin are given up.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// In place of nodes: shards that were restored to the middle of a split or a merge, and are to go on with the records that they have.
+	Shards        []ShardID `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2587,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,12 +2600,19 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GiveUpRequest) GetShards() []ShardID {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -2058,6 +2623,7 @@ type Risk struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Index string                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The shards that lose their majority, and with it any writes that had reached only that.
+	// So does one that is being split or merged and loses every replica, if its records are also in others.
 	MinorityLeft []ShardID `protobuf:"varint,3,rep,packed,name=minority_left,json=minorityLeft,proto3" json:"minority_left,omitempty"`
 	// The shards that have no other copy. Those of a table are not given up unless it is being dropped.
 	NoneLeft      []ShardID `protobuf:"varint,4,rep,packed,name=none_left,json=noneLeft,proto3" json:"none_left,omitempty"`
@@ -2067,7 +2633,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2645,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2658,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Risk) GetTable() string {
@@ -2135,7 +2701,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2713,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2726,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -2188,11 +2754,11 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\"N\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\xf9\x05\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\xa8\b\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2207,7 +2773,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"drain_node\x18\b \x01(\tH\x00R\tdrainNode\x12#\n" +
 	"\fundrain_node\x18\t \x01(\tH\x00R\vundrainNode\x12?\n" +
-	"\fset_replicas\x18\x19 \x01(\v2\x1a.ledgerline.v1.SetReplicasH\x00R\vsetReplicas\x12=\n" +
+	"\fset_replicas\x18\x19 \x01(\v2\x1a.ledgerline.v1.SetReplicasH\x00R\vsetReplicas\x122\n" +
+	"\areshard\x18# \x01(\v2\x16.ledgerline.v1.ReshardH\x00R\areshard\x129\n" +
+	"\n" +
+	"set_expiry\x18\x1e \x01(\v2\x18.ledgerline.v1.SetExpiryH\x00R\tsetExpiry\x129\n" +
+	"\n" +
+	"set_labels\x18( \x01(\v2\x18.ledgerline.v1.SetLabelsH\x00R\tsetLabels\x12<\n" +
+	"\vset_changes\x182 \x01(\v2\x19.ledgerline.v1.SetChangesH\x00R\n" +
+	"setChanges\x12E\n" +
+	"\x0efinish_restore\x183 \x01(\v2\x1c.ledgerline.v1.FinishRestoreH\x00R\rfinishRestore\x12=\n" +
 	"\x0ecreate_api_key\x18\v \x01(\v2\x15.ledgerline.v1.APIKeyH\x00R\fcreateApiKey\x12&\n" +
 	"\x0erevoke_api_key\x18\f \x01(\tH\x00R\frevokeApiKey\x12\x1d\n" +
 	"\n" +
@@ -2216,20 +2790,53 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_ms\x18\x1a \x01(\x03R\trequestMs\x12!\n" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersionB\b\n" +
-	"\x06change\"g\n" +
+	"\x06change\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x03(\tR\x03key\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"?\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
+	"\aexpires\x18\x1e \x01(\tR\aexpires\x12)\n" +
+	"\x10partition_fields\x18( \x01(\rR\x0fpartitionFields\x12.\n" +
+	"\x05types\x18+ \x03(\v2\x18.ledgerline.v1.FieldTypeR\x05types\x12%\n" +
+	"\x0enarrow_numbers\x18, \x01(\bR\rnarrowNumbers\x12,\n" +
+	"\x06labels\x18- \x03(\v2\x14.ledgerline.v1.LabelR\x06labels\x124\n" +
+	"\aindexes\x18) \x03(\v2\x1a.ledgerline.v1.CreateIndexR\aindexes\x12\x1b\n" +
+	"\tif_absent\x18* \x01(\bR\bifAbsent\x128\n" +
+	"\achanges\x182 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\achanges\x12-\n" +
+	"\x06origin\x184 \x01(\v2\x15.ledgerline.v1.OriginR\x06origin\"a\n" +
+	"\tSetLabels\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12&\n" +
+	"\x03set\x18\x02 \x03(\v2\x14.ledgerline.v1.LabelR\x03set\x12\x16\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"x\n" +
+	"\n" +
+	"SetChanges\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12<\n" +
+	"\tretention\x18\x02 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\tretention\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\x06R\x06backup\"\xac\x01\n" +
+	"\rFinishRestore\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
+	"\aexpires\x18\x03 \x01(\tR\aexpires\x128\n" +
+	"\achanges\x18\x04 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\achanges\x12\x1d\n" +
+	"\n" +
+	"min_shards\x18\x05 \x01(\rR\tminShards\"?\n" +
 	"\vSetReplicas\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\"{\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\"7\n" +
+	"\tSetExpiry\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\"M\n" +
+	"\aReshard\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\tR\x05index\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xa0\x01\n" +
 	"\vCreateIndex\x12,\n" +
 	"\x04name\x18\x01 \x01(\v2\x18.ledgerline.v1.IndexNameR\x04name\x12>\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1e.ledgerline.v1.IndexDefinitionR\n" +
-	"definition\"7\n" +
+	"definition\x12#\n" +
+	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\"7\n" +
 	"\tIndexName\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\"i\n" +
@@ -2239,7 +2846,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05width\x18\x03 \x01(\rR\x05width\"&\n" +
 	"\n" +
 	"AlterReply\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xbe\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x90\x03\n" +
 	"\x10IndexStatusReply\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12*\n" +
 	"\x05index\x18\x02 \x01(\v2\x14.ledgerline.v1.IndexR\x05index\x12\x1a\n" +
@@ -2250,19 +2857,23 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12/\n" +
 	"\aspreads\x18\a \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aintents\x18\b \x01(\x04R\aintents\x12\x18\n" +
-	"\achanges\x18\t \x03(\x04R\achangesB\t\n" +
-	"\a_lag_ms\"\x9b\x01\n" +
+	"\achanges\x18\t \x03(\x04R\achanges\x12)\n" +
+	"\x10reshard_progress\x18\x14 \x01(\x01R\x0freshardProgress\x12%\n" +
+	"\x0ereshard_paused\x18\x15 \x01(\bR\rreshardPausedB\t\n" +
+	"\a_lag_ms\"\xc8\x01\n" +
 	"\rVerifyRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\x05build\x18\x02 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12!\n" +
 	"\x05shard\x18\x03 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\"\x89\x01\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\x12+\n" +
+	"\x04span\x18\x06 \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\"\xb8\x01\n" +
 	"\vVerifyReply\x12\x18\n" +
 	"\achecked\x18\x01 \x01(\rR\achecked\x12*\n" +
 	"\x05drift\x18\x02 \x03(\v2\x14.ledgerline.v1.DriftR\x05drift\x12\x1c\n" +
 	"\tunsettled\x18\x03 \x01(\rR\tunsettled\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\fR\x06cursor\"\x85\x02\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12-\n" +
+	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.v1.HashSpanR\x05parts\"\x85\x02\n" +
 	"\x05Drift\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Drift.KindR\x04kind\x12,\n" +
 	"\vindex_shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\n" +
@@ -2301,7 +2912,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aoutcome\x18\a \x01(\tR\aoutcome\x12\x0e\n" +
 	"\x02id\x18\b \x01(\tR\x02id\x12\x18\n" +
 	"\aomitted\x18\t \x01(\x04R\aomitted\"\x0f\n" +
-	"\rStatusRequest\"\xb0\x02\n" +
+	"\rStatusRequest\"\xe5\x02\n" +
 	"\vStatusReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1d\n" +
 	"\n" +
@@ -2311,7 +2922,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aindexes\x18\x05 \x03(\v2\x1f.ledgerline.v1.IndexStatusReplyR\aindexes\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\x91\x03\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
+	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\"\x91\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -2340,7 +2952,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\afrom_ms\x18\x01 \x01(\x02R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x02 \x01(\x02R\x04toMs\x12\x1d\n" +
 	"\n" +
-	"per_second\x18\x03 \x01(\x02R\tperSecond\"\xf3\x01\n" +
+	"per_second\x18\x03 \x01(\x02R\tperSecond\"\xb1\x02\n" +
 	"\vShardStatus\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.ledgerline.v1.ShardR\x05shard\x12\"\n" +
 	"\x06leader\x18\x02 \x01(\rB\n" +
@@ -2349,9 +2961,13 @@ const file_api_admin_proto_rawDesc = "" +
 	"\vconsistency\x18\f \x01(\v2\x1a.ledgerline.v1.ConsistencyR\vconsistency\x12+\n" +
 	"\vwaiting_for\x18\x04 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\n" +
-	"waitingFor\"%\n" +
+	"waitingFor\x12\x14\n" +
+	"\x05bytes\x18\x14 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04load\x18\x15 \x01(\rR\x04load\x12\x12\n" +
+	"\x04rows\x182 \x01(\x04R\x04rows\"J\n" +
 	"\rGiveUpRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8e\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12#\n" +
+	"\x06shards\x18\x02 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\"\x8e\x01\n" +
 	"\x04Risk\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x120\n" +
@@ -2361,11 +2977,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\xfe\x04\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xc0\x05\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
-	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12B\n" +
+	"\vIndexStatus\x12\x18.ledgerline.v1.IndexName\x1a\x1f.ledgerline.v1.IndexStatusReply\x12@\n" +
+	"\fNoteProgress\x12\x17.ledgerline.v1.Progress\x1a\x17.ledgerline.v1.Progress\x12B\n" +
 	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
@@ -2386,102 +3003,131 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
 	(*AlterRequest)(nil),         // 2: ledgerline.v1.AlterRequest
 	(*CreateTable)(nil),          // 3: ledgerline.v1.CreateTable
-	(*SetReplicas)(nil),          // 4: ledgerline.v1.SetReplicas
-	(*CreateIndex)(nil),          // 5: ledgerline.v1.CreateIndex
-	(*IndexName)(nil),            // 6: ledgerline.v1.IndexName
-	(*DeclareSpread)(nil),        // 7: ledgerline.v1.DeclareSpread
-	(*AlterReply)(nil),           // 8: ledgerline.v1.AlterReply
-	(*IndexStatusReply)(nil),     // 9: ledgerline.v1.IndexStatusReply
-	(*VerifyRequest)(nil),        // 10: ledgerline.v1.VerifyRequest
-	(*VerifyReply)(nil),          // 11: ledgerline.v1.VerifyReply
-	(*Drift)(nil),                // 12: ledgerline.v1.Drift
-	(*RevocationLists)(nil),      // 13: ledgerline.v1.RevocationLists
-	(*RevokeReply)(nil),          // 14: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 15: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 16: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 17: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 18: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 19: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 20: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 21: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 22: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 23: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 24: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 25: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 26: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 27: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 28: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 29: ledgerline.v1.APIKey
-	(*IndexDefinition)(nil),      // 30: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 31: ledgerline.v1.Index
-	(*Spread)(nil),               // 32: ledgerline.v1.Spread
-	(*Node)(nil),                 // 33: ledgerline.v1.Node
-	(*Disk)(nil),                 // 34: ledgerline.v1.Disk
-	(*Shard)(nil),                // 35: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 36: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 37: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 38: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 39: ledgerline.v1.CheckReplicasReply
+	(*SetLabels)(nil),            // 4: ledgerline.v1.SetLabels
+	(*SetChanges)(nil),           // 5: ledgerline.v1.SetChanges
+	(*FinishRestore)(nil),        // 6: ledgerline.v1.FinishRestore
+	(*SetReplicas)(nil),          // 7: ledgerline.v1.SetReplicas
+	(*SetExpiry)(nil),            // 8: ledgerline.v1.SetExpiry
+	(*Reshard)(nil),              // 9: ledgerline.v1.Reshard
+	(*CreateIndex)(nil),          // 10: ledgerline.v1.CreateIndex
+	(*IndexName)(nil),            // 11: ledgerline.v1.IndexName
+	(*DeclareSpread)(nil),        // 12: ledgerline.v1.DeclareSpread
+	(*AlterReply)(nil),           // 13: ledgerline.v1.AlterReply
+	(*IndexStatusReply)(nil),     // 14: ledgerline.v1.IndexStatusReply
+	(*VerifyRequest)(nil),        // 15: ledgerline.v1.VerifyRequest
+	(*VerifyReply)(nil),          // 16: ledgerline.v1.VerifyReply
+	(*Drift)(nil),                // 17: ledgerline.v1.Drift
+	(*RevocationLists)(nil),      // 18: ledgerline.v1.RevocationLists
+	(*RevokeReply)(nil),          // 19: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 20: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 21: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 22: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 23: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 24: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 25: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 26: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 27: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 28: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 29: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 30: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 31: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 32: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 33: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 34: ledgerline.v1.APIKey
+	(*FieldType)(nil),            // 35: ledgerline.v1.FieldType
+	(*Label)(nil),                // 36: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 37: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 38: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 39: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 40: ledgerline.v1.Index
+	(*Spread)(nil),               // 41: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 42: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 43: ledgerline.v1.Progress
+	(*Node)(nil),                 // 44: ledgerline.v1.Node
+	(*Disk)(nil),                 // 45: ledgerline.v1.Disk
+	(*Shard)(nil),                // 46: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 47: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 48: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 49: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 50: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
-	5,  // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
-	6,  // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
-	6,  // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
-	6,  // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
-	7,  // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
-	4,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
-	29, // 7: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	6,  // 8: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	30, // 9: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
-	6,  // 10: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	31, // 11: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	32, // 12: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	12, // 13: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	0,  // 14: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	17, // 15: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	20, // 16: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	25, // 17: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
-	9,  // 18: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	33, // 19: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	34, // 20: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	23, // 21: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	22, // 22: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	21, // 23: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	24, // 24: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	24, // 25: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	35, // 26: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	36, // 27: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	27, // 28: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
-	1,  // 29: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
-	2,  // 30: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
-	6,  // 31: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	10, // 32: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	37, // 33: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	18, // 34: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	26, // 35: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	13, // 36: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	15, // 37: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	38, // 38: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	8,  // 39: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	9,  // 40: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	11, // 41: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	39, // 42: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	19, // 43: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	28, // 44: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	14, // 45: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	16, // 46: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	38, // [38:47] is the sub-list for method output_type
-	29, // [29:38] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 1: ledgerline.v1.AlterRequest.create_index:type_name -> ledgerline.v1.CreateIndex
+	11, // 2: ledgerline.v1.AlterRequest.drop_index:type_name -> ledgerline.v1.IndexName
+	11, // 3: ledgerline.v1.AlterRequest.pause_build:type_name -> ledgerline.v1.IndexName
+	11, // 4: ledgerline.v1.AlterRequest.resume_build:type_name -> ledgerline.v1.IndexName
+	12, // 5: ledgerline.v1.AlterRequest.spread:type_name -> ledgerline.v1.DeclareSpread
+	7,  // 6: ledgerline.v1.AlterRequest.set_replicas:type_name -> ledgerline.v1.SetReplicas
+	9,  // 7: ledgerline.v1.AlterRequest.reshard:type_name -> ledgerline.v1.Reshard
+	8,  // 8: ledgerline.v1.AlterRequest.set_expiry:type_name -> ledgerline.v1.SetExpiry
+	4,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
+	5,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
+	6,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
+	34, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	35, // 13: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	36, // 14: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	10, // 15: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
+	37, // 16: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	38, // 17: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	36, // 18: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	37, // 19: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	37, // 20: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	11, // 21: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
+	39, // 22: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	11, // 23: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
+	40, // 24: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	41, // 25: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	42, // 26: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	17, // 27: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
+	42, // 28: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	0,  // 29: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
+	22, // 30: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	25, // 31: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	30, // 32: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	14, // 33: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
+	43, // 34: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	44, // 35: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	45, // 36: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	28, // 37: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	27, // 38: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	26, // 39: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	29, // 40: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	29, // 41: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	46, // 42: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	47, // 43: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	32, // 44: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	1,  // 45: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
+	2,  // 46: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
+	11, // 47: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
+	43, // 48: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	15, // 49: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
+	48, // 50: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	23, // 51: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	31, // 52: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	18, // 53: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	20, // 54: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	49, // 55: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	13, // 56: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	14, // 57: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	43, // 58: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	16, // 59: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	50, // 60: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	24, // 61: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	33, // 62: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	19, // 63: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	21, // 64: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	55, // [55:65] is the sub-list for method output_type
+	45, // [45:55] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_admin_proto_init() }
@@ -2490,7 +3136,9 @@ func file_api_admin_proto_init() {
 		return
 	}
 	file_api_catalog_proto_init()
+	file_api_changes_proto_init()
 	file_api_consistency_proto_init()
+	file_api_data_proto_init()
 	file_api_ids_proto_init()
 	file_api_admin_proto_msgTypes[1].OneofWrappers = []any{
 		(*AlterRequest_CreateTable)(nil),
@@ -2503,17 +3151,22 @@ func file_api_admin_proto_init() {
 		(*AlterRequest_DrainNode)(nil),
 		(*AlterRequest_UndrainNode)(nil),
 		(*AlterRequest_SetReplicas)(nil),
+		(*AlterRequest_Reshard)(nil),
+		(*AlterRequest_SetExpiry)(nil),
+		(*AlterRequest_SetLabels)(nil),
+		(*AlterRequest_SetChanges)(nil),
+		(*AlterRequest_FinishRestore)(nil),
 		(*AlterRequest_CreateApiKey)(nil),
 		(*AlterRequest_RevokeApiKey)(nil),
 	}
-	file_api_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Admin_Catalog_FullMethodName       = "/ledgerline.v1.Admin/Catalog"
 	Admin_Alter_FullMethodName         = "/ledgerline.v1.Admin/Alter"
 	Admin_IndexStatus_FullMethodName   = "/ledgerline.v1.Admin/IndexStatus"
+	Admin_NoteProgress_FullMethodName  = "/ledgerline.v1.Admin/NoteProgress"
 	Admin_Verify_FullMethodName        = "/ledgerline.v1.Admin/Verify"
 	Admin_CheckReplicas_FullMethodName = "/ledgerline.v1.Admin/CheckReplicas"
 	Admin_Status_FullMethodName        = "/ledgerline.v1.Admin/Status"
@@ -41,6 +42,8 @@ type AdminClient interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(ctx context.Context, in *AlterRequest, opts ...grpc.CallOption) (*AlterReply, error)
 	IndexStatus(ctx context.Context, in *IndexName, opts ...grpc.CallOption) (*IndexStatusReply, error)
+	// NoteProgress records how far a consumer or a backup is, for Status.
+	NoteProgress(ctx context.Context, in *Progress, opts ...grpc.CallOption) (*Progress, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// CheckReplicas compares one span of a shard on all its replicas. One that differs is rebuilt.
@@ -89,6 +92,16 @@ func (c *adminClient) IndexStatus(ctx context.Context, in *IndexName, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IndexStatusReply)
 	err := c.cc.Invoke(ctx, Admin_IndexStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) NoteProgress(ctx context.Context, in *Progress, opts ...grpc.CallOption) (*Progress, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Progress)
+	err := c.cc.Invoke(ctx, Admin_NoteProgress_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +179,8 @@ type AdminServer interface {
 	// Alter changes the catalog. Every change may safely be sent twice.
 	Alter(context.Context, *AlterRequest) (*AlterReply, error)
 	IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error)
+	// NoteProgress records how far a consumer or a backup is, for Status.
+	NoteProgress(context.Context, *Progress) (*Progress, error)
 	// Verify compares a piece of one shard, of a table or of its index, with the other side.
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// CheckReplicas compares one span of a shard on all its replicas. One that differs is rebuilt.
@@ -198,6 +213,9 @@ func (UnimplementedAdminServer) Alter(context.Context, *AlterRequest) (*AlterRep
 }
 func (UnimplementedAdminServer) IndexStatus(context.Context, *IndexName) (*IndexStatusReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method IndexStatus not implemented")
+}
+func (UnimplementedAdminServer) NoteProgress(context.Context, *Progress) (*Progress, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteProgress not implemented")
 }
 func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -288,6 +306,24 @@ func _Admin_IndexStatus_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).IndexStatus(ctx, req.(*IndexName))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_NoteProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Progress)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).NoteProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_NoteProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).NoteProgress(ctx, req.(*Progress))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -418,6 +454,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "IndexStatus",
 			Handler:    _Admin_IndexStatus_Handler,
+		},
+		{
+			MethodName: "NoteProgress",
+			Handler:    _Admin_NoteProgress_Handler,
 		},
 		{
 			MethodName: "Verify",

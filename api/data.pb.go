@@ -40,6 +40,8 @@ const (
 	Error_NOT_LEADER Error_Code = 12
 	// Native protocol only: the shard is gone, so read the catalog again. This try wrote nothing.
 	Error_SHARD_GONE Error_Code = 13
+	// A change feed cannot go on from this cursor without a gap.
+	Error_CURSOR_EXPIRED Error_Code = 14
 )
 
 // Enum value maps for Error_Code.
@@ -59,6 +61,7 @@ var (
 		11: "OUTCOME_UNKNOWN",
 		12: "NOT_LEADER",
 		13: "SHARD_GONE",
+		14: "CURSOR_EXPIRED",
 	}
 	Error_Code_value = map[string]int32{
 		"UNSPECIFIED":      0,
@@ -75,6 +78,7 @@ var (
 		"OUTCOME_UNKNOWN":  11,
 		"NOT_LEADER":       12,
 		"SHARD_GONE":       13,
+		"CURSOR_EXPIRED":   14,
 	}
 )
 
@@ -103,6 +107,85 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{0, 0}
+}
+
+// Reason tells apart the errors of one code, for programs that must.
+type Error_Reason int32
+
+const (
+	Error_OTHER Error_Reason = 0
+	// With NOT_FOUND.
+	Error_NO_TABLE Error_Reason = 1
+	Error_NO_INDEX Error_Reason = 2
+	// The rest are with INVALID, from an update. It reads a value that the record lacks.
+	Error_ABSENT_OPERAND Error_Reason = 3
+	Error_WRONG_KIND     Error_Reason = 4
+	// A path goes through something that is absent, or is no map or list.
+	Error_BAD_PATH Error_Reason = 5
+	// Two actions change the same value, or one a part of the other's.
+	Error_OVERLAP             Error_Reason = 6
+	Error_CHANGES_KEY         Error_Reason = 7
+	Error_NUMBER_OUT_OF_RANGE Error_Reason = 8
+	Error_RECORD_TOO_LARGE    Error_Reason = 9
+	// With INVALID, from a scan: `after` is a row of another segment.
+	Error_OTHER_SEGMENT Error_Reason = 20
+)
+
+// Enum value maps for Error_Reason.
+var (
+	Error_Reason_name = map[int32]string{
+		0:  "OTHER",
+		1:  "NO_TABLE",
+		2:  "NO_INDEX",
+		3:  "ABSENT_OPERAND",
+		4:  "WRONG_KIND",
+		5:  "BAD_PATH",
+		6:  "OVERLAP",
+		7:  "CHANGES_KEY",
+		8:  "NUMBER_OUT_OF_RANGE",
+		9:  "RECORD_TOO_LARGE",
+		20: "OTHER_SEGMENT",
+	}
+	Error_Reason_value = map[string]int32{
+		"OTHER":               0,
+		"NO_TABLE":            1,
+		"NO_INDEX":            2,
+		"ABSENT_OPERAND":      3,
+		"WRONG_KIND":          4,
+		"BAD_PATH":            5,
+		"OVERLAP":             6,
+		"CHANGES_KEY":         7,
+		"NUMBER_OUT_OF_RANGE": 8,
+		"RECORD_TOO_LARGE":    9,
+		"OTHER_SEGMENT":       20,
+	}
+)
+
+func (x Error_Reason) Enum() *Error_Reason {
+	p := new(Error_Reason)
+	*p = x
+	return p
+}
+
+func (x Error_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Error_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_data_proto_enumTypes[1].Descriptor()
+}
+
+func (Error_Reason) Type() protoreflect.EnumType {
+	return &file_api_data_proto_enumTypes[1]
+}
+
+func (x Error_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Error_Reason.Descriptor instead.
+func (Error_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{0, 1}
 }
 
 type WriteRequest_Op int32
@@ -138,11 +221,11 @@ func (x WriteRequest_Op) String() string {
 }
 
 func (WriteRequest_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_data_proto_enumTypes[1].Descriptor()
+	return file_api_data_proto_enumTypes[2].Descriptor()
 }
 
 func (WriteRequest_Op) Type() protoreflect.EnumType {
-	return &file_api_data_proto_enumTypes[1]
+	return &file_api_data_proto_enumTypes[2]
 }
 
 func (x WriteRequest_Op) Number() protoreflect.EnumNumber {
@@ -152,64 +235,6 @@ func (x WriteRequest_Op) Number() protoreflect.EnumNumber {
 // Deprecated: Use WriteRequest_Op.Descriptor instead.
 func (WriteRequest_Op) EnumDescriptor() ([]byte, []int) {
 	return file_api_data_proto_rawDescGZIP(), []int{1, 0}
-}
-
-type Condition_Op int32
-
-const (
-	Condition_EQ Condition_Op = 0
-	Condition_NE Condition_Op = 1
-	Condition_LT Condition_Op = 2
-	Condition_LE Condition_Op = 3
-	Condition_GT Condition_Op = 4
-	Condition_GE Condition_Op = 5
-)
-
-// Enum value maps for Condition_Op.
-var (
-	Condition_Op_name = map[int32]string{
-		0: "EQ",
-		1: "NE",
-		2: "LT",
-		3: "LE",
-		4: "GT",
-		5: "GE",
-	}
-	Condition_Op_value = map[string]int32{
-		"EQ": 0,
-		"NE": 1,
-		"LT": 2,
-		"LE": 3,
-		"GT": 4,
-		"GE": 5,
-	}
-)
-
-func (x Condition_Op) Enum() *Condition_Op {
-	p := new(Condition_Op)
-	*p = x
-	return p
-}
-
-func (x Condition_Op) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Condition_Op) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_data_proto_enumTypes[2].Descriptor()
-}
-
-func (Condition_Op) Type() protoreflect.EnumType {
-	return &file_api_data_proto_enumTypes[2]
-}
-
-func (x Condition_Op) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Condition_Op.Descriptor instead.
-func (Condition_Op) EnumDescriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Error struct {
@@ -225,7 +250,11 @@ type Error struct {
 	// With NOT_CURRENT.
 	LagMs *uint32 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// With NOT_LEADER: this node is sick or cut off, so it is unlikely to lead any other shard either.
-	Avoid bool `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid  bool         `protobuf:"varint,7,opt,name=avoid,proto3" json:"avoid,omitempty"`
+	Reason Error_Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=ledgerline.v1.Error_Reason" json:"reason,omitempty"`
+	// With CONDITION_FAILED, if the write asked for it and there is one: the record that failed, and its version.
+	Record  []byte `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
+	Version LSN    `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
@@ -312,6 +341,27 @@ func (x *Error) GetAvoid() bool {
 	return false
 }
 
+func (x *Error) GetReason() Error_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Error_OTHER
+}
+
+func (x *Error) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Error) GetVersion() LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 func (x *Error) GetClusterTimeMs() int64 {
 	if x != nil {
 		return x.ClusterTimeMs
@@ -325,7 +375,7 @@ type WriteRequest struct {
 	Op    WriteRequest_Op        `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.v1.WriteRequest_Op" json:"op,omitempty"`
 	// A Document of the key fields. Not for PUT.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// A Document: the record for PUT, the fields to set for UPDATE.
+	// A Document: the record for PUT, the fields to set for UPDATE. Those, and the ones to remove, are named by paths such as "a.b" and "a[2].b".
 	Fields []byte   `protobuf:"bytes,4,opt,name=fields,proto3" json:"fields,omitempty"`
 	Remove []string `protobuf:"bytes,5,rep,name=remove,proto3" json:"remove,omitempty"`
 	// A UUID of version 7, as its 16 bytes or as text. Under one id, a write to one key takes effect
@@ -345,7 +395,19 @@ type WriteRequest struct {
 	// return_record: the reply has the record as written, which saves a get. The gain was not measured. It is off since the shard must then
 	// keep what rebuilds that reply for a retry. Turn it on for an update whose result you need, as the Go client and HTTP do. See
 	// journal/write-cost.md.
-	ReturnRecord  bool `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
+	ReturnRecord bool `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
+	// It must hold for the record as it is. One that is absent has no fields.
+	Condition *Condition `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For UPDATE, besides `fields` and `remove`.
+	Actions []*Action `protobuf:"bytes,12,rep,name=actions,proto3" json:"actions,omitempty"`
+	// For UPDATE: a record that is absent is first made of its key.
+	Upsert    bool `protobuf:"varint,13,opt,name=upsert,proto3" json:"upsert,omitempty"`
+	ReturnOld bool `protobuf:"varint,14,opt,name=return_old,json=returnOld,proto3" json:"return_old,omitempty"`
+	// CONDITION_FAILED is to have the record.
+	ReturnOnFailure bool `protobuf:"varint,15,opt,name=return_on_failure,json=returnOnFailure,proto3" json:"return_on_failure,omitempty"`
+	// For a front end whose callers cannot draw a request id, and which stamps each try with the time at which it came.
+	// Stamped ids that differ only in that time name one write. It takes effect once if they are within eight minutes of each other.
+	Stamped       bool `protobuf:"varint,30,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,11 +512,55 @@ func (x *WriteRequest) GetReturnRecord() bool {
 	return false
 }
 
+func (x *WriteRequest) GetCondition() *Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetActions() []*Action {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetUpsert() bool {
+	if x != nil {
+		return x.Upsert
+	}
+	return false
+}
+
+func (x *WriteRequest) GetReturnOld() bool {
+	if x != nil {
+		return x.ReturnOld
+	}
+	return false
+}
+
+func (x *WriteRequest) GetReturnOnFailure() bool {
+	if x != nil {
+		return x.ReturnOnFailure
+	}
+	return false
+}
+
+func (x *WriteRequest) GetStamped() bool {
+	if x != nil {
+		return x.Stamped
+	}
+	return false
+}
+
 type WriteReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       LSN                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Record        []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version LSN                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The record before the write, if that was asked for and there was one.
+	Old           []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +612,13 @@ func (x *WriteReply) GetToken() string {
 func (x *WriteReply) GetRecord() []byte {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+func (x *WriteReply) GetOld() []byte {
+	if x != nil {
+		return x.Old
 	}
 	return nil
 }
@@ -614,20 +727,328 @@ func (x *GetReply) GetVersion() LSN {
 	return 0
 }
 
-// ScanRequest pages through a table, shard by shard.
+type BatchGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, from any tables.
+	Gets          []*GetRequest `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetRequest) Reset() {
+	*x = BatchGetRequest{}
+	mi := &file_api_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetRequest) ProtoMessage() {}
+
+func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
+func (*BatchGetRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BatchGetRequest) GetGets() []*GetRequest {
+	if x != nil {
+		return x.Gets
+	}
+	return nil
+}
+
+type BatchGetReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request. The records that do not fit in 3 MiB are OVERLOADED.
+	Results       []*GetResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetReply) Reset() {
+	*x = BatchGetReply{}
+	mi := &file_api_data_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetReply) ProtoMessage() {}
+
+func (x *BatchGetReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetReply.ProtoReflect.Descriptor instead.
+func (*BatchGetReply) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BatchGetReply) GetResults() []*GetResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// GetResult has a reply or an error.
+type GetResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reply         *GetReply              `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetResult) Reset() {
+	*x = GetResult{}
+	mi := &file_api_data_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetResult) ProtoMessage() {}
+
+func (x *GetResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
+func (*GetResult) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GetResult) GetReply() *GetReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *GetResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type BatchWriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, to any tables. Each has its own request id, and is retried by itself.
+	Writes        []*WriteRequest `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWriteRequest) Reset() {
+	*x = BatchWriteRequest{}
+	mi := &file_api_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWriteRequest) ProtoMessage() {}
+
+func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
+func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BatchWriteRequest) GetWrites() []*WriteRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type BatchWriteReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWriteReply) Reset() {
+	*x = BatchWriteReply{}
+	mi := &file_api_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWriteReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWriteReply) ProtoMessage() {}
+
+func (x *BatchWriteReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWriteReply.ProtoReflect.Descriptor instead.
+func (*BatchWriteReply) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BatchWriteReply) GetResults() []*WriteResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// WriteResult has a reply or an error.
+type WriteResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Reply *WriteReply            `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The records that the write asked for are left out, since the batch's have passed 3 MiB. A retry returns them.
+	Cut           bool `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteResult) Reset() {
+	*x = WriteResult{}
+	mi := &file_api_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteResult) ProtoMessage() {}
+
+func (x *WriteResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
+func (*WriteResult) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WriteResult) GetReply() *WriteReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *WriteResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *WriteResult) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
+// ScanRequest pages through a table, or through one of its indexes.
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// In the native protocol, where a scan covers one shard, this is the last key returned.
-	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// In the native protocol, where a scan covers one shard, this is the last key that was examined.
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Index  string `protobuf:"bytes,20,opt,name=index,proto3" json:"index,omitempty"`
+	// With `segments` above 1, only the partitions in this one of so many equal parts are read. The first is 0.
+	Segment  uint32 `protobuf:"varint,21,opt,name=segment,proto3" json:"segment,omitempty"`
+	Segments uint32 `protobuf:"varint,22,opt,name=segments,proto3" json:"segments,omitempty"`
+	// These are as in QueryRequest.
+	Filter   *Condition `protobuf:"bytes,23,opt,name=filter,proto3" json:"filter,omitempty"`
+	Full     bool       `protobuf:"varint,24,opt,name=full,proto3" json:"full,omitempty"`
+	After    []byte     `protobuf:"bytes,25,opt,name=after,proto3" json:"after,omitempty"`
+	Project  []string   `protobuf:"bytes,26,rep,name=project,proto3" json:"project,omitempty"`
+	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
+	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
+	Span          *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_data_proto_msgTypes[5]
+	mi := &file_api_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +1060,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[5]
+	mi := &file_api_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +1073,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{5}
+	return file_api_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -676,21 +1097,150 @@ func (x *ScanRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *ScanRequest) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSegments() uint32 {
+	if x != nil {
+		return x.Segments
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetFilter() *Condition {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *ScanRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetProject() []string {
+	if x != nil {
+		return x.Project
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *ScanRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSpan() *HashSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+// HashSpan holds the partitions whose hashes are from `first` to `last`, both included.
+type HashSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashSpan) Reset() {
+	*x = HashSpan{}
+	mi := &file_api_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashSpan) ProtoMessage() {}
+
+func (x *HashSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashSpan.ProtoReflect.Descriptor instead.
+func (*HashSpan) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HashSpan) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *HashSpan) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type ScanReply struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Records  [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	Versions []LSN                  `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// One for each record if they are whole, else none.
+	Versions []LSN `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// Empty on the last page.
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The page ran out of time, or met a shard that failed, before it was full. It may be empty, and the cursor goes on.
-	StoppedEarly  bool `protobuf:"varint,4,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
+	StoppedEarly bool `protobuf:"varint,4,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
+	// These are as in QueryReply.
+	Count uint64  `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
+	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
+	Keys          [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_api_data_proto_msgTypes[6]
+	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +1252,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[6]
+	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +1265,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{6}
+	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanReply) GetRecords() [][]byte {
@@ -746,10 +1296,32 @@ func (x *ScanReply) GetStoppedEarly() bool {
 	return false
 }
 
+func (x *ScanReply) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ScanReply) GetLagMs() uint32 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
+func (x *ScanReply) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Index string                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
+	// If empty, the query reads one partition of the table itself.
+	Index string `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	// A Document with every partition field.
 	Match      []byte   `protobuf:"bytes,3,opt,name=match,proto3" json:"match,omitempty"`
 	Lower      *Bound   `protobuf:"bytes,4,opt,name=lower,proto3" json:"lower,omitempty"`
@@ -762,14 +1334,24 @@ type QueryRequest struct {
 	Filter []*Condition `protobuf:"bytes,10,rep,name=filter,proto3" json:"filter,omitempty"`
 	// full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
 	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
-	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	// A Document with the first one or more sort fields. Rows must agree with all but the last, and begin with that, which is text or bytes.
+	Prefix []byte `protobuf:"bytes,20,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// In place of a cursor: a Document with the key and the indexed fields of a row, which need not exist. The page begins after it.
+	After []byte `protobuf:"bytes,21,opt,name=after,proto3" json:"after,omitempty"`
+	// Unless empty, rows keep only the values at these paths.
+	Project []string `protobuf:"bytes,22,rep,name=project,proto3" json:"project,omitempty"`
+	// The reply has only the number of rows. Without a limit that is as many as there was time for, so add up the pages.
+	Count bool `protobuf:"varint,23,opt,name=count,proto3" json:"count,omitempty"`
+	// Unless 0, the page ends with the row that brings it to this size.
+	MaxBytes      uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_api_data_proto_msgTypes[7]
+	mi := &file_api_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1363,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[7]
+	mi := &file_api_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1376,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{7}
+	return file_api_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueryRequest) GetTable() string {
@@ -874,6 +1456,41 @@ func (x *QueryRequest) GetFull() bool {
 	return false
 }
 
+func (x *QueryRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetProject() []string {
+	if x != nil {
+		return x.Project
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
+func (x *QueryRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 // Bound is one end of a range of the sort fields.
 type Bound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +1503,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_api_data_proto_msgTypes[8]
+	mi := &file_api_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1515,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[8]
+	mi := &file_api_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1528,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{8}
+	return file_api_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bound) GetFields() []byte {
@@ -928,67 +1545,6 @@ func (x *Bound) GetExclusive() bool {
 	return false
 }
 
-type Condition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	Op    Condition_Op           `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.v1.Condition_Op" json:"op,omitempty"`
-	// A serialized Value.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Condition) Reset() {
-	*x = Condition{}
-	mi := &file_api_data_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Condition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Condition) ProtoMessage() {}
-
-func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
-func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Condition) GetField() string {
-	if x != nil {
-		return x.Field
-	}
-	return ""
-}
-
-func (x *Condition) GetOp() Condition_Op {
-	if x != nil {
-		return x.Op
-	}
-	return Condition_EQ
-}
-
-func (x *Condition) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
 type QueryReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records [][]byte               `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -1002,14 +1558,16 @@ type QueryReply struct {
 	// queries without tokens had better go to any of its buckets from 1 to this.
 	Relays uint32 `protobuf:"varint,5,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The page has examined as much as one may, and is not full. It may be empty, and the cursor goes on.
-	StoppedEarly  bool `protobuf:"varint,6,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
+	StoppedEarly bool `protobuf:"varint,6,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
+	// Only if it was asked for.
+	Count         uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_api_data_proto_msgTypes[10]
+	mi := &file_api_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1579,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[10]
+	mi := &file_api_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1592,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{10}
+	return file_api_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *QueryReply) GetRecords() [][]byte {
@@ -1079,6 +1637,13 @@ func (x *QueryReply) GetStoppedEarly() bool {
 	return false
 }
 
+func (x *QueryReply) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
 // docs/api.md describes it. The answer is a NativeReply, with an error or none.
 type NativeHello struct {
@@ -1094,7 +1659,7 @@ type NativeHello struct {
 
 func (x *NativeHello) Reset() {
 	*x = NativeHello{}
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1671,7 @@ func (x *NativeHello) String() string {
 func (*NativeHello) ProtoMessage() {}
 
 func (x *NativeHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1684,7 @@ func (x *NativeHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
 func (*NativeHello) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{11}
+	return file_api_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NativeHello) GetCluster() uint64 {
@@ -1163,14 +1728,16 @@ type NativeRequest struct {
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// From a gateway: the account that the request is charged to.
-	Account       uint64 `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	Account       uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	Changes       *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Load          *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1749,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1762,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{12}
+	return file_api_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -1275,6 +1842,20 @@ func (x *NativeRequest) GetAccount() uint64 {
 	return 0
 }
 
+func (x *NativeRequest) GetChanges() *ShardChangesRequest {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *NativeRequest) GetLoad() *LoadRequest {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 type NativeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1284,14 +1865,15 @@ type NativeReply struct {
 	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// If a follower has answered: the node that it takes for the leader, if any.
-	Leader        NodeID `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader        NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Changes       *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1885,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1898,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
+	return file_api_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -1368,11 +1950,18 @@ func (x *NativeReply) GetLeader() NodeID {
 	return 0
 }
 
+func (x *NativeReply) GetChanges() *ShardChangesReply {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x92\x04\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xda\x06\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1381,8 +1970,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x16\n" +
 	"\x06logged\x18\x05 \x01(\bR\x06logged\x12\x1a\n" +
 	"\x06lag_ms\x18\x06 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x14\n" +
-	"\x05avoid\x18\a \x01(\bR\x05avoid\x12&\n" +
-	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\"\xf8\x01\n" +
+	"\x05avoid\x18\a \x01(\bR\x05avoid\x123\n" +
+	"\x06reason\x18\b \x01(\x0e2\x1b.ledgerline.v1.Error.ReasonR\x06reason\x12\x16\n" +
+	"\x06record\x18\t \x01(\fR\x06record\x12!\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12&\n" +
+	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\"\x8c\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +
@@ -1401,8 +1994,22 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
-	"SHARD_GONE\x10\rB\t\n" +
-	"\a_lag_ms\"\xf0\x02\n" +
+	"SHARD_GONE\x10\r\x12\x12\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xc1\x01\n" +
+	"\x06Reason\x12\t\n" +
+	"\x05OTHER\x10\x00\x12\f\n" +
+	"\bNO_TABLE\x10\x01\x12\f\n" +
+	"\bNO_INDEX\x10\x02\x12\x12\n" +
+	"\x0eABSENT_OPERAND\x10\x03\x12\x0e\n" +
+	"\n" +
+	"WRONG_KIND\x10\x04\x12\f\n" +
+	"\bBAD_PATH\x10\x05\x12\v\n" +
+	"\aOVERLAP\x10\x06\x12\x0f\n" +
+	"\vCHANGES_KEY\x10\a\x12\x17\n" +
+	"\x13NUMBER_OUT_OF_RANGE\x10\b\x12\x14\n" +
+	"\x10RECORD_TOO_LARGE\x10\t\x12\x11\n" +
+	"\rOTHER_SEGMENT\x10\x14B\t\n" +
+	"\a_lag_ms\"\xd6\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -1416,35 +2023,75 @@ const file_api_data_proto_rawDesc = "" +
 	"if_version\x18\b \x01(\x04B\a\xca\xf3\x18\x03LSNH\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\t \x01(\bR\bifAbsent\x12#\n" +
 	"\rreturn_record\x18\n" +
-	" \x01(\bR\freturnRecord\"%\n" +
+	" \x01(\bR\freturnRecord\x126\n" +
+	"\tcondition\x18\v \x01(\v2\x18.ledgerline.v1.ConditionR\tcondition\x12/\n" +
+	"\aactions\x18\f \x03(\v2\x15.ledgerline.v1.ActionR\aactions\x12\x16\n" +
+	"\x06upsert\x18\r \x01(\bR\x06upsert\x12\x1d\n" +
+	"\n" +
+	"return_old\x18\x0e \x01(\bR\treturnOld\x12*\n" +
+	"\x11return_on_failure\x18\x0f \x01(\bR\x0freturnOnFailure\x12\x18\n" +
+	"\astamped\x18\x1e \x01(\bR\astamped\"%\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06UPDATE\x10\x01\x12\n" +
 	"\n" +
 	"\x06DELETE\x10\x02B\r\n" +
-	"\v_if_version\"]\n" +
+	"\v_if_version\"o\n" +
 	"\n" +
 	"WriteReply\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"4\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
+	"\x03old\x18\x04 \x01(\fR\x03old\"4\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"E\n" +
 	"\bGetReply\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"Q\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"@\n" +
+	"\x0fBatchGetRequest\x12-\n" +
+	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"C\n" +
+	"\rBatchGetReply\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"f\n" +
+	"\tGetResult\x12-\n" +
+	"\x05reply\x18\x01 \x01(\v2\x17.ledgerline.v1.GetReplyR\x05reply\x12*\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\"H\n" +
+	"\x11BatchWriteRequest\x123\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\"G\n" +
+	"\x0fBatchWriteReply\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.ledgerline.v1.WriteResultR\aresults\"|\n" +
+	"\vWriteResult\x12/\n" +
+	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
+	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xf3\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x87\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x14\n" +
+	"\x05index\x18\x14 \x01(\tR\x05index\x12\x18\n" +
+	"\asegment\x18\x15 \x01(\rR\asegment\x12\x1a\n" +
+	"\bsegments\x18\x16 \x01(\rR\bsegments\x120\n" +
+	"\x06filter\x18\x17 \x01(\v2\x18.ledgerline.v1.ConditionR\x06filter\x12\x12\n" +
+	"\x04full\x18\x18 \x01(\bR\x04full\x12\x14\n" +
+	"\x05after\x18\x19 \x01(\fR\x05after\x12\x18\n" +
+	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
+	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
+	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12+\n" +
+	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\"4\n" +
+	"\bHashSpan\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xd8\x01\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12#\n" +
-	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\"\xd4\x02\n" +
+	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\x12\x14\n" +
+	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
+	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
+	"\x04keys\x18\x16 \x03(\fR\x04keysB\t\n" +
+	"\a_lag_ms\"\xcf\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -1459,21 +2106,15 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06tokens\x18\t \x03(\tR\x06tokens\x120\n" +
 	"\x06filter\x18\n" +
 	" \x03(\v2\x18.ledgerline.v1.ConditionR\x06filter\x12\x12\n" +
-	"\x04full\x18\v \x01(\bR\x04full\"=\n" +
+	"\x04full\x18\v \x01(\bR\x04full\x12\x16\n" +
+	"\x06prefix\x18\x14 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x15 \x01(\fR\x05after\x12\x18\n" +
+	"\aproject\x18\x16 \x03(\tR\aproject\x12\x14\n" +
+	"\x05count\x18\x17 \x01(\bR\x05count\x12\x1b\n" +
+	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x9a\x01\n" +
-	"\tCondition\x12\x14\n" +
-	"\x05field\x18\x01 \x01(\tR\x05field\x12+\n" +
-	"\x02op\x18\x02 \x01(\x0e2\x1b.ledgerline.v1.Condition.OpR\x02op\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"4\n" +
-	"\x02Op\x12\x06\n" +
-	"\x02EQ\x10\x00\x12\x06\n" +
-	"\x02NE\x10\x01\x12\x06\n" +
-	"\x02LT\x10\x02\x12\x06\n" +
-	"\x02LE\x10\x03\x12\x06\n" +
-	"\x02GT\x10\x04\x12\x06\n" +
-	"\x02GE\x10\x05\"\xc7\x01\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xdd\x01\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -1481,12 +2122,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
-	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarlyB\t\n" +
+	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
+	"\x05count\x18\x14 \x01(\x04R\x05countB\t\n" +
 	"\a_lag_ms\"Z\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\bR\agateway\"\xa6\x03\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\"\x94\x04\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -1500,7 +2142,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\bnext_hop\x18\t \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\anextHop\x12\x16\n" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
-	"\aaccount\x18\x0f \x01(\x04R\aaccount\"\xa8\x02\n" +
+	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12<\n" +
+	"\achanges\x182 \x01(\v2\".ledgerline.v1.ShardChangesRequestR\achanges\x12.\n" +
+	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\"\xe4\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -1509,12 +2153,18 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyR\x04scan\x12/\n" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader2\x84\x02\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x12:\n" +
+	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges2\xac\x04\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
-	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12<\n" +
+	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12H\n" +
+	"\bBatchGet\x12\x1e.ledgerline.v1.BatchGetRequest\x1a\x1c.ledgerline.v1.BatchGetReply\x12N\n" +
+	"\n" +
+	"BatchWrite\x12 .ledgerline.v1.BatchWriteRequest\x1a\x1e.ledgerline.v1.BatchWriteReply\x12<\n" +
 	"\x04Scan\x12\x1a.ledgerline.v1.ScanRequest\x1a\x18.ledgerline.v1.ScanReply\x12?\n" +
-	"\x05Query\x12\x1b.ledgerline.v1.QueryRequest\x1a\x19.ledgerline.v1.QueryReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
+	"\x05Query\x12\x1b.ledgerline.v1.QueryRequest\x1a\x19.ledgerline.v1.QueryReply\x12E\n" +
+	"\aChanges\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply\x12E\n" +
+	"\x05Watch\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply0\x01B&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
 	file_api_data_proto_rawDescOnce sync.Once
@@ -1529,55 +2179,91 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_data_proto_goTypes = []any{
-	(Error_Code)(0),       // 0: ledgerline.v1.Error.Code
-	(WriteRequest_Op)(0),  // 1: ledgerline.v1.WriteRequest.Op
-	(Condition_Op)(0),     // 2: ledgerline.v1.Condition.Op
-	(*Error)(nil),         // 3: ledgerline.v1.Error
-	(*WriteRequest)(nil),  // 4: ledgerline.v1.WriteRequest
-	(*WriteReply)(nil),    // 5: ledgerline.v1.WriteReply
-	(*GetRequest)(nil),    // 6: ledgerline.v1.GetRequest
-	(*GetReply)(nil),      // 7: ledgerline.v1.GetReply
-	(*ScanRequest)(nil),   // 8: ledgerline.v1.ScanRequest
-	(*ScanReply)(nil),     // 9: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),  // 10: ledgerline.v1.QueryRequest
-	(*Bound)(nil),         // 11: ledgerline.v1.Bound
-	(*Condition)(nil),     // 12: ledgerline.v1.Condition
-	(*QueryReply)(nil),    // 13: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),   // 14: ledgerline.v1.NativeHello
-	(*NativeRequest)(nil), // 15: ledgerline.v1.NativeRequest
-	(*NativeReply)(nil),   // 16: ledgerline.v1.NativeReply
+	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
+	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
+	(WriteRequest_Op)(0),        // 2: ledgerline.v1.WriteRequest.Op
+	(*Error)(nil),               // 3: ledgerline.v1.Error
+	(*WriteRequest)(nil),        // 4: ledgerline.v1.WriteRequest
+	(*WriteReply)(nil),          // 5: ledgerline.v1.WriteReply
+	(*GetRequest)(nil),          // 6: ledgerline.v1.GetRequest
+	(*GetReply)(nil),            // 7: ledgerline.v1.GetReply
+	(*BatchGetRequest)(nil),     // 8: ledgerline.v1.BatchGetRequest
+	(*BatchGetReply)(nil),       // 9: ledgerline.v1.BatchGetReply
+	(*GetResult)(nil),           // 10: ledgerline.v1.GetResult
+	(*BatchWriteRequest)(nil),   // 11: ledgerline.v1.BatchWriteRequest
+	(*BatchWriteReply)(nil),     // 12: ledgerline.v1.BatchWriteReply
+	(*WriteResult)(nil),         // 13: ledgerline.v1.WriteResult
+	(*ScanRequest)(nil),         // 14: ledgerline.v1.ScanRequest
+	(*HashSpan)(nil),            // 15: ledgerline.v1.HashSpan
+	(*ScanReply)(nil),           // 16: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),        // 17: ledgerline.v1.QueryRequest
+	(*Bound)(nil),               // 18: ledgerline.v1.Bound
+	(*QueryReply)(nil),          // 19: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),         // 20: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil),       // 21: ledgerline.v1.NativeRequest
+	(*NativeReply)(nil),         // 22: ledgerline.v1.NativeReply
+	(*Condition)(nil),           // 23: ledgerline.v1.Condition
+	(*Action)(nil),              // 24: ledgerline.v1.Action
+	(*ShardChangesRequest)(nil), // 25: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 26: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 27: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 28: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 29: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
-	1,  // 1: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	11, // 2: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	11, // 3: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	12, // 4: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	2,  // 5: ledgerline.v1.Condition.op:type_name -> ledgerline.v1.Condition.Op
-	4,  // 6: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 7: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	8,  // 8: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	10, // 9: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	3,  // 10: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 11: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 12: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	9,  // 13: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	13, // 14: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	4,  // 15: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 16: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 17: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	10, // 18: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	5,  // 19: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 20: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 21: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	13, // 22: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
+	2,  // 2: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
+	23, // 3: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	24, // 4: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	6,  // 5: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
+	10, // 6: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
+	7,  // 7: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
+	3,  // 8: ledgerline.v1.GetResult.error:type_name -> ledgerline.v1.Error
+	4,  // 9: ledgerline.v1.BatchWriteRequest.writes:type_name -> ledgerline.v1.WriteRequest
+	13, // 10: ledgerline.v1.BatchWriteReply.results:type_name -> ledgerline.v1.WriteResult
+	5,  // 11: ledgerline.v1.WriteResult.reply:type_name -> ledgerline.v1.WriteReply
+	3,  // 12: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
+	23, // 13: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	15, // 14: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
+	18, // 15: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	18, // 16: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	23, // 17: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 18: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 19: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	14, // 20: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	17, // 21: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	25, // 22: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	26, // 23: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	3,  // 24: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 25: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 26: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	16, // 27: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	19, // 28: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	27, // 29: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	4,  // 30: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 31: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 32: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 33: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	14, // 34: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	17, // 35: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	28, // 36: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	28, // 37: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 38: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 39: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 40: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 41: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 42: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	19, // 43: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	29, // 44: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	29, // 45: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	38, // [38:46] is the sub-list for method output_type
+	30, // [30:38] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -1585,17 +2271,20 @@ func file_api_data_proto_init() {
 	if File_api_data_proto != nil {
 		return
 	}
+	file_api_changes_proto_init()
+	file_api_expr_proto_init()
 	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Records_Write_FullMethodName = "/ledgerline.v1.Records/Write"
-	Records_Get_FullMethodName   = "/ledgerline.v1.Records/Get"
-	Records_Scan_FullMethodName  = "/ledgerline.v1.Records/Scan"
-	Records_Query_FullMethodName = "/ledgerline.v1.Records/Query"
+	Records_Write_FullMethodName      = "/ledgerline.v1.Records/Write"
+	Records_Get_FullMethodName        = "/ledgerline.v1.Records/Get"
+	Records_BatchGet_FullMethodName   = "/ledgerline.v1.Records/BatchGet"
+	Records_BatchWrite_FullMethodName = "/ledgerline.v1.Records/BatchWrite"
+	Records_Scan_FullMethodName       = "/ledgerline.v1.Records/Scan"
+	Records_Query_FullMethodName      = "/ledgerline.v1.Records/Query"
+	Records_Changes_FullMethodName    = "/ledgerline.v1.Records/Changes"
+	Records_Watch_FullMethodName      = "/ledgerline.v1.Records/Watch"
 )
 
 // RecordsClient is the client API for Records service.
@@ -34,8 +38,14 @@ const (
 type RecordsClient interface {
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetReply, error)
+	// A batch is no transaction, and has no order. Each of its gets or writes has a result of its own.
+	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetReply, error)
+	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteReply, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error)
 	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryReply, error)
+	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
+	// Watch sends changes as they commit, and its cursor every few seconds if there are none.
+	Watch(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesReply], error)
 }
 
 type recordsClient struct {
@@ -66,6 +76,26 @@ func (c *recordsClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *recordsClient) BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchGetReply)
+	err := c.cc.Invoke(ctx, Records_BatchGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recordsClient) BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchWriteReply)
+	err := c.cc.Invoke(ctx, Records_BatchWrite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recordsClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanReply)
@@ -86,6 +116,35 @@ func (c *recordsClient) Query(ctx context.Context, in *QueryRequest, opts ...grp
 	return out, nil
 }
 
+func (c *recordsClient) Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangesReply)
+	err := c.cc.Invoke(ctx, Records_Changes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recordsClient) Watch(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangesReply], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Records_ServiceDesc.Streams[0], Records_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ChangesRequest, ChangesReply]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Records_WatchClient = grpc.ServerStreamingClient[ChangesReply]
+
 // RecordsServer is the server API for Records service.
 // All implementations must embed UnimplementedRecordsServer
 // for forward compatibility.
@@ -95,8 +154,14 @@ func (c *recordsClient) Query(ctx context.Context, in *QueryRequest, opts ...grp
 type RecordsServer interface {
 	Write(context.Context, *WriteRequest) (*WriteReply, error)
 	Get(context.Context, *GetRequest) (*GetReply, error)
+	// A batch is no transaction, and has no order. Each of its gets or writes has a result of its own.
+	BatchGet(context.Context, *BatchGetRequest) (*BatchGetReply, error)
+	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteReply, error)
 	Scan(context.Context, *ScanRequest) (*ScanReply, error)
 	Query(context.Context, *QueryRequest) (*QueryReply, error)
+	Changes(context.Context, *ChangesRequest) (*ChangesReply, error)
+	// Watch sends changes as they commit, and its cursor every few seconds if there are none.
+	Watch(*ChangesRequest, grpc.ServerStreamingServer[ChangesReply]) error
 	mustEmbedUnimplementedRecordsServer()
 }
 
@@ -113,11 +178,23 @@ func (UnimplementedRecordsServer) Write(context.Context, *WriteRequest) (*WriteR
 func (UnimplementedRecordsServer) Get(context.Context, *GetRequest) (*GetReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
 }
+func (UnimplementedRecordsServer) BatchGet(context.Context, *BatchGetRequest) (*BatchGetReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchGet not implemented")
+}
+func (UnimplementedRecordsServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
+}
 func (UnimplementedRecordsServer) Scan(context.Context, *ScanRequest) (*ScanReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
 }
 func (UnimplementedRecordsServer) Query(context.Context, *QueryRequest) (*QueryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Query not implemented")
+}
+func (UnimplementedRecordsServer) Changes(context.Context, *ChangesRequest) (*ChangesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Changes not implemented")
+}
+func (UnimplementedRecordsServer) Watch(*ChangesRequest, grpc.ServerStreamingServer[ChangesReply]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedRecordsServer) mustEmbedUnimplementedRecordsServer() {}
 func (UnimplementedRecordsServer) testEmbeddedByValue()                 {}
@@ -176,6 +253,42 @@ func _Records_Get_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Records_BatchGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchGetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).BatchGet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_BatchGet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).BatchGet(ctx, req.(*BatchGetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Records_BatchWrite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchWriteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).BatchWrite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_BatchWrite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).BatchWrite(ctx, req.(*BatchWriteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Records_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -212,6 +325,35 @@ func _Records_Query_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Records_Changes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).Changes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_Changes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).Changes(ctx, req.(*ChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Records_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ChangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(RecordsServer).Watch(m, &grpc.GenericServerStream[ChangesRequest, ChangesReply]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Records_WatchServer = grpc.ServerStreamingServer[ChangesReply]
+
 // Records_ServiceDesc is the grpc.ServiceDesc for Records service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -228,6 +370,14 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Records_Get_Handler,
 		},
 		{
+			MethodName: "BatchGet",
+			Handler:    _Records_BatchGet_Handler,
+		},
+		{
+			MethodName: "BatchWrite",
+			Handler:    _Records_BatchWrite_Handler,
+		},
+		{
 			MethodName: "Scan",
 			Handler:    _Records_Scan_Handler,
 		},
@@ -235,7 +385,17 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Query",
 			Handler:    _Records_Query_Handler,
 		},
+		{
+			MethodName: "Changes",
+			Handler:    _Records_Changes_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Watch",
+			Handler:       _Records_Watch_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/data.proto",
 }

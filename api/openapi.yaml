@@ -5,7 +5,7 @@ info:
   description: >
     A sharded record store with global secondary indexes. Any node takes any
     request. Numbers keep all their digits, and {"$bytes": "base64"} stands for
-    bytes. Answers name their cluster in the header Ledgerline-Cluster, and a
+    bytes, and {"$set": [1, 2]} for a set. Answers name their cluster in the header Ledgerline-Cluster, and a
     request that names another there is refused. docs/api.md explains the rest.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
@@ -28,7 +28,7 @@ paths:
     parameters: *table
     post:
       operationId: update
-      summary: Set and remove fields of a record
+      summary: Change some fields of a record
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Update"}}}}
       responses: *written
   /v1/tables/{table}/delete:
@@ -47,12 +47,28 @@ paths:
       responses:
         "200": {description: The record, content: {application/json: {schema: {$ref: "#/components/schemas/Row"}}}}
         default: *error
+  /v1/tables/{table}/batch_get:
+    parameters: *table
+    post:
+      operationId: batchGet
+      summary: Read many records, with a result for each
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BatchGet"}}}}
+      responses: &results
+        "200": {description: The results, content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}}
+        default: *error
+  /v1/tables/{table}/batch_write:
+    parameters: *table
+    post:
+      operationId: batchWrite
+      summary: Make many writes, in no order and with a result for each
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BatchWrite"}}}}
+      responses: *results
   /v1/tables/{table}/scan:
     parameters: *table
     post:
       operationId: scan
       summary: Read a page of a table
-      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Scan"}}}}
+      requestBody: &scan {content: {application/json: {schema: {$ref: "#/components/schemas/Scan"}}}}
       responses: &page
         "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: *error
@@ -64,8 +80,14 @@ paths:
     post:
       operationId: query
       summary: Read a page of an index
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
+      requestBody: &query {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
       responses: *page
+  /v1/tables/{table}/query:
+    parameters: *table
+    post: {operationId: queryTable, summary: Read a page of one partition of a table, requestBody: *query, responses: *page}
+  /v1/tables/{table}/indexes/{index}/scan:
+    parameters: *index
+    post: {operationId: scanIndex, summary: Read a page of all of an index, requestBody: *scan, responses: *page}
 
   /v1/tables:
     parameters: &cluster
@@ -96,6 +118,45 @@ paths:
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: *error
+  /v1/tables/{table}/reshard:
+    parameters: *table
+    post:
+      operationId: reshardTable
+      summary: Start to change a table's number of shards, while it serves
+      requestBody: &reshard {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Reshard"}}}}
+      responses: *done
+  /v1/tables/{table}/expiry:
+    parameters: *table
+    post:
+      operationId: setExpiry
+      summary: Have records deleted once the time in a field has passed, or no longer
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/SetExpiry"}}}}
+      responses: *done
+  /v1/tables/{table}/labels:
+    parameters: *table
+    post:
+      operationId: setLabels
+      summary: Set and remove labels
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/SetLabels"}}}}
+      responses: *done
+  /v1/tables/{table}/changes:
+    parameters: *table
+    post:
+      operationId: changes
+      summary: Read a page of a table's change feed
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/ReadChanges"}}}}
+      responses:
+        "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}}
+        default: *error
+    put:
+      operationId: keepChanges
+      summary: Give a table a change feed, or change what that keeps
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/KeepChanges"}}}}
+      responses: *done
+    delete:
+      operationId: dropChanges
+      summary: End a table's change feed
+      responses: *done
   /v1/tables/{table}/indexes:
     parameters: *table
     get:
@@ -121,6 +182,9 @@ paths:
       operationId: dropIndex
       summary: Drop an index, or cancel its build
       responses: *done
+  /v1/tables/{table}/indexes/{index}/reshard:
+    parameters: *index
+    post: {operationId: reshardIndex, summary: "Start to change an index's number of shards, while it serves", requestBody: *reshard, responses: *done}
   /v1/tables/{table}/indexes/{index}/pause:
     parameters: *index
     post: {operationId: pauseBuild, summary: Pause a build, description: A body may give a request_id and a seen_version., responses: *done}
@@ -158,7 +222,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
-    Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
+    Name: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,254}$"}
     FieldName: {type: string, minLength: 1, maxLength: 255}
     Record: {type: object, description: At most 400 KB and 32 levels deep.}
     Key:
@@ -176,14 +240,18 @@ components:
       required: [record]
       properties:
         record: {$ref: "#/components/schemas/Record"}
-        # if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the
-        # version from an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md
-        # says how far it holds after a restore.
-        if_version: &if_version {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615}
-        # if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on
-        # to create a record that must be new. No journal entry treats it.
-        if_absent: &flag {type: [boolean, "null"]}
-        request_id: &request_id {type: [string, "null"], pattern: "^([0-9a-fA-F]{8}-?[0-9a-fA-F]{4}-?7[0-9a-fA-F]{3}-?[89abAB][0-9a-fA-F]{3}-?[0-9a-fA-F]{12})?$", description: A UUID of version 7 with the present time. Under one id a write takes effect once.}
+        <<: &write
+          # if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the
+          # version from an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md
+          # says how far it holds after a restore.
+          if_version: {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615}
+          # if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on
+          # to create a record that must be new. No journal entry treats it.
+          if_absent: &flag {type: [boolean, "null"]}
+          condition: &condition {anyOf: [{type: "null"}, {$ref: "#/components/schemas/Condition"}]}
+          return_old: *flag
+          return_on_failure: *flag
+          request_id: &request_id {type: [string, "null"], pattern: "^([0-9a-fA-F]{8}-?[0-9a-fA-F]{4}-?7[0-9a-fA-F]{3}-?[89abAB][0-9a-fA-F]{3}-?[0-9a-fA-F]{12})?$", description: A UUID of version 7 with the present time. Under one id a write takes effect once.}
         # retry makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such
         # answer, and the refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
         retry: &retry {type: [boolean, "null"], description: An earlier try under this request_id may have arrived.}
@@ -195,21 +263,26 @@ components:
       additionalProperties: false
       required: [key]
       properties:
+        <<: *write
         key: &key {$ref: "#/components/schemas/Key"}
         set: &optionalObject {type: [object, "null"]}
         remove: {type: [array, "null"], maxItems: 1000, items: {type: string}}
-        if_version: *if_version
-        if_absent: *flag
-        request_id: *request_id
+        add: *optionalObject
+        discard: *optionalObject
+        append: *optionalObject
+        set_if_absent: *optionalObject
+        compute: {type: [object, "null"], additionalProperties: {$ref: "#/components/schemas/Operand"}}
+        upsert: *flag
         retry: *retry
         timeout_ms: *count
       examples:
         - {key: {id: 1}, set: {total: 21}, remove: [note]}
+        - {key: {id: 1}, add: {views: 1}, append: {log: [seen]}, upsert: true, condition: {field: status, op: eq, value: open}}
     Delete:
       type: object
       additionalProperties: false
       required: [key]
-      properties: {key: *key, if_version: *if_version, if_absent: *flag, request_id: *request_id, retry: *retry, timeout_ms: *count}
+      properties: {<<: *write, key: *key, retry: *retry, timeout_ms: *count}
       examples:
         - key: {id: 2}
     Get:
@@ -219,55 +292,140 @@ components:
       properties: {key: *key, timeout_ms: *count}
       examples:
         - key: {id: 1}
+    BatchGet:
+      type: object
+      additionalProperties: false
+      required: [keys]
+      properties: {keys: {type: array, maxItems: 1000, items: {type: [object, "null"]}}, timeout_ms: *count}
+      examples:
+        - keys: [{id: 1}, {id: 3}]
+    BatchWrite:
+      type: object
+      additionalProperties: false
+      required: [writes]
+      properties:
+        writes:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            description: It has one of the three. A write that is well-formed JSON but breaks a rule gets the error as its result.
+            additionalProperties: false
+            properties: {put: *optionalObject, update: *optionalObject, delete: *optionalObject}
+        retry: *retry
+        timeout_ms: *count
+      examples:
+        - writes: [{put: {record: {id: 4}}}, {update: {key: {id: 1}, add: {views: 1}}}, {delete: {key: {id: 5}}}]
     Scan:
       type: object
       additionalProperties: false
       properties:
-        limit: *count
-        cursor: &cursor {type: [string, "null"], description: From the page before.}
+        <<: &reading
+          filter: *condition
+          limit: *count
+          max_bytes: *count
+          cursor: {type: [string, "null"], description: From the page before.}
+          after: *optionalObject
+          project: {type: [array, "null"], items: {type: string}}
+          count: *flag
+          # full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on
+          # if the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+          full: *flag
+        segment: *count
+        segments: *count
         timeout_ms: *count
     Query:
       type: object
       additionalProperties: false
       required: [match]
       properties:
+        <<: *reading
         match: *key
         range:
           type: [object, "null"]
           description: Each end gives the first one or more sort fields.
           additionalProperties: false
           properties: {gt: *optionalObject, gte: *optionalObject, lt: *optionalObject, lte: *optionalObject}
-        filter: {type: [array, "null"], maxItems: 32, items: {$ref: "#/components/schemas/Condition"}}
+        prefix: *optionalObject
         order: {enum: [asc, desc, null]}
-        limit: *count
-        cursor: *cursor
         tokens: {type: [array, "null"], items: {type: string}, description: The page reflects the writes that returned these.}
-        # full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on
-        # if the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
-        full: *flag
         timeout_ms: *count
       examples:
         - {match: {merchant_id: 4}, order: desc, limit: 50}
         - {match: {merchant_id: 4}, range: {gte: {created_at: 1000}}, filter: [{field: total, op: gt, value: 10}], full: true}
     Condition:
+      anyOf:
+        - &terms {type: array, items: {$ref: "#/components/schemas/Condition"}, description: All must hold.}
+        - {type: object, additionalProperties: false, required: [and], properties: {and: *terms}}
+        - {type: object, additionalProperties: false, required: [or], properties: {or: *terms}}
+        - {type: object, additionalProperties: false, required: [not], properties: {not: {$ref: "#/components/schemas/Condition"}}}
+        - type: object
+          description: It has a field or a size, and a value or another operand if its op takes one.
+          additionalProperties: false
+          required: [op]
+          properties:
+            field: &path {type: [string, array], items: {type: [string, integer]}}
+            size: *path
+            op: {enum: [eq, ne, lt, lte, gt, gte, between, in, exists, is, begins_with, contains]}
+            value: {}
+            other: {$ref: "#/components/schemas/Operand"}
+    Operand:
       type: object
       additionalProperties: false
-      required: [field, op, value]
+      minProperties: 1
+      maxProperties: 1
       properties:
-        field: {type: string}
-        op: {enum: [eq, ne, lt, lte, gt, gte]}
-        value: {type: [boolean, number, string, object, "null"]}
+        value: {}
+        field: *path
+        size: *path
+        plus: &two {type: array, minItems: 2, maxItems: 2, items: {$ref: "#/components/schemas/Operand"}}
+        minus: *two
+        or_else: *two
+        concat: *two
+    Types:
+      type: [array, "null"]
+      items:
+        type: object
+        additionalProperties: false
+        required: [field, kind]
+        properties: {field: {type: string}, kind: {enum: [text, number, bytes]}, max_bytes: *count}
+    SetExpiry:
+      type: object
+      additionalProperties: false
+      properties: {field: &expires {type: [string, "null"], maxLength: 255}, request_id: *request_id, retry: *retry, timeout_ms: *count}
+    SetLabels:
+      type: object
+      additionalProperties: false
+      properties:
+        set: &labels {type: [object, "null"], additionalProperties: {type: string}}
+        remove: &names {type: [array, "null"], items: {type: string}}
+        request_id: *request_id
+        retry: *retry
+        timeout_ms: *count
     CreateTable:
       type: object
       additionalProperties: false
       required: [key]
       properties:
         key: &fields {type: array, minItems: 1, maxItems: 8, uniqueItems: true, items: &field {$ref: "#/components/schemas/FieldName"}}
+        partition: *names
+        expires: *expires
+        types: &types {$ref: "#/components/schemas/Types"}
+        labels: *labels
+        indexes: {type: [array, "null"], items: {type: object, required: [name, partition]}, description: "Definitions as in CreateIndex, each with a name."}
         shards: &shards {$ref: "#/components/schemas/Shards"}
         # Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not
         # the default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another
         # restarts. See journal/five-replicas.md.
         replicas: {enum: [3, 5, null], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
+        changes:
+          type: [object, "null"]
+          description: Gives it a change feed.
+          additionalProperties: false
+          required: [keep_s]
+          properties: &retention
+            keep_s: &keep_s {type: integer, minimum: 1, maximum: 31622400}
+            max_shard_bytes: &max_shard_bytes {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615, description: 1 GiB by default.}
         request_id: *request_id
         seen_version: &seen_version {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615, description: "From a list of the tables just before. The same change is not made again if it has been decided since."}
         retry: *retry
@@ -284,6 +442,9 @@ components:
           sort: {type: [array, "null"], maxItems: 8, uniqueItems: true, items: *field}
           where: {type: [object, "null"], maxProperties: 8}
           include: {type: [array, "null"], maxItems: 64, uniqueItems: true, items: *field}
+          include_all: *flag
+          types: *types
+          local: *flag
           # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It is off since most
           # values repeat, and a write of a new value takes two commits in a row. Turn it on for a value that names one record, such as an
           # email. See journal/one-hop-login.md.
@@ -306,6 +467,51 @@ components:
         timeout_ms: *count
       examples:
         - {partition: [merchant_id], sort: [created_at], where: {status: open}, include: [total], shards: 4}
+    KeepChanges:
+      type: object
+      additionalProperties: false
+      required: [keep_s]
+      properties: {keep_s: *keep_s, max_shard_bytes: *max_shard_bytes, request_id: *request_id, retry: *retry, timeout_ms: *count}
+      examples:
+        - {keep_s: 86400}
+    ReadChanges:
+      type: object
+      additionalProperties: false
+      properties:
+        cursor: {type: [string, "null"], description: From the page before.}
+        start: {enum: [oldest, now, snapshot, null], description: Where to begin without a cursor; oldest by default.}
+        segment: *count
+        segments: *count
+        limit: *count
+        wait_ms: {$ref: "#/components/schemas/Count", description: "If there is nothing new, wait so long for something: at most a minute."}
+        consumer: {type: [string, "null"], description: A name under which the cluster shows this reader's lag.}
+        timeout_ms: *count
+    Changes:
+      type: object
+      required: [changes, cursor, more, lag_ms, in_snapshot]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [key, version, record, old, time_us]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              version: {$ref: "#/components/schemas/Version"}
+              record: {type: [object, "null"], description: Null for a delete.}
+              old: {type: [object, "null"], description: "Null for a create, and in a snapshot."}
+              time_us: {type: [integer, "null"], description: "The commit time, in microseconds since 1970. Null in a snapshot."}
+        cursor: {type: string, minLength: 1}
+        more: {type: boolean, description: Further changes may be there already.}
+        lag_ms: {type: integer, minimum: 0, description: At most so old is the oldest of those.}
+        in_snapshot: {type: boolean, description: The snapshot has more records to come.}
+    Reshard:
+      type: object
+      additionalProperties: false
+      required: [shards]
+      properties: {shards: *shards, request_id: *request_id, retry: *retry, timeout_ms: *count}
+      examples:
+        - {shards: 4}
     DeclareSpread:
       type: object
       additionalProperties: false
@@ -321,6 +527,14 @@ components:
         version: {$ref: "#/components/schemas/Version"}
         token: {type: string}
         record: {$ref: "#/components/schemas/Record", description: After an update.}
+        old: {$ref: "#/components/schemas/Record", description: "With return_old, if there was one."}
+        cut: {type: boolean, description: "In a batch: its records did not fit, and a retry returns them."}
+    Results:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {anyOf: [{$ref: "#/components/schemas/Written"}, {$ref: "#/components/schemas/Row"}, {$ref: "#/components/schemas/Error"}]}}
+        token: {type: string, description: For all the writes that succeeded.}
     Row:
       type: object
       required: [record]
@@ -332,6 +546,7 @@ components:
       required: [rows]
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        count: {type: integer, minimum: 0, description: "If it was asked for, in place of rows."}
         cursor: {type: string, minLength: 1, description: Absent on the last page.}
         stopped_early: {type: boolean, description: "True if the page ended before it was full, perhaps with no row. The cursor goes on."}
         lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
@@ -344,6 +559,15 @@ components:
         shards: *shards
         replicas: {enum: [3, 5]}
         indexes: {type: array, items: *name}
+        resharding: &resharding {type: boolean, description: It is on its way to wanted_shards.}
+        wanted_shards: *shards
+        reshard_progress: &fraction {type: number, minimum: 0, maximum: 1}
+        partition: *fields
+        expires: *expires
+        types: *types
+        labels: *labels
+        changes: {type: object, properties: *retention, description: It has a change feed.}
+        restoring: {type: boolean, description: "It does not yet have all of a backup, and serves nobody."}
         dropping: {type: boolean, description: A drop has begun and waits for some shards.}
         unconfirmed: {type: boolean, description: "The catalog did not answer, so this is from the node's own copy."}
     Tables:
@@ -363,11 +587,15 @@ components:
         state: {enum: [building, ready, failed, dropping]}
         progress: {type: number, minimum: 0, maximum: 1}
         lag_ms: {$ref: "#/components/schemas/Lag"}
+        resharding: *resharding
+        wanted_shards: *shards
+        reshard_progress: *fraction
         paused: {type: boolean}
         rows_scanned: &integer {type: integer, minimum: 0}
         rows_total: *integer
         intents: *integer
         spreads: {type: array, items: {type: object, required: [match, width], properties: {match: *key, width: *integer}}}
+        isolated: {type: array, items: *key, description: The busy values that have a shard of their own.}
         failure: {type: string}
         duplicates: {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
         unindexable: {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
@@ -387,8 +615,15 @@ components:
         notes: {type: array, items: {type: string}, description: Advice about things that are not unhealthy yet.}
         traffic: {$ref: "#/components/schemas/Traffic"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
         indexes: *indexes
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        backups:
+          type: array
+          items: {type: object, properties: {to: {type: string}, through: {type: string}, age_ms: {type: integer}}}
+        consumers:
+          type: array
+          items: {type: object, properties: {table: *name, name: *name, lag_ms: {type: integer}, heard_at: {type: string}}}
     Node:
       type: object
       required: [id, name, grpc, http, zone, state, up, replicas, leaders]
@@ -398,6 +633,7 @@ components:
         grpc: {type: string}
         http: {type: string}
         zone: {type: string}
+        index_node: {type: boolean, description: It is to hold index shards and nothing else.}
         state: {enum: [active, draining, away, replaced]}
         up: {type: boolean}
         data_format: {type: integer, description: The newest that its program knows.}
@@ -430,6 +666,8 @@ components:
         nodes: {type: array, items: *integer}
         leader: *integer
         healthy_replicas: *integer
+        bytes: {type: integer, description: The disk that one replica takes.}
+        load: {type: integer, description: Requests and commands a second at its leader.}
         checked_at: {type: string, format: date-time, description: When its replicas were last found to hold the same state.}
         differences: {type: integer, description: How many consistency checks have ever found a replica that differs.}
         waiting_for: {type: array, items: *integer}
@@ -443,8 +681,11 @@ components:
           properties:
             code:
               enum: [invalid, unauthenticated, forbidden, not_found, duplicate, condition_failed, overloaded,
-                not_current, index_not_ready, unavailable, outcome_unknown]
+                not_current, index_not_ready, unavailable, outcome_unknown, cursor_expired]
+            reason: {type: string, description: "Tells errors of one code apart, as no_table and no_index do."}
             message: {type: string, minLength: 1}
+            record: {$ref: "#/components/schemas/Record", description: With return_on_failure.}
+            version: *integer
             retry_after_ms: *integer
             cluster_time_ms: *integer
             lag_ms: *integer

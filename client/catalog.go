@@ -29,8 +29,20 @@ func (c *Client) readCatalog(ctx context.Context, _ *topology.View) (view *topol
 		view, err = c.fetch(ctx, node, true)
 		return err
 	})
+	if err != nil {
+		// A node's copy proves nothing absent, but it can name the shards that have replaced one which refuses.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), nodeCopyTimeout)
+		defer cancel()
+		_ = c.ask(ctx, func(ctx context.Context, node api.AdminClient) error {
+			_, err := c.fetch(ctx, node, false)
+			return err
+		})
+	}
 	return view, err
 }
+
+// nodeCopyTimeout is short, since whoever waits for the catalog's answer waits for this too.
+const nodeCopyTimeout = 200 * time.Millisecond
 
 // fetch brings the copy up to a node's, or if fresh to the catalog leader's. It returns theirs, which may be of another history.
 func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*topology.View, error) {

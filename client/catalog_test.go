@@ -3,14 +3,19 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {
@@ -20,7 +25,7 @@ func TestCopyIsRefreshedBeforeItRefuses(t *testing.T) {
 	_, err := c.Query(t.Context(), query("x"))
 	wantError(t, err, ErrIndexNotReady)
 	_, err = c.Query(t.Context(), query("y"))
-	wantError(t, err, ErrNotFound)
+	wantError(t, err, ErrNoIndex)
 	_, err = c.Get(t.Context(), &api.GetRequest{Table: "t"})
 	wantError(t, err, ErrInvalid)
 
@@ -149,7 +154,7 @@ func TestSeesItsOwnChange(t *testing.T) {
 	c := f.dial(patient)
 	wantError(t, c.Table("t").Drop(t.Context()), nil)
 	_, err := c.Write(t.Context(), put())
-	wantError(t, err, ErrNotFound)
+	wantError(t, err, ErrNoTable)
 }
 
 func TestAChangeNamesTheCatalogAsItIsNow(t *testing.T) {
@@ -197,7 +202,7 @@ func TestDialsPastFrozenAndDeadNodes(t *testing.T) {
 
 func TestScanFillsPagesAcrossShards(t *testing.T) {
 	f := newFake(t)
-	f.catalog.Tables[0].Ranges = []*api.Range{{Shard: 5}, {Shard: 6, Start: 10}, {Shard: 7, Start: 20}, {Shard: 8, Start: math.MaxUint64}}
+	f.catalog.Tables[0].Ranges = []*api.Range{{Shard: 5}, {Shard: 6, Start: 1 << 62}, {Shard: 7, Start: 2 << 62}, {Shard: 8, Start: 3 << 62}}
 	held := map[api.ShardID][]string{5: {"a", "b", "c"}, 7: {"d"}, 8: {"e", "f", "g"}}
 	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
 		page := &api.ScanReply{}
@@ -209,6 +214,7 @@ func TestScanFillsPagesAcrossShards(t *testing.T) {
 				break
 			}
 			page.Records = append(page.Records, []byte(name))
+			page.Keys = page.Records
 		}
 		return &api.NativeReply{Scan: page}
 	}
@@ -250,6 +256,71 @@ func TestOnlyTheCatalogsDecisionEndsTheDoubtAboutAChange(t *testing.T) {
 		f.with(func() { f.alterErrors = []*api.Error{api.AlterUnknown(&api.Error{}), api.Errorf(code, "no")} })
 		if err := f.dial(patient).Table("t").Drop(t.Context()); !errors.Is(err, want) {
 			t.Errorf("after a try in doubt, %v is told as %v", code, err)
+		}
+	}
+}
+
+// Between any two pages the table has other shards. Every other page goes on from its last row's key alone.
+func TestAScanOutlivesSplitsAndMerges(t *testing.T) {
+	f, rng := newFake(t), rand.New(rand.NewPCG(1, 2))
+	table := f.catalog.Tables[0]
+	table.CreatedShards = 3
+	byKey := map[string]record.Doc{}
+	for id := range int64(300) {
+		doc := record.Doc{}.With(table.Key[0], record.Int(id))
+		key, _ := schema.Key(table, doc)
+		byKey[string(key)] = doc
+	}
+	var current atomic.Pointer[api.Table]
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if owner, whole := schema.SpanShard(current.Load(), req.Scan.Span); owner != req.Shard || !whole {
+			t.Errorf("shard %d was asked for %v", req.Shard, req.Scan.Span)
+		}
+		plan, _ := schema.Primary(current.Load()).ScanPlan(req.Scan)
+		page := &api.ScanReply{}
+		for _, key := range slices.Sorted(maps.Keys(byKey)) {
+			if key < string(plan.Lo) || !plan.Spans([]byte(key)) {
+				continue
+			} else if n := len(page.Keys); n == plan.Limit {
+				page.Cursor = page.Keys[n-1]
+				break
+			}
+			page.Keys, page.Records = append(page.Keys, []byte(key)), append(page.Records, byKey[key])
+		}
+		return &api.NativeReply{Scan: page}
+	}
+	c := f.dial(patient)
+	seen := map[string]int{}
+	for segment := range uint32(2) {
+		for req := (&api.ScanRequest{Table: "t", Limit: 11, Segment: segment, Segments: 2}); ; {
+			f.alter(func(d *api.Delta) {
+				d.Tables[0].Ranges = []*api.Range{{Shard: 5}}
+				for shard := range api.ShardID(rng.IntN(4)) {
+					d.Tables[0].Ranges = append(d.Tables[0].Ranges, &api.Range{Shard: 6 + shard, Start: uint64(shard+1)<<62 + rng.Uint64N(1<<62)})
+				}
+				if ranges := d.Tables[0].Ranges; len(ranges) == 3 {
+					ranges[1].Start, ranges[2].Start = 10, math.MaxUint64
+				}
+				current.Store(d.Tables[0].CloneVT())
+			})
+			_, err := c.Catalog(t.Context())
+			wantError(t, err, nil)
+			reply, err := c.Scan(t.Context(), req)
+			wantError(t, err, nil)
+			for _, doc := range reply.Records {
+				seen[string(doc)]++
+			}
+			if req.Cursor, req.After = reply.Cursor, nil; req.Cursor == nil {
+				break
+			}
+			if n := len(reply.Records); n > 0 && rng.IntN(2) == 0 {
+				req.Cursor, req.After = nil, reply.Records[n-1]
+			}
+		}
+	}
+	for _, doc := range byKey {
+		if seen[string(doc)] != 1 {
+			t.Errorf("%v was seen %d times", doc, seen[string(doc)])
 		}
 	}
 }

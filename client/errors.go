@@ -19,12 +19,18 @@ var (
 	ErrUnauthenticated error = &api.Error{Code: api.Error_UNAUTHENTICATED}
 	// ErrForbidden means that the credentials do not allow the call.
 	ErrForbidden error = &api.Error{Code: api.Error_FORBIDDEN}
-	// ErrNotFound means that there is no such table, index or record.
+	// ErrNotFound means that there is no such record, or in administration no such node or API key.
 	ErrNotFound error = &api.Error{Code: api.Error_NOT_FOUND}
+	// ErrNoTable means that there is no such table. It is not an ErrNotFound, so a misspelled name does not pass for a missing record.
+	ErrNoTable error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE}
+	// ErrNoIndex is the same for an index.
+	ErrNoIndex error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_INDEX}
 	// ErrDuplicate means that another record has a value of a unique index.
 	ErrDuplicate error = &api.Error{Code: api.Error_DUPLICATE}
 	// ErrConditionFailed means that the record was not as the write required.
 	ErrConditionFailed error = &api.Error{Code: api.Error_CONDITION_FAILED}
+	// ErrCursorExpired means that a change feed cannot go on from a cursor without a gap. Begin again, with a snapshot.
+	ErrCursorExpired error = &api.Error{Code: api.Error_CURSOR_EXPIRED}
 	// ErrOverloaded asks the caller to slow down. The client does not retry it.
 	ErrOverloaded error = &api.Error{Code: api.Error_OVERLOADED}
 	// ErrNotCurrent means that the index did not reach the query's tokens in time.

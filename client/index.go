@@ -30,6 +30,13 @@ type IndexSpec struct {
 	Where any
 	// Include names more fields for the rows to carry.
 	Include []string
+	// IncludeAll has the rows carry their whole record.
+	IncludeAll bool
+	// Local keeps the entries with their records, so that the index is always current.
+	// Its partition must be the table's, and it must be among the [TableSpec]'s indexes.
+	Local bool
+	// Types refuse a write that gives an indexed field any other value.
+	Types []*api.FieldType
 	// Unique refuses a write that would give two records the same partition fields. It rules out Sort.
 	// It keeps a value to one record, and makes lookups current without a token. The gain was not measured. It is off since most values
 	// repeat, and a write of a new value takes two commits in a row. Turn it on for a value that names one record, such as an email. See
@@ -50,26 +57,28 @@ type IndexSpec struct {
 	// since a page's p99 was 6.0 ms, against 2.0, at 10,000 operations a second. Turn it on for an index that is written more often than
 	// it is read. See journal/one-hop-login.md and journal/marks-or-checks.md.
 	CheckOnRead bool
-	// Shards is fixed for the index's life. With 0, the cluster chooses.
+	// Shards is how many it begins with, and the fewest that it is given automatically. With 0, the cluster chooses.
 	Shards int
 }
 
 // Create starts to build the index, and returns at once. Writes go on meanwhile,
 // and queries get [ErrIndexNotReady]. It succeeds if the same index exists.
 func (x Index) Create(ctx context.Context, spec IndexSpec) error {
-	where, err := document(spec.Where)
+	definition, err := spec.definition()
 	if err != nil {
 		return err
 	}
-	_, err = x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{
-		Name: x.fullName(),
-		Definition: &api.IndexDefinition{
-			Partition: spec.Partition, Sort: spec.Sort, Where: where, Include: spec.Include,
-			Unique: spec.Unique, CaseInsensitive: spec.CaseInsensitive,
-			NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards),
-		},
-	}}})
+	_, err = x.table.client.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: x.fullName(), Definition: definition}}})
 	return err
+}
+
+func (spec IndexSpec) definition() (*api.IndexDefinition, error) {
+	where, err := document(spec.Where)
+	return &api.IndexDefinition{
+		Partition: spec.Partition, Sort: spec.Sort, Where: where, Include: spec.Include, IncludeAll: spec.IncludeAll, Types: spec.Types,
+		Unique: spec.Unique, Local: spec.Local, CaseInsensitive: spec.CaseInsensitive,
+		NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards),
+	}, err
 }
 
 // Drop deletes the index, or cancels its build. It waits for shards as [Table.Drop] does.

@@ -4,19 +4,19 @@ import (
 	"context"
 	"iter"
 	"math"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/record"
 )
 
-// Query selects rows of an index. Only Match is required.
+// Query selects rows of an index, or of one partition of a table. Only Match is required.
 type Query struct {
 	// Match has a value for every partition field.
 	Match any
 	// Lower and Upper limit the range of the sort fields.
 	Lower, Upper Bound
-	// Filter holds conditions on any fields, which must all be met.
+	// Prefix has the first one or more sort fields. Rows agree with all but the last, and begin with that.
+	Prefix any
+	// Filter holds conditions on any fields, which must all be met. A page may then be short, or empty, though it has a cursor.
 	Filter     []Condition
 	Descending bool
 	// Limit is the size of a page: 100 unless set, and 1,000 at most.
@@ -25,6 +25,10 @@ type Query struct {
 	// It saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
 	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
 	Full bool
+	// Project, unless nil, keeps only the values at these paths.
+	Project []string
+	// After, in place of a cursor, has the key and the indexed fields of a row. The page begins after it.
+	After any
 	// Cursor resumes after the page that returned it.
 	Cursor string
 	// Tokens name writes that the rows must reflect, besides those of the session.
@@ -37,23 +41,6 @@ type Bound struct {
 	Fields    any
 	Exclusive bool
 }
-
-// Condition compares a field with a value.
-type Condition struct {
-	Field string
-	Op    api.Condition_Op
-	Value any
-}
-
-// The comparisons of a [Condition]. An absent field counts as null.
-const (
-	Equal          = api.Condition_EQ
-	NotEqual       = api.Condition_NE
-	Less           = api.Condition_LT
-	LessOrEqual    = api.Condition_LE
-	Greater        = api.Condition_GT
-	GreaterOrEqual = api.Condition_GE
-)
 
 // Lookup fills in the record that has a value of a unique index and returns its
 // version, or fails with [ErrNotFound]. It is always current, and needs no token, but a session's waits for its writes as any query does.
@@ -81,18 +68,43 @@ func (x Index) Lookup(ctx context.Context, match, into any) (version uint64, err
 func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
 	return paged(q.Cursor, func(cursor string) (Page, error) {
 		next := q
-		next.Cursor = cursor
+		if next.Cursor = cursor; cursor != q.Cursor {
+			next.After = nil
+		}
 		return x.Page(ctx, next)
 	})
 }
 
 // Page returns one page of rows. Only a page without a cursor is the last, even if it is empty.
-func (x Index) Page(ctx context.Context, q Query) (Page, error) {
+func (x Index) Page(ctx context.Context, q Query) (Page, error) { return x.page(ctx, q, false) }
+
+// Count returns how many rows there are in all the query's pages, without fetching them. It is no snapshot.
+func (x Index) Count(ctx context.Context, q Query) (uint64, error) {
+	return counted(q.Cursor, func(cursor string) (Page, error) {
+		q.Cursor = cursor
+		page, err := x.page(ctx, q, true)
+		q.After = nil
+		return page, err
+	})
+}
+
+// Query yields the records of one partition, in the order of their keys. It is always current.
+func (t Table) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
+	return t.Index("").Query(ctx, q)
+}
+
+// Page returns one page of [Table.Query].
+func (t Table) Page(ctx context.Context, q Query) (Page, error) { return t.Index("").Page(ctx, q) }
+
+// Count is [Index.Count] for one partition of the table.
+func (t Table) Count(ctx context.Context, q Query) (uint64, error) { return t.Index("").Count(ctx, q) }
+
+func (x Index) page(ctx context.Context, q Query, count bool) (Page, error) {
 	req, err := q.request()
 	if err != nil {
 		return Page{}, err
 	}
-	req.Table, req.Index = x.table.name, x.name
+	req.Table, req.Index, req.Count = x.table.name, x.name, count
 	query := x.table.client.Query
 	if x.table.session != nil {
 		query = x.table.session.query
@@ -101,10 +113,9 @@ func (x Index) Page(ctx context.Context, q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	return Page{
-		Rows: rows(reply.Records, reply.Versions), Cursor: reply.Cursor, StoppedEarly: reply.StoppedEarly,
-		Lag: time.Duration(reply.GetLagMs()) * time.Millisecond, LagKnown: reply.LagMs != nil,
-	}, nil
+	page := newPage(reply.Records, reply.Versions, reply.Cursor, reply.LagMs, reply.Count)
+	page.StoppedEarly = reply.StoppedEarly
+	return page, nil
 }
 
 func (q Query) request() (_ *api.QueryRequest, err error) {
@@ -112,7 +123,7 @@ func (q Query) request() (_ *api.QueryRequest, err error) {
 		return nil, api.Errorf(api.Error_INVALID, "the limit may not be negative")
 	}
 	req := &api.QueryRequest{
-		Descending: q.Descending, Limit: uint32(min(q.Limit, math.MaxInt32)), Full: q.Full, Cursor: q.Cursor, Tokens: q.Tokens,
+		Descending: q.Descending, Limit: uint32(min(q.Limit, math.MaxInt32)), Full: q.Full, Project: q.Project, Cursor: q.Cursor, Tokens: q.Tokens,
 	}
 	if req.Match, err = document(q.Match); err != nil {
 		return nil, err
@@ -123,15 +134,15 @@ func (q Query) request() (_ *api.QueryRequest, err error) {
 	if req.Upper, err = q.Upper.request(); err != nil {
 		return nil, err
 	}
-	for _, c := range q.Filter {
-		doc, err := record.Marshal(Fields{c.Field: c.Value})
-		if err != nil {
-			return nil, err
-		}
-		value, _ := doc.Get(c.Field)
-		req.Filter = append(req.Filter, &api.Condition{Field: c.Field, Op: c.Op, Value: value})
+	if req.Prefix, err = document(q.Prefix); err != nil {
+		return nil, err
 	}
-	return req, nil
+	if req.After, err = document(q.After); err != nil {
+		return nil, err
+	}
+	filter, err := all(q.Filter)
+	req.Filter = filter.Conjuncts()
+	return req, err
 }
 
 func (b Bound) request() (*api.Bound, error) {

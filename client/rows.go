@@ -18,7 +18,7 @@ type Row struct {
 // Decode fills in a struct or a map.
 func (r Row) Decode(into any) error { return record.Unmarshal(r.Record, into) }
 
-// Page is one reply to a query.
+// Page is one reply to a query or a scan.
 type Page struct {
 	Rows []Row
 	// Cursor leads to the next page, and is empty on the last.
@@ -29,6 +29,16 @@ type Page struct {
 	// However large it is, no row is there that had stopped matching.
 	Lag      time.Duration
 	LagKnown bool
+
+	count uint64
+}
+
+func newPage(records [][]byte, versions []api.LSN, cursor string, lagMs *uint32, count uint64) Page {
+	page := Page{Rows: rows(records, versions), Cursor: cursor, LagKnown: lagMs != nil, count: count}
+	if page.LagKnown {
+		page.Lag = time.Duration(*lagMs) * time.Millisecond
+	}
+	return page
 }
 
 // Decode returns rows as values of the application's type.
@@ -87,6 +97,19 @@ func paged(first string, read func(cursor string) (Page, error)) iter.Seq2[Row, 
 			if cursor == "" {
 				return
 			}
+		}
+	}
+}
+
+// counted adds up the counts of one page after another.
+func counted(cursor string, read func(cursor string) (Page, error)) (total uint64, _ error) {
+	for {
+		page, err := read(cursor)
+		if err != nil {
+			return 0, err
+		}
+		if total, cursor = total+page.count, page.Cursor; cursor == "" {
+			return total, nil
 		}
 	}
 }

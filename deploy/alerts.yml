@@ -177,3 +177,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log. The entries are in its own log."
           runbook: The audit log
+
+      # Only the catalog's leader shows these. A cluster that has never been backed up has no such series.
+      - alert: LedgerlineBackupStale
+        expr: time() - max(ledgerline_backup_timestamp_seconds) > 26 * 3600 or (absent(ledgerline_backup_timestamp_seconds) and on() sum(ledgerline_table_rows) > 0)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "No backup has a moment of the last 26 hours."
+          runbook: The backup is stale
+
+      - alert: LedgerlineConsumerBehind
+        expr: max by (table, consumer) (ledgerline_consumer_lag_seconds) > 300
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.consumer }} is {{ $value | humanizeDuration }} behind the changes of {{ $labels.table }}."
+          runbook: A consumer is behind

@@ -4,6 +4,7 @@
  * and any step may be delayed for ever. The source may change leaders at any time. The index shard has two,
  * in terms 1 and 2, and the first does not know when it is deposed. Once anybody has seen the order closed,
  * at the source or by a page that omits it, no later page may list it. Each -DNO_* removes one rule, and must fail.
+ * With -DSHADOW the index is being resharded, and the close also reaches a shadow, which later takes the index's name.
  */
 #define T    2   /* how long a lease lasts */
 #define WAIT 3   /* how long a source waits for a lease to run out */
@@ -20,6 +21,8 @@ byte latest = 1;
 bool committed, isHidden;           /* the close, at the source */
 bool revealLogged;                /* a later commit has said that it is no longer hidden */
 byte quiet;                       /* the source leader's time since its last grant or its election */
+bool ready;                       /* the source has logged that the shadow is ready; from then on closes mark first (lease.pml) */
+bool warm, named;                 /* the shadow has had a lease; clients may be sent to it */
 bool seen;                        /* somebody knows that the order is closed */
 
 #define older(i) x[i].age = (x[i].sent && x[i].age < T -> x[i].age + 1 : x[i].age)
@@ -36,7 +39,7 @@ end:
 #endif
      }
   :: d_step { latest = 2 }
-  :: d_step { !committed -> committed = true; isHidden = true }
+  :: d_step { !committed && !ready -> committed = true; isHidden = true }
 #ifndef NO_WAIT
   :: d_step { isHidden && quiet == WAIT -> isHidden = false }
 #else
@@ -53,6 +56,30 @@ end:
 #endif
   od
 }
+
+#ifdef SHADOW
+/* The shadow needs no lease to omit the order, and the old build goes on answering clients whose catalog is old. */
+active proctype shadow() {
+end:
+  do
+  :: d_step { ready = true }
+  :: d_step { (true
+#ifndef NO_READY_BEFORE_LEASE
+       && ready
+#endif
+#ifndef NO_REVEAL_BEFORE_LEASE
+       && !isHidden
+#endif
+       ) -> warm = true }
+#ifndef NO_WARM_BEFORE_NAME
+  :: d_step { warm -> named = true }
+#else
+  :: d_step { named = true }                          /* as a new index has its name once it is ready */
+#endif
+  :: d_step { named && committed -> seen = true }
+  od
+}
+#endif
 
 proctype leader(byte t) {
   t <= latest;

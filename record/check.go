@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// MaxBytes bounds a serialized document.
+	// MaxBytes bounds a document's [Doc.Size].
 	MaxBytes = 400 << 10
+	// MaxSerializedBytes bounds its length. Only one of very many tiny values comes near that.
+	MaxSerializedBytes = 1 << 20
 	// MaxDepth bounds the nesting of maps and lists. The document itself is level 1.
 	MaxDepth = 32
 )
@@ -23,13 +25,15 @@ var (
 	errTooLarge  = fmt.Errorf("too large: a record's size may be at most %d KB", MaxBytes>>10)
 	errTooDeep   = fmt.Errorf("nested too deep: the depth may be at most %d", MaxDepth)
 	errUTF8      = errors.New("invalid UTF-8")
+	errSetName   = fmt.Errorf("a map whose only field is %q stands for a set, and must hold a list", SetName)
+	errSet       = errors.New("a set must have one or more members, all numbers, all text or all bytes, in rising order")
 	errBytesName = fmt.Errorf("a map whose only field is %q stands for bytes, and must hold them as base64 text", BytesName)
 )
 
 // Check returns an [api.Error] with code INVALID unless doc is a document that
 // a table may hold. The message names the fault and the field, but no value.
 func Check(doc Doc) error {
-	if len(doc) > MaxBytes {
+	if doc.TooLarge() {
 		return invalid(errTooLarge)
 	}
 	return invalid(checkFields(doc, 1))
@@ -37,7 +41,7 @@ func Check(doc Doc) error {
 
 // CheckValue is [Check] for a value on its own.
 func CheckValue(v Value) error {
-	if len(v) > MaxBytes {
+	if len(v) > MaxSerializedBytes || len(v) > MaxBytes && v.Size() > MaxBytes {
 		return invalid(errTooLarge)
 	}
 	return invalid(checkValue(v, 1))
@@ -70,6 +74,9 @@ func checkFields(d Doc, depth int) error {
 	}
 	if depth > 1 && len(names) == 1 && string(names[0]) == BytesName {
 		return errBytesName
+	}
+	if depth > 1 && len(names) == 1 && string(names[0]) == SetName {
+		return errSetName
 	}
 	return nil
 }
@@ -128,6 +135,8 @@ func checkValue(v Value, depth int) error {
 	case tagDecimal:
 		_, err := decimal.Parse(body)
 		return err
+	case tagSet:
+		return checkSet(v)
 	case tagList, tagMap:
 		if depth >= MaxDepth {
 			return errTooDeep
@@ -150,6 +159,27 @@ func checkItems(list []byte, depth int) error {
 			return err
 		}
 		list = rest
+	}
+	return nil
+}
+
+func checkSet(set Value) error {
+	// At the greatest depth, nothing can nest.
+	if err := checkItems(set.Raw(), MaxDepth); err != nil && !errors.Is(err, errTooDeep) {
+		return err
+	} else if err != nil {
+		return errSet
+	}
+	var last Value
+	for member := range set.Items() {
+		order, ordered := Compare(last, member)
+		if kind := member.Kind(); kind < KindNumber || kind > KindBytes || last != nil && (!ordered || order >= 0) {
+			return errSet
+		}
+		last = member
+	}
+	if last == nil {
+		return errSet
 	}
 	return nil
 }

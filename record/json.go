@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -16,9 +17,8 @@ import (
 // the maps that would look the same, so every document survives a round trip.
 const BytesName = "$bytes"
 
-// maxParsedBytes bounds a map while it is parsed. It may yet turn out to be bytes, which take
-// a third more room in base64. Check applies the exact limit.
-const maxParsedBytes = MaxBytes * 3 / 2
+// SetName does the same for a set: {"$set": [1, 2]}. Its members may come in any order, and more than once.
+const SetName = "$set"
 
 // FromJSON converts a JSON object, and checks the result as [Check] does.
 // Numbers keep their spelling, and {"$bytes": "base64"} stands for bytes.
@@ -86,7 +86,7 @@ func (p parser) fields(doc Doc) (Doc, error) {
 			return nil, inField([]byte(name), p.StackDepth(), err)
 		}
 		doc = doc.With(name, v)
-		if len(doc) > maxParsedBytes {
+		if len(doc) > MaxSerializedBytes {
 			return nil, errTooLarge
 		}
 	}
@@ -101,7 +101,7 @@ func (p parser) items() (Value, error) {
 			return nil, err
 		}
 		list = appendChunk(list, tagItem, []byte(v))
-		if len(list) > MaxBytes {
+		if len(list) > MaxSerializedBytes {
 			return nil, errTooLarge
 		}
 	}
@@ -114,8 +114,8 @@ func (p parser) value() (Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Bytes take a level in JSON that they do not take in a document.
-	if p.StackDepth() > MaxDepth+1 {
+	// A set of bytes takes three levels in JSON that it does not take in a document.
+	if p.StackDepth() > MaxDepth+3 {
 		return nil, errTooDeep
 	}
 	switch token.Kind() {
@@ -131,7 +131,11 @@ func (p parser) value() (Value, error) {
 		return p.items()
 	}
 	doc, err := p.fields(nil)
-	if name, v, rest, ok := doc.next(); ok && len(rest) == 0 && string(name) == BytesName && v.Kind() == KindText {
+	switch name, v, rest, ok := doc.next(); {
+	case !ok || len(rest) > 0:
+	case string(name) == SetName && v.Kind() == KindList:
+		return Set(slices.Collect(v.Items())...), nil
+	case string(name) == BytesName && v.Kind() == KindText:
 		if b, err := base64.StdEncoding.Strict().AppendDecode(nil, v.Raw()); err == nil {
 			return Bytes(b), nil
 		}
@@ -173,17 +177,23 @@ func (v Value) AppendJSON(dst []byte) []byte {
 	case tagMap:
 		return Doc(v.Raw()).AppendJSON(dst)
 	case tagList:
-		dst = append(dst, '[')
-		start := len(dst)
-		for item := range v.Items() {
-			if len(dst) > start {
-				dst = append(dst, ',')
-			}
-			dst = item.AppendJSON(dst)
-		}
-		return append(dst, ']')
+		return v.appendItems(dst)
+	case tagSet:
+		return append(v.appendItems(append(dst, `{"`+SetName+`":`...)), '}')
 	}
 	return append(dst, "null"...)
+}
+
+func (v Value) appendItems(dst []byte) []byte {
+	dst = append(dst, '[')
+	start := len(dst)
+	for item := range v.Items() {
+		if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		dst = item.AppendJSON(dst)
+	}
+	return append(dst, ']')
 }
 
 // String returns the document as JSON.

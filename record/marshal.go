@@ -79,6 +79,21 @@ func Marshal(from any) (Doc, error) {
 	return FromJSON(text)
 }
 
+// MarshalValue is [Marshal] for a value on its own.
+func MarshalValue(from any) (Value, error) {
+	text, err := json.Marshal(from, goValues)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return ValueFromJSON(text)
+}
+
+// SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. A set
+// is never empty, so tag a field that may be with omitzero.
+type SetOf[T any] struct {
+	Members []T `json:"$set"`
+}
+
 // Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any], and an integer takes a whole number however it is spelled.
 //
 // A record's names differ by case, so a struct's field takes only the name in its tag. One without a name
@@ -96,7 +111,7 @@ func Unmarshal(doc Doc, into any) error {
 }
 
 // Any returns a copy of the value as nil, a bool, an int64, a json.Number (for
-// any other number), a string, a []byte, a []any or a map[string]any.
+// any other number), a string, a []byte, a []any, a SetOf[any] or a map[string]any.
 func (v Value) Any() any {
 	switch v.tag() {
 	case tagBoolean:
@@ -111,10 +126,13 @@ func (v Value) Any() any {
 		return string(v.Raw())
 	case tagBinary:
 		return bytes.Clone(v.Raw())
-	case tagList:
+	case tagList, tagSet:
 		list := []any{}
 		for item := range v.Items() {
 			list = append(list, item.Any())
+		}
+		if v.tag() == tagSet {
+			return SetOf[any]{list}
 		}
 		return list
 	case tagMap:

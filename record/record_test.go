@@ -278,9 +278,9 @@ func FuzzJSON(f *testing.F) {
 
 // Bytes take a third more room in JSON, which must not count against the limit.
 func TestTheLargestBytesSurviveJSON(t *testing.T) {
-	doc := record.Doc{}.With("b", record.Bytes(make([]byte, record.MaxBytes-15)))
-	if len(doc) != record.MaxBytes {
-		t.Fatalf("the document has %d bytes", len(doc))
+	doc := record.Doc{}.With("b", record.Bytes(make([]byte, record.MaxBytes-1)))
+	if doc.Size() != record.MaxBytes {
+		t.Fatalf("the document has %d bytes", doc.Size())
 	}
 	if back, err := record.FromJSON(doc.AppendJSON(nil)); err != nil || string(back) != string(doc) {
 		t.Errorf("it came back with %d bytes: %v", len(back), err)
@@ -373,5 +373,19 @@ func TestAnIntegerTakesAWholeNumberHoweverItIsSpelled(t *testing.T) {
 		if err := record.Unmarshal(doc, &into); (err == nil) != (want != 0) || err == nil && *into.N != want {
 			t.Errorf("%s is read as %v, %v", text, into.N, err)
 		}
+	}
+}
+
+func TestASizeIsOfNamesAndValues(t *testing.T) {
+	for text, want := range map[string]int{
+		`{"ab":"cde"}`: 5, `{"a":null,"b":true}`: 4, `{"n":0}`: 2, `{"n":123}`: 4, `{"n":-1200.0}`: 4,
+		`{"l":[true,"xy"]}`: 9, `{"m":{"k":{}}}`: 9, `{"s":{"$set":["a","bc"]}}`: 4,
+	} {
+		if doc, _ := record.FromJSON([]byte(text)); doc.Size() != want {
+			t.Errorf("%s has %d bytes, and not %d", text, doc.Size(), want)
+		}
+	}
+	if _, err := record.FromJSON([]byte(`{"l":[` + strings.Repeat("true,", 200_000) + `true]}`)); err != nil {
+		t.Error(err)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	tagBinary  = 6<<3 | 2
 	tagList    = 7<<3 | 2
 	tagMap     = 8<<3 | 2
+	tagSet     = 9<<3 | 2
 )
 
 // Kind is what sort of thing a Value is.
@@ -37,16 +38,17 @@ const (
 	KindBytes
 	KindList
 	KindMap
+	KindSet
 )
 
 var kinds = [256]Kind{
 	tagBoolean: KindBool, tagInteger: KindNumber, tagDecimal: KindNumber,
-	tagText: KindText, tagBinary: KindBytes, tagList: KindList, tagMap: KindMap,
+	tagText: KindText, tagBinary: KindBytes, tagList: KindList, tagMap: KindMap, tagSet: KindSet,
 }
 
 // String names the kind for use in a sentence.
 func (k Kind) String() string {
-	return [...]string{"null", "a boolean", "a number", "text", "bytes", "a list", "a map"}[k]
+	return [...]string{"null", "a boolean", "a number", "text", "bytes", "a list", "a map", "a set"}[k]
 }
 
 // Null makes the null value.
@@ -79,12 +81,14 @@ func Bytes(b []byte) Value { return sized(tagBinary, b) }
 func Map(d Doc) Value { return sized(tagMap, []byte(d)) }
 
 // List makes a list.
-func List(items ...Value) Value {
+func List(items ...Value) Value { return sequence(tagList, items) }
+
+func sequence(tag byte, items []Value) Value {
 	var body []byte
 	for _, v := range items {
 		body = appendChunk(body, tagItem, []byte(v))
 	}
-	return sized(tagList, body)
+	return sized(tag, body)
 }
 
 func sized[Body string | []byte](tag byte, body Body) Value {
@@ -147,10 +151,13 @@ func (v Value) Map() (Doc, bool) {
 	return body, ok
 }
 
-// Items yields the items of a list, and nothing for other kinds.
+// Items yields the items of a list or a set, and nothing for other kinds.
 func (v Value) Items() iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		rest, _, _ := chunk(v, tagList)
+		if v.tag() != tagList && v.tag() != tagSet {
+			return
+		}
+		rest := v.Raw()
 		for len(rest) > 0 {
 			item, after, ok := chunk(rest, tagItem)
 			if !ok || !yield(item) {

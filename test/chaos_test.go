@@ -56,6 +56,15 @@ func TestEveryPromiseHoldsThroughRestoresOfAMajority(t *testing.T) {
 	}
 }
 
+func TestFeedsAndBackupsHoldThroughKillsAndResharding(t *testing.T) {
+	sideBySide(t)
+	cfg := smallChaos(t, 3)
+	cfg.Duration, cfg.Changes, cfg.Faults = 15*time.Second, true, []string{"kill-leader", "kill-majority", "reshard-table"}
+	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestChaosKnowsEveryFailpoint(t *testing.T) {
 	call := regexp.MustCompile(`failpoint\.(?:Hit|Skip|SkipAt)\("([^"]+)"`)
 	var inCode []string

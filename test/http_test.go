@@ -25,6 +25,11 @@ func TestHTTP(t *testing.T) {
 	c.run("queries", httpQueries)
 	c.run("unique values", httpUniqueValues)
 	c.run("paths", httpPaths)
+	c.run("updates", httpUpdates)
+	c.run("conditions", httpConditions)
+	c.run("batches", httpBatches)
+	c.run("partitions", httpPartitions)
+	c.run("expiry", httpExpiry)
 	c.run("builds", httpBuilds)
 	c.run("the cluster", httpCluster)
 	c.run("bad writes", httpBadWrites)
@@ -226,7 +231,7 @@ func httpPaths(c curl) {
 	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile": {"email": "a@x"}}}`), "409 duplicate", "by_email")
 	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile.email": "a@x"}}`), "409 duplicate", "by_email")
 	c.refused(c.do("POST people/put", `{"record": {"id": 2, "profile": [{"email": "a@x"}]}}`), "400 invalid", "a list")
-	c.refused(c.do("POST people/update", `{"key": {"id": 1}, "remove": ["profile.email"]}`), "400 invalid", "top-level")
+	c.refused(c.do("POST people/update", `{"key": {"id": 1}, "set": {"profile.email.host": "x"}}`), "400 invalid", "the path goes through")
 	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile.email": "a@x"}`)), "[[1]]")
 	c.equal(fmt.Sprint(c.pages(lookup, `"match": {"profile": {"email": "a@x"}}, "filter": [{"field": "profile.age", "op": "gt", "value": 30}]`)), "[[1]]")
 }
@@ -282,6 +287,13 @@ func httpBuilds(c curl) {
 	c.equal(c.ok("GET builds", "").get("indexes"), `["by_a"]`)
 	c.equal(fmt.Sprint(strings.Count(c.ok("GET builds/indexes", "").text, `"state"`)), "1")
 	c.ok("POST builds/delete", `{"key": {"id": 3}}`)
+	c.refused(c.do("POST "+index+"/reshard", `{"shards": 0}`), "400 invalid", "shards")
+	for _, path := range []string{"builds", index} {
+		c.ok("POST "+path+"/reshard", `{"shards": 5}`)
+		if shown := c.ok("GET "+path, ""); shown.get("resharding") != "true" && shown.get("shards") != "5" {
+			c.Errorf("neither resharding nor resharded: %s", shown.text)
+		}
+	}
 	c.ok("POST "+index+"/pause", "")
 	c.ok("POST "+index+"/resume", "")
 	c.ok("DELETE "+index, "")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -14,7 +15,7 @@ import (
 )
 
 func apiKeyCommand() *cobra.Command {
-	return group("api-key", "Create, list and revoke API keys", createAPIKeyCommand(), listAPIKeysCommand(), revokeAPIKeyCommand())
+	return group("api-key", "Create, list and revoke API keys", createAPIKeyCommand(), listAPIKeysCommand(), revokeAPIKeyCommand(), awsAPIKeyCommand())
 }
 
 func createAPIKeyCommand() *cobra.Command {
@@ -118,4 +119,21 @@ func revokeAPIKeyCommand() *cobra.Command {
 	}, func(ctx context.Context, r *remote, args []string) error {
 		return r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: args[0]}}, "Revoked API key %s.", args[0])
 	})
+}
+
+func awsAPIKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "aws",
+		Short:   "Read an API key's secret from standard input, and print it as credentials for AWS's SDKs",
+		Example: "  eval \"$(ledgerline api-key create shop orders:write | ledgerline api-key aws)\"",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var secret string
+			if _, err := fmt.Fscan(cmd.InOrStdin(), &secret); err != nil || !auth.IsSecret(secret) {
+				return errors.New("standard input must have a secret, as `ledgerline api-key create` prints it")
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", auth.AccessKeyID(secret), secret)
+			return err
+		},
+	}
 }

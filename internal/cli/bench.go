@@ -31,8 +31,9 @@ A wrong answer fails the run.`,
 	cmd.AddCommand(
 		newScenario("steady", "Run the mix at --rate").command((*bench.Cluster).Steady),
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
-		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(),
-		churnCommand(), overloadCommand(), largeCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
+		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(), reshardScenario(),
+		newScenario("backup", "Back up and restore, idle and under the mix, and time a change feed").command((*bench.Cluster).Backup),
+		churnCommand(), overloadCommand(), largeCommand(), indexesCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
 }
@@ -66,6 +67,10 @@ func (s *scenario) bind(run func(*cobra.Command) error) *cobra.Command {
 	cmd.Flags().SortFlags = false
 	s.options.Bind(cmd.Flags())
 	s.cluster.Bind(cmd.Flags())
+	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: no cap, but for large a fifth of its data)")
+	// --cgroup makes reads really go to the disk. The gain was not measured. It is off since it needs a cgroup that you may write to. Turn
+	// it on for any figure about data larger than memory. See journal/larger-than-memory.md.
+	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's directory, in which to hold each node to the cap (default: evict its files from the page cache)")
 	s.cluster.Credentials = credentialFlags(cmd.Flags())
 	return cmd
 }
@@ -131,6 +136,14 @@ func backfillCommand() *cobra.Command {
 	return cmd
 }
 
+func reshardScenario() *cobra.Command {
+	var names []string
+	s := newScenario("reshard", "Take a table and two indexes to twice their shards and back, at 60% of the capacity")
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Reshard(ctx, names) })
+	cmd.Flags().StringSliceVar(&names, "runs", bench.Reshardable, "the tables and indexes to reshard, in order")
+	return cmd
+}
+
 func churnCommand() *cobra.Command {
 	var closed int64
 	s := newScenario("churn", "Run the mix for ten minutes at half of the capacity, then time a page behind closed orders")
@@ -154,14 +167,16 @@ func largeCommand() *cobra.Command {
 	s.options.Size.Orders, s.options.Size.Accounts = 40_000_000, 2_700_000
 	s.cluster.Nodes, s.cluster.Layout = 3, quillmart.Layout{AccountShards: 1, OrderShards: 2, EmailShards: 1, MerchantShards: 2}
 	cmd := s.command((*bench.Cluster).Large)
-	cmd.Flags().Var((*byteSize)(&s.cluster.MemoryCap), "memory-cap", "a node's memory, half of it for the page cache (default: a fifth of its data)")
-	// --cgroup makes reads really go to the disk. The gain was not measured. It is off since it needs a cgroup that you may write to. Turn
-	// it on for any figure about data larger than memory. See journal/larger-than-memory.md.
-	cmd.Flags().StringVar(&s.cluster.Cgroup, "cgroup", "", "a memory cgroup's directory, in which to hold each node to the cap; without it the page cache is not limited")
 	cmd.PreRun = func(*cobra.Command, []string) {
 		s.cluster.MemoryCap = cmp.Or(s.cluster.MemoryCap, bench.FifthOfData(s.options, max(s.cluster.Nodes, 1)))
 	}
 	return cmd
+}
+
+func indexesCommand() *cobra.Command {
+	s := newScenario("indexes", "Measure the CPU of creates and of updates, with 1, 4 and 16 indexes")
+	s.options.Rate = 10_000
+	return s.command((*bench.Cluster).Indexes)
 }
 
 func loadCommand() *cobra.Command {

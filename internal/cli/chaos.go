@@ -51,6 +51,7 @@ and once all have ended, run one more part with --duration 0 --audit.`,
 	flags.IntVar(&o.Workload.Rate, "rate", 1000, "pieces of work a second, each of one call or a few")
 	flags.IntVar(&o.Workload.Clients, "clients", 96, "how many calls may be open at once")
 	flags.StringSliceVar(&o.Faults, "faults", nil, "draw only from these: "+strings.Join(chaos.FaultNames(), ", "))
+	flags.BoolVar(&o.Changes, "changes", true, "also read a change feed, and back up and restore, under the faults")
 	flags.StringSliceVar(&o.NodeFlags, "node-flags", nil, "more flags for each node, such as --change-log-limit=8KiB")
 	flags.StringSliceVar(&o.Workload.Addresses, "addr", nil, "record against the cluster at these gRPC addresses")
 	flags.IntVar(&o.Workload.Part, "part", 0, "with --addr: this recorder's number, from 0")

@@ -6,8 +6,11 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -52,10 +55,36 @@ var (
 	}
 )
 
-func parseCondition(text string) (client.Condition, error) {
-	parts := comparison.FindStringSubmatch(text)
-	if parts == nil {
-		return client.Condition{}, fmt.Errorf("%q is not a comparison such as 'total>=100'", text)
+const conditionHelp = `A CONDITION is a comparison with = != < <= > or >=, such as 'total>=100', or any
+condition in the JSON of the HTTP API, such as '{"field": "tags", "op": "contains", "value": "a"}'.`
+
+func parseConditions(texts []string) (conditions []client.Condition, _ error) {
+	for _, text := range texts {
+		if v := parseValue(text); v.Kind() == record.KindMap || v.Kind() == record.KindList {
+			var p expr.Parser
+			if conditions = append(conditions, client.Condition{Tree: p.Condition(v)}); p.Err != nil {
+				return nil, p.Err
+			}
+			continue
+		}
+		parts := comparison.FindStringSubmatch(text)
+		if parts == nil || strings.HasPrefix(text, "{") {
+			return nil, fmt.Errorf("%q is not a comparison such as 'total>=100', nor a condition in JSON", text)
+		}
+		conditions = append(conditions, client.Condition{Field: parts[1], Op: operators[parts[2]], Value: parseValue(parts[3])})
 	}
-	return client.Condition{Field: parts[1], Op: operators[parts[2]], Value: parseValue(parts[3])}, nil
+	return conditions, nil
+}
+
+const batchHelp = `A JSON list of objects makes a batch, which is no transaction: each has its own
+result, and the command fails if any of them does.`
+
+// oneOrMany reads a document as fields does, or a batch of them.
+func (r *remote) oneOrMany(args []string) (docs []record.Doc, err error) {
+	if len(args) != 1 || !strings.HasPrefix(strings.TrimSpace(args[0]), "[") {
+		doc, err := r.fields(args)
+		return []record.Doc{doc}, err
+	}
+	err = json.Unmarshal([]byte(args[0]), &docs)
+	return docs, err
 }

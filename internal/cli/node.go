@@ -80,6 +80,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	f.StringVar(&cfg.Dir, "dir", "", "the directory for its data")
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
+	f.BoolVar(&cfg.IndexNode, "index-node", false, "hold only index shards; once each zone has such a node, the others hold none")
 	// --zone: with three zones the loss of one stops no shard: on 300 machines a zone that was cut off for 20 s failed 22 requests. It is
 	// off since only you know what fails together. Set it on every node if they span three racks or sites. See journal/placement.md and
 	// journal/scale.md.
@@ -114,8 +115,13 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.Var((*byteSize)(&cfg.DiskReserveBytes), "disk-reserve", "the free disk space below which writes are refused (default: half of --memory, up to 1GiB or a quarter of the disk)")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
 	f.Var((*byteSize)(&cfg.ChangeLogBytes), "change-log-limit", "the most change log that a base shard keeps; an index that is further behind is rebuilt (default 256MB)")
-	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m)")
+	f.DurationVar(&cfg.RequestRetention, "request-retention", 0, "how long the result of a write is kept for its retries (default 10m); give every node the same")
 	f.DurationVar(&cfg.AwayAfter, "away-after", 0, "how long a node may be silent before its replicas are rebuilt elsewhere (0: the default)")
+	f.BoolVar(&cfg.NoAutoReshard, "no-auto-reshard", false, "never change a number of shards unasked")
+	f.Var((*byteSize)(&cfg.Sizing.Bytes), "split-size", "the size of shards at which more are added; four times that where a user has given their number (default 8GiB)")
+	f.IntVar(&cfg.Sizing.Load, "split-load", 0, "the same in requests and commands a second (default 5000)")
+	f.DurationVar(&cfg.Sizing.SplitAfter, "split-after", 0, "how long shards must be too large or too busy before more are added (default 2m)")
+	f.DurationVar(&cfg.Sizing.MergeAfter, "merge-after", 0, "how long shards must be small and quiet before they are merged, or a value cool before its spread ends (default 25h)")
 	f.DurationVar(&cfg.Silence, "silence", 0, "how long a node may be silent before its leaders are replaced (0: the default)")
 	f.DurationVar(&cfg.ShedAfter, "shed-after", 0, "how long work may queue before writes are refused; raise it on machines that are throttled (default 8ms)")
 	f.DurationVar(&cfg.CommitInterval, "commit-interval", 0, "how often a busy node commits the writes that have come in; longer costs less CPU, and makes writes wait more (default 2ms)")

@@ -2,15 +2,13 @@ package cli
 
 import (
 	"context"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
@@ -43,61 +41,67 @@ func getCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "get TABLE KEY...",
 		Short:   "Read a record by its key",
-		Long:    "Prints a record as it is now.\n\n" + fieldsHelp,
+		Long:    "Prints a record as it is now.\n\n" + fieldsHelp + "\n\n" + batchHelp,
 		Example: "  ledgerline get accounts id=1\n  ledgerline get accounts '{\"id\": 1}' --json",
 		Args:    argsFrom(2, anyNumber),
 	}
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		key, err := r.fields(args[1:])
+		docs, err := r.oneOrMany(args[1:])
 		if err != nil {
 			return err
 		}
-		reply, err := r.Get(ctx, &api.GetRequest{Table: args[0], Key: key})
-		if err != nil {
-			return err
+		var keys []any
+		for _, key := range docs {
+			keys = append(keys, key)
 		}
-		return r.show(row{reply.Record, uint64(reply.Version)}, func() {
-			r.record(reply.Record)
-			r.say("(version %d)", reply.Version)
+		return showEach(r, r.Table(args[0]).GetAll(ctx, keys...), func(result client.GetResult) error {
+			if result.Err != nil {
+				return result.Err
+			}
+			return r.show(row(result.Row), func() {
+				r.record(result.Record)
+				r.say("(version %d)", result.Version)
+			})
 		})
 	})
 }
 
 func scanCommand() *cobra.Command {
+	var s client.Scan
 	cmd := &cobra.Command{
-		Use:     "scan TABLE",
-		Short:   "Page through a table",
-		Long:    "Prints one page of a table's records, in no order that means anything.\nFor all of them, see `ledgerline export`.",
-		Example: "  ledgerline scan accounts --limit 5",
-		Args:    argsFrom(1, 1),
+		Use:     "scan TABLE [INDEX]",
+		Short:   "Page through a table or an index",
+		Long:    "Prints one page of a table's records, in no order that means anything.\nFor all of them, see `ledgerline export`.\n\n" + conditionHelp,
+		Example: "  ledgerline scan accounts --limit 5\n  ledgerline scan orders --filter 'total>=100' --count",
+		Args:    argsFrom(1, 2),
 	}
-	limit := cmd.Flags().Uint32("limit", defaultRows, "the size of the page, 1000 at most")
-	cursor := cmd.Flags().String("cursor", "", "go on after the page that gave this")
-	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		result, err := fillPage(*cursor, schema.PageLimit(*limit), func(cursor string, limit int) (client.Page, error) {
-			return r.scanPage(ctx, args[0], cursor, limit)
+	flags := cmd.Flags()
+	flags.IntVar(&s.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
+	flags.StringVar(&s.Cursor, "cursor", "", "go on after the page that gave this")
+	flags.BoolVar(&s.Full, "full", false, "print whole records, not only the fields that the index keeps")
+	flags.StringSliceVar(&s.Project, "project", nil, "print only the values at these paths")
+	flags.IntVar(&s.Segments, "segments", 0, "divide the rows into so many parts, which can be read side by side")
+	flags.IntVar(&s.Segment, "segment", 0, "read only this part, from 0")
+	filter := flags.StringArray("filter", nil, "keep only rows that meet this CONDITION (may be repeated)")
+	count := flags.Bool("count", false, "print only how many rows there are in all pages")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		if s.Filter, err = parseConditions(*filter); err != nil {
+			return err
+		}
+		index := r.Table(args[0]).Index(append(args, "")[1])
+		if *count {
+			s.Limit = 0
+			return r.showCount(index.ScanCount(ctx, s))
+		}
+		result, err := fillPage(s.Cursor, s.Limit, func(cursor string, limit int) (client.Page, error) {
+			s.Cursor, s.Limit = cursor, limit
+			return index.ScanPage(ctx, s)
 		})
 		if err != nil {
 			return err
 		}
 		return r.show(newPage(result), func() { r.page(result, "") })
 	})
-}
-
-func (r *remote) scanPage(ctx context.Context, table, cursor string, limit int) (client.Page, error) {
-	after, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil {
-		return client.Page{}, errors.New("the cursor is damaged: pass it on exactly as the last page printed it")
-	}
-	reply, err := r.Scan(ctx, &api.ScanRequest{Table: table, Limit: uint32(limit), Cursor: after})
-	if err != nil {
-		return client.Page{}, err
-	}
-	result := client.Page{Cursor: base64.RawURLEncoding.EncodeToString(reply.Cursor), StoppedEarly: reply.StoppedEarly}
-	for i, doc := range reply.Records {
-		result.Rows = append(result.Rows, client.Row{Record: doc, Version: uint64(reply.Versions[i])})
-	}
-	return result, nil
 }
 
 // fillPage goes on from pages of a scan that stop early, and joins them into one that does not. No record moves between them.
@@ -125,16 +129,24 @@ func queryPage(q client.Query, read func(client.Query) (client.Page, error)) (cl
 	return last, err
 }
 
+func (p printer) showCount(count uint64, err error) error {
+	if err != nil {
+		return err
+	}
+	return p.show(map[string]uint64{"count": count}, func() { p.say("%d", count) })
+}
+
 func queryCommand() *cobra.Command {
 	var q client.Query
 	cmd := &cobra.Command{
-		Use:   "query TABLE INDEX FIELDS...",
-		Short: "Find records through an index",
-		Long:  "Prints one page of the rows that have the given partition fields.\n\n" + fieldsHelp,
+		Use:   "query TABLE [INDEX] FIELDS...",
+		Short: "Find records through an index, or in one partition of a table",
+		Long:  "Prints one page of the rows that have the given partition fields.\n\n" + fieldsHelp + "\n\n" + conditionHelp,
 		Example: `  ledgerline query accounts by_email email=ada@example.com
   ledgerline query orders open_by_merchant merchant_id=4 --desc --limit 50
-  ledgerline query orders open_by_merchant merchant_id=4 --from created_at=1700000000 --filter 'total>=100'`,
-		Args: argsFrom(3, anyNumber),
+  ledgerline query orders open_by_merchant merchant_id=4 --from created_at=1700000000 --filter 'total>=100'
+  ledgerline query messages room=lobby --prefix sent=2027-01 --count`,
+		Args: argsFrom(2, anyNumber),
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&q.Descending, "desc", false, "start with the highest sort fields")
@@ -144,7 +156,10 @@ func queryCommand() *cobra.Command {
 	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
 	// the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
 	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")
-	filter := flags.StringArray("filter", nil, "keep only rows that meet a comparison with = != < <= > or >= (may be repeated)")
+	filter := flags.StringArray("filter", nil, "keep only rows that meet this CONDITION (may be repeated)")
+	count := flags.Bool("count", false, "print only how many rows there are in all pages")
+	flags.StringSliceVar(&q.Project, "project", nil, "print only the values at these paths")
+	prefix := flags.StringArray("prefix", nil, "the first sort fields, as NAME=VALUE, of which the last need only begin so")
 	from := flags.StringArray("from", nil, "the lowest sort fields, as NAME=VALUE")
 	after := flags.StringArray("after", nil, "the same, but leaving those out")
 	to := flags.StringArray("to", nil, "the highest sort fields, as NAME=VALUE")
@@ -152,7 +167,11 @@ func queryCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("from", "after")
 	cmd.MarkFlagsMutuallyExclusive("to", "before")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
-		if q.Match, err = r.fields(args[2:]); err != nil {
+		index, match := r.Table(args[0]).Index(args[1]), args[2:]
+		if strings.ContainsAny(args[1], "={") || args[1] == "-" { // No index has such a name.
+			index, match = r.Table(args[0]).Index(""), args[1:]
+		}
+		if q.Match, err = r.fields(match); err != nil {
 			return err
 		}
 		if q.Lower, err = r.bound(*from, *after); err != nil {
@@ -161,16 +180,17 @@ func queryCommand() *cobra.Command {
 		if q.Upper, err = r.bound(*to, *before); err != nil {
 			return err
 		}
-		for _, text := range *filter {
-			condition, err := parseCondition(text)
-			if err != nil {
-				return err
-			}
-			q.Filter = append(q.Filter, condition)
+		if q.Prefix, err = r.fields(*prefix); err != nil {
+			return err
 		}
-		result, err := queryPage(q, func(q client.Query) (client.Page, error) {
-			return r.Table(args[0]).Index(args[1]).Page(ctx, q)
-		})
+		if q.Filter, err = parseConditions(*filter); err != nil {
+			return err
+		}
+		if *count {
+			q.Limit = 0
+			return r.showCount(index.Count(ctx, q))
+		}
+		result, err := queryPage(q, func(q client.Query) (client.Page, error) { return index.Page(ctx, q) })
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -65,6 +66,9 @@ func (p printer) status(status describe.Status, allShards bool) {
 		} else if n.State != "active" {
 			state += ", " + n.State
 		}
+		if n.IndexNode {
+			state += ", indexes only"
+		}
 		free := "-"
 		if n.Disk != nil {
 			free = humanize.IBytes(n.Disk.FreeBytes)
@@ -90,6 +94,7 @@ func (p printer) status(status describe.Status, allShards bool) {
 		p.say("")
 		p.indexes(status.Indexes)
 	}
+	p.progress(status)
 	if allShards {
 		p.shards(listed, len(listed), names)
 	} else if len(listed) > 0 {
@@ -102,8 +107,29 @@ func (p printer) status(status describe.Status, allShards bool) {
 	if len(status.Problems) == 0 {
 		p.say("All is well.")
 	}
+	for _, t := range status.Tables {
+		if t.UnderWay {
+			p.say("Table %s is %s.", t.Name, resharding(t.Resharding))
+		}
+	}
 	for _, note := range status.Notes {
 		p.say("Note: %s", note)
+	}
+}
+
+func (p printer) progress(status describe.Status) {
+	backups, consumers := [][]any{{"BACKUP", "REACHES", "AGE"}}, [][]any{{"CONSUMER", "OF", "LAG", "HEARD"}}
+	for _, b := range status.Backups {
+		backups = append(backups, []any{plain(b.To), moment(b.Through), (time.Duration(b.AgeMS) * time.Millisecond).Round(time.Second)})
+	}
+	for _, c := range status.Consumers {
+		consumers = append(consumers, []any{c.Name, c.Table, time.Duration(c.LagMS) * time.Millisecond, humanize.Time(c.HeardAt)})
+	}
+	for _, rows := range [][][]any{backups, consumers} {
+		if len(rows) > 1 {
+			p.say("")
+			p.grid(rows)
+		}
 	}
 }
 
@@ -117,13 +143,13 @@ func (p printer) shards(shards []describe.Shard, most int, names map[api.NodeID]
 		}
 		return list(all)
 	}
-	rows := [][]any{{"SHARD", "OF", "LEADER", "REPLICAS", "HEALTHY", "WAITS FOR", "CHECKED"}}
+	rows := [][]any{{"SHARD", "OF", "LEADER", "REPLICAS", "HEALTHY", "SIZE", "LOAD", "WAITS FOR", "CHECKED"}}
 	for _, s := range shards[:min(most, len(shards))] {
 		of := cmp.Or(s.Table, s.Kind)
 		if s.Index != "" {
 			of += "/" + s.Index
 		}
-		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, named(s.WaitingFor...), checked(s)})
+		rows = append(rows, []any{s.ID, of, named(s.Leader), named(s.Nodes...), s.HealthyReplicas, humanize.IBytes(s.Bytes), s.Load, named(s.WaitingFor...), checked(s)})
 	}
 	p.say("")
 	p.grid(rows)

@@ -40,7 +40,7 @@ func (a audited) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveU
 func (a audited) Verify(ctx context.Context, req *api.VerifyRequest) (*api.VerifyReply, error) {
 	reply, err := a.admin.Verify(ctx, req)
 	if err == nil && req.Repair && len(reply.Drift) > 0 {
-		detail := fmt.Sprintf("table %s, build %d, shard %d: %d entries", req.Table, req.Build, req.Shard, len(reply.Drift))
+		detail := fmt.Sprintf("table %s, build %d: %d entries", req.Table, req.Build, len(reply.Drift))
 		a.AuditLog.Note(audit.Schemas, a.entry(ctx, "repair_index", detail))
 	}
 	return reply, err

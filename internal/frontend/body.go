@@ -23,6 +23,8 @@ type body struct {
 	ctx      context.Context
 	request  *http.Request
 	throttle *limits.Throttle
+	maxBytes int
+	write    bool
 	// paid is the size that it is charged for.
 	paid int
 	// turn, unless nil, must be granted before the body is decoded, or grows beyond that.
@@ -31,10 +33,10 @@ type body struct {
 
 // admitBody makes room for a request's body, and has a large lookup wait before it is read, since to read and decode it
 // is most of its cost. A body whose length is not announced is read here, as far as there is room. So is one that waits for its turn.
-func (s *Server) admitBody(ctx context.Context, r *http.Request) (context.Context, error) {
-	b := body{ctx: ctx, request: r, throttle: &s.throttle}
+func (s *Server) admitBody(ctx context.Context, r *http.Request, maxBytes int, write bool) (context.Context, error) {
+	b := body{ctx: ctx, request: r, throttle: &s.throttle, maxBytes: maxBytes, write: write}
 	if r.ContentLength >= 0 {
-		if err := b.charge(int(min(r.ContentLength, httpapi.MaxBodyBytes))); err != nil || b.turn == nil {
+		if err := b.charge(int(min(r.ContentLength, int64(maxBytes)))); err != nil || b.turn == nil {
 			return b.ctx, err
 		}
 	}
@@ -48,7 +50,7 @@ func (s *Server) admitBody(ctx context.Context, r *http.Request) (context.Contex
 func (b *body) read() error {
 	r, text := b.request, bytes.NewBuffer(make([]byte, 0, b.paid+bytes.MinRead))
 	defer func() { r.Body = io.NopCloser(io.MultiReader(text, r.Body)) }()
-	for text.Len() <= httpapi.MaxBodyBytes {
+	for text.Len() <= b.maxBytes {
 		_, readErr := io.CopyN(text, r.Body, pieceBytes)
 		switch err := b.charge(text.Len()); {
 		case err != nil:
@@ -65,7 +67,7 @@ func (b *body) read() error {
 // charge makes room for a body of some size in all.
 func (b *body) charge(size int) (err error) {
 	r, memory := b.request, limits.ReservationOf(b.ctx)
-	if (limits.Outcome{Size: size, Write: httpapi.IsWrite(r)}).LargeLookup() {
+	if (limits.Outcome{Size: size, Write: b.write}).LargeLookup() {
 		b.ctx, err = b.throttle.Prepay(b.ctx, size)
 	}
 	if err != nil || size <= b.paid {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/httpconn"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
@@ -48,7 +49,14 @@ func (s *Server) newHTTPServer() *http.Server {
 	mux.Handle("/debug/pprof/trace", s.guard(api.Grant_ADMIN, pprof.Trace))
 	pages := func(w http.ResponseWriter, r *http.Request) { s.backend.Load().Pages.ServeHTTP(w, r) }
 	mux.Handle("/metrics", s.guard(api.Grant_METRICS, report(pages)))
-	mux.Handle("/", s.guard(api.Grant_READ, pages))
+	console := s.guard(api.Grant_READ, pages)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if dynamo.IsCall(r) {
+			s.serveDynamo(w, r)
+		} else {
+			console(w, r)
+		}
+	})
 	ownName, _, _ := net.SplitHostPort(s.Transport.Identity().Node.HttpAddress)
 	return &http.Server{
 		Handler: s.dismissStrangers(s.holdAtStart(s.nameCluster(httpapi.Guard(mux, ownName)))),
@@ -77,7 +85,9 @@ func report(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func isTableCall(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/tables/") }
+func isTableCall(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, "/v1/tables/") || dynamo.IsCall(r) && dynamo.IsShort(r)
+}
 
 type connKey struct{}
 

@@ -3,10 +3,13 @@ package frontend
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -24,12 +27,95 @@ func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, e
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, req)
 }
 
+// BatchGet checks and charges each get as if it had come alone. So does BatchWrite with each write.
+func (r records) BatchGet(ctx context.Context, req *api.BatchGetRequest) (*api.BatchGetReply, error) {
+	if err := beginBatch(ctx, len(req.Gets)); err != nil {
+		return nil, err
+	}
+	return dispatch.BatchGet(ctx, req, r.Get)
+}
+
+func (r records) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	if err := beginBatch(ctx, len(req.Writes)); err != nil {
+		return nil, limits.TurnAway(err, func() bool { return slices.ContainsFunc(req.Writes, (*api.WriteRequest).GetRetry) })
+	}
+	return dispatch.BatchWrite(ctx, req, r.Write)
+}
+
+// beginBatch makes room for a batch's goroutines.
+func beginBatch(ctx context.Context, calls int) error {
+	if err := dispatch.CheckBatch(calls); err != nil {
+		return err
+	}
+	if !limits.ReservationOf(ctx).Grow(calls * limits.BatchedCallBytes) {
+		return limits.NoMemory()
+	}
+	return nil
+}
+
 func (r records) Scan(ctx context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Scan, req)
 }
 
 func (r records) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, req)
+}
+
+func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+	if _, err := r.authorizeChanges(ctx, req); err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.untilStop(ctx)
+	defer cancel()
+	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, req)
+}
+
+// Watch checks the caller's right again before each message, since the stream may outlast it.
+func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) error {
+	ctx, cancel := r.untilStop(stream.Context())
+	defer cancel()
+	b, err := r.authorizeChanges(ctx, req)
+	if err != nil {
+		return err
+	}
+	for page, err := range b.Gateway.Watch(ctx, req) {
+		if err == nil {
+			_, err = r.authorizeChanges(ctx, req)
+		}
+		if err == nil {
+			err = sendReserved(ctx, stream, page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r records) untilStop(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(r.lingering, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+func sendReserved(ctx context.Context, stream api.Records_WatchServer, page *api.ChangesReply) error {
+	if _, err := limits.ReserveReply(ctx, page); err != nil {
+		return err
+	}
+	defer limits.ReservationOf(ctx).Shrink(limits.Copies * page.SizeVT())
+	return stream.Send(page)
+}
+
+func (r records) authorizeChanges(ctx context.Context, req *api.ChangesRequest) (*Backend, error) {
+	table, right := req.Table, api.Grant_READ
+	if req.Backup != nil {
+		table, right = auth.AllTables, api.Grant_ADMIN
+	}
+	b, _, err := r.authorize(ctx, table, right)
+	return b, err
 }
 
 // pass gives a call to the gateway. The context takes its account, and a hang-up, to the shard.

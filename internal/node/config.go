@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/sizing"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
@@ -22,6 +23,8 @@ type Config struct {
 	Name string
 	Zone string
 	Dir  string
+	// IndexNode has it hold index shards and nothing else.
+	IndexNode bool
 	// RunDir holds the node's marker. The default is marker.DefaultDir.
 	RunDir string
 	// FS, unless nil, holds the log and the data in place of the real disk, for tests.
@@ -46,7 +49,11 @@ type Config struct {
 	Lanes       int
 	MemoryBytes int64
 
+	// NoAutoReshard leaves the number of shards to operators, while this node leads the catalog.
+	NoAutoReshard bool
+
 	// For these, zero is a default.
+	Sizing         sizing.Limits
 	LogRetainBytes int64
 	AwayAfter      time.Duration
 	Silence        time.Duration
@@ -84,7 +91,8 @@ func (c *Config) check() error {
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
-	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
+	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0,
+		c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

@@ -97,7 +97,11 @@ type BaseCommand struct {
 	Revealed api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
 	Vouch    *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Every index shard is known to have no lost change, or to answer nothing from one.
-	Reconciled    bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
+	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
+	// What a child has pulled from its parents in one round.
+	Fill          []*Pulled `protobuf:"bytes,42,rep,name=fill,proto3" json:"fill,omitempty"`
+	Advance       *Advance  `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load          *Load     `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +197,27 @@ func (x *BaseCommand) GetReconciled() bool {
 		return x.Reconciled
 	}
 	return false
+}
+
+func (x *BaseCommand) GetFill() []*Pulled {
+	if x != nil {
+		return x.Fill
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetAdvance() *Advance {
+	if x != nil {
+		return x.Advance
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // Vouch logs the crash vector under which the shard goes on.
@@ -301,7 +326,14 @@ type Commit struct {
 	// A delete that has one leaves the record's rows in place of an Undo.
 	Tombstone *Tombstone `protobuf:"bytes,26,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	// The record had one until now.
-	HadTombstone  bool `protobuf:"varint,27,opt,name=had_tombstone,json=hadTombstone,proto3" json:"had_tombstone,omitempty"`
+	HadTombstone bool `protobuf:"varint,27,opt,name=had_tombstone,json=hadTombstone,proto3" json:"had_tombstone,omitempty"`
+	// The version that this commit replaces, if the answer has that record.
+	ReturnedOld api.LSN `protobuf:"varint,30,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
+	// The rows of local indexes that come and go.
+	LocalPuts    [][]byte `protobuf:"bytes,40,rep,name=local_puts,json=localPuts,proto3" json:"local_puts,omitempty"`
+	LocalDeletes [][]byte `protobuf:"bytes,41,rep,name=local_deletes,json=localDeletes,proto3" json:"local_deletes,omitempty"`
+	// Set only while the table's changes are captured.
+	Capture       *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +513,34 @@ func (x *Commit) GetHadTombstone() bool {
 		return x.HadTombstone
 	}
 	return false
+}
+
+func (x *Commit) GetReturnedOld() api.LSN {
+	if x != nil {
+		return x.ReturnedOld
+	}
+	return 0
+}
+
+func (x *Commit) GetLocalPuts() [][]byte {
+	if x != nil {
+		return x.LocalPuts
+	}
+	return nil
+}
+
+func (x *Commit) GetLocalDeletes() [][]byte {
+	if x != nil {
+		return x.LocalDeletes
+	}
+	return nil
+}
+
+func (x *Commit) GetCapture() *Capture {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
 }
 
 // Tombstone hides the rows of a record that has been deleted.
@@ -758,8 +818,12 @@ type IdempotencyRecord struct {
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The answer had the record.
 	ReturnedRecord bool `protobuf:"varint,5,opt,name=returned_record,json=returnedRecord,proto3" json:"returned_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It had the record at this earlier version.
+	ReturnedOld api.LSN `protobuf:"varint,6,opt,name=returned_old,json=returnedOld,proto3" json:"returned_old,omitempty"`
+	// The shard that decided the write, if that has since been split or merged. The token names it.
+	Shard         api.ShardID `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdempotencyRecord) Reset() {
@@ -818,6 +882,20 @@ func (x *IdempotencyRecord) GetReturnedRecord() bool {
 		return x.ReturnedRecord
 	}
 	return false
+}
+
+func (x *IdempotencyRecord) GetReturnedOld() api.LSN {
+	if x != nil {
+		return x.ReturnedOld
+	}
+	return 0
+}
+
+func (x *IdempotencyRecord) GetShard() api.ShardID {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // ChangeBatch is consecutive changes of the change log, as their mutations.
@@ -1130,7 +1208,13 @@ type BaseState struct {
 	// Since the last Vouch that began an era, nobody has logged `reconciled`.
 	Unreconciled bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	// The term of the last commit that took effect, or else of the first definition.
-	WrittenIn     api.Term `protobuf:"varint,32,opt,name=written_in,json=writtenIn,proto3" json:"written_in,omitempty"`
+	WrittenIn api.Term `protobuf:"varint,32,opt,name=written_in,json=writtenIn,proto3" json:"written_in,omitempty"`
+	// Set while the shard is a parent, and notes which rows its commits touch.
+	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
+	// While it is a child that does not yet serve: how far it has come with each parent.
+	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
+	// nil unless changes have ever been captured.
+	Captured      *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,11 +1361,890 @@ func (x *BaseState) GetWrittenIn() api.Term {
 	return 0
 }
 
+func (x *BaseState) GetDirty() *DirtyLog {
+	if x != nil {
+		return x.Dirty
+	}
+	return nil
+}
+
+func (x *BaseState) GetCopies() []*Copy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *BaseState) GetCaptured() *Captured {
+	if x != nil {
+		return x.Captured
+	}
+	return nil
+}
+
+// DirtyLog has an entry for each commit after its start.
+type DirtyLog struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Start   api.LSN                `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Commits uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	// How many commits it may hold, in a step that has not had to begin again.
+	Room          uint64 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirtyLog) Reset() {
+	*x = DirtyLog{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirtyLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirtyLog) ProtoMessage() {}
+
+func (x *DirtyLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirtyLog.ProtoReflect.Descriptor instead.
+func (*DirtyLog) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DirtyLog) GetStart() api.LSN {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *DirtyLog) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *DirtyLog) GetRoom() uint64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+// Copy is how far a child has come with one parent. At first it has only the parent's id.
+type Copy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent api.ShardID            `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The child has the rows below the cursor, or with `scanned` all rows, as they were at `followed` or later.
+	Cursor   []byte  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Scanned  bool    `protobuf:"varint,3,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	Followed api.LSN `protobuf:"varint,4,opt,name=followed,proto3" json:"followed,omitempty"`
+	// None of them reflects a change beyond this.
+	ReadAt *Position `protobuf:"bytes,5,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	// The number of the parent's oldest epoch, which stays the same while it keeps a dirty log.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
+	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
+	// The child has just the rows that the parent had at one instant.
+	Exact bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
+	// The times in the request ids whose results have expired, and in those that are kept.
+	Expired []*api.TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
+	Kept    []*api.TimeSpan `protobuf:"bytes,10,rep,name=kept,proto3" json:"kept,omitempty"`
+	// How many rows the scan has yet to go through, to make up for the commits that have been followed.
+	Owed uint64 `protobuf:"varint,11,opt,name=owed,proto3" json:"owed,omitempty"`
+	// For how many pulls in a row it has not kept pace with the parent's writes: it owes rows, or has yet to reach the end of the dirty log.
+	Behind        uint32 `protobuf:"varint,12,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Copy) GetParent() api.ShardID {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Copy) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Copy) GetScanned() bool {
+	if x != nil {
+		return x.Scanned
+	}
+	return false
+}
+
+func (x *Copy) GetFollowed() api.LSN {
+	if x != nil {
+		return x.Followed
+	}
+	return 0
+}
+
+func (x *Copy) GetReadAt() *Position {
+	if x != nil {
+		return x.ReadAt
+	}
+	return nil
+}
+
+func (x *Copy) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Copy) GetFinal() *Final {
+	if x != nil {
+		return x.Final
+	}
+	return nil
+}
+
+func (x *Copy) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *Copy) GetExpired() []*api.TimeSpan {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *Copy) GetKept() []*api.TimeSpan {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Copy) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+func (x *Copy) GetBehind() uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+// Final is what a child needs of a parent besides its rows.
+type Final struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Captured      *Captured              `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Final) Reset() {
+	*x = Final{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Final) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Final) ProtoMessage() {}
+
+func (x *Final) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Final.ProtoReflect.Descriptor instead.
+func (*Final) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Final) GetTable() *api.Table {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Final) GetCaptured() *Captured {
+	if x != nil {
+		return x.Captured
+	}
+	return nil
+}
+
+// Pull asks a parent for the next rows.
+type Pull struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Copy                  `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The child is in no hurry, so a parent that is not yet fenced waits a little for that.
+	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pull) Reset() {
+	*x = Pull{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pull) ProtoMessage() {}
+
+func (x *Pull) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pull.ProtoReflect.Descriptor instead.
+func (*Pull) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Pull) GetFrom() *Copy {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Pull) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
+// Pulled has rows as the child is to store them.
+type Pulled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The child's new progress. It is absent if the child must begin again, and then so is all else.
+	To *Copy `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// Rows that have changed since the child was sent them. One that has gone has no value.
+	Changed []*Row `protobuf:"bytes,2,rep,name=changed,proto3" json:"changed,omitempty"`
+	// Rows that are new to it.
+	Scanned []*Row `protobuf:"bytes,3,rep,name=scanned,proto3" json:"scanned,omitempty"`
+	// The parent has more to send at once.
+	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulled) Reset() {
+	*x = Pulled{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulled) ProtoMessage() {}
+
+func (x *Pulled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
+func (*Pulled) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Pulled) GetTo() *Copy {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Pulled) GetChanged() []*Row {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *Pulled) GetScanned() []*Row {
+	if x != nil {
+		return x.Scanned
+	}
+	return nil
+}
+
+func (x *Pulled) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// Capture is what a commit lacks to be kept as a change.
+type Capture struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commit's time is this or later, in microseconds since 1970.
+	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The leader's timeline, until a command has begun that.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Its record is left out unless the commit has a patch instead, and so are its key and version.
+	Change        *StoredChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capture) Reset() {
+	*x = Capture{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capture) ProtoMessage() {}
+
+func (x *Capture) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capture.ProtoReflect.Descriptor instead.
+func (*Capture) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Capture) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Capture) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Capture) GetChange() *StoredChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// StoredChange is a change as a base shard keeps it.
+type StoredChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version api.LSN                `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The old record, or with `patched` the patch from the new one to that.
+	Old           []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
+	Patched       bool   `protobuf:"varint,5,opt,name=patched,proto3" json:"patched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredChange) Reset() {
+	*x = StoredChange{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredChange) ProtoMessage() {}
+
+func (x *StoredChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredChange.ProtoReflect.Descriptor instead.
+func (*StoredChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *StoredChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StoredChange) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StoredChange) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *StoredChange) GetOld() []byte {
+	if x != nil {
+		return x.Old
+	}
+	return nil
+}
+
+func (x *StoredChange) GetPatched() bool {
+	if x != nil {
+		return x.Patched
+	}
+	return false
+}
+
+// Captured describes the changes that a shard keeps.
+type Captured struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	On    bool                   `protobuf:"varint,1,opt,name=on,proto3" json:"on,omitempty"`
+	// It has every change with a time in (floor, time]. Every later one gets a later time.
+	FloorUs  int64  `protobuf:"varint,2,opt,name=floor_us,json=floorUs,proto3" json:"floor_us,omitempty"`
+	TimeUs   int64  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Bytes    uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The earlier timelines that reach the floor, those of its parents included, in the order of their ends.
+	Ended         []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Captured) Reset() {
+	*x = Captured{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Captured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Captured) ProtoMessage() {}
+
+func (x *Captured) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Captured.ProtoReflect.Descriptor instead.
+func (*Captured) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Captured) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *Captured) GetFloorUs() int64 {
+	if x != nil {
+		return x.FloorUs
+	}
+	return 0
+}
+
+func (x *Captured) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Captured) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Captured) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Captured) GetEnded() []*EndedTimeline {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+type EndedTimeline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndUs         int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedTimeline) Reset() {
+	*x = EndedTimeline{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedTimeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedTimeline) ProtoMessage() {}
+
+func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedTimeline.ProtoReflect.Descriptor instead.
+func (*EndedTimeline) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EndedTimeline) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *EndedTimeline) GetEndUs() int64 {
+	if x != nil {
+		return x.EndUs
+	}
+	return 0
+}
+
+// Advance moves a shard's time on without a change, and may drop old changes.
+type Advance struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeUs int64                  `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// As in Capture.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Unless 0, the changes with times from `drop_from_us` to this one go. They have so many bytes.
+	DropThroughUs int64  `protobuf:"varint,3,opt,name=drop_through_us,json=dropThroughUs,proto3" json:"drop_through_us,omitempty"`
+	DropFromUs    int64  `protobuf:"varint,4,opt,name=drop_from_us,json=dropFromUs,proto3" json:"drop_from_us,omitempty"`
+	DroppedBytes  uint64 `protobuf:"varint,5,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Advance) Reset() {
+	*x = Advance{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advance) ProtoMessage() {}
+
+func (x *Advance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advance.ProtoReflect.Descriptor instead.
+func (*Advance) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Advance) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Advance) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Advance) GetDropThroughUs() int64 {
+	if x != nil {
+		return x.DropThroughUs
+	}
+	return 0
+}
+
+func (x *Advance) GetDropFromUs() int64 {
+	if x != nil {
+		return x.DropFromUs
+	}
+	return 0
+}
+
+func (x *Advance) GetDroppedBytes() uint64 {
+	if x != nil {
+		return x.DroppedBytes
+	}
+	return 0
+}
+
+// Load adds records to a shard of a table that is being restored.
+type Load struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TableVersion uint64                 `protobuf:"varint,1,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// As in Commit.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// A Row for each: the encoded key, and the Document.
+	Records       []*Row `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Load) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *Load) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Load) GetRecords() []*Row {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xd5\x02\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xe1\x03\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -1293,12 +2256,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x15 \x01(\bR\n" +
-	"reconciled\"\x8e\x01\n" +
+	"reconciled\x12+\n" +
+	"\x04fill\x18* \x03(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
+	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
+	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xd6\x06\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xfa\a\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -1322,7 +2288,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"undo_bytes\x18\x16 \x01(\rR\tundoBytes\x128\n" +
 	"\ttombstone\x18\x1a \x01(\v2\x1a.ledgerline.wire.TombstoneR\ttombstone\x12#\n" +
-	"\rhad_tombstone\x18\x1b \x01(\bR\fhadTombstone\"?\n" +
+	"\rhad_tombstone\x18\x1b \x01(\bR\fhadTombstone\x12*\n" +
+	"\freturned_old\x18\x1e \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12\x1d\n" +
+	"\n" +
+	"local_puts\x18( \x03(\fR\tlocalPuts\x12#\n" +
+	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +
+	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -1349,12 +2320,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"undo_bytes\x18\a \x01(\rR\tundoBytes\"@\n" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\xb1\x01\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\"\x80\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
-	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\"F\n" +
+	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\x12*\n" +
+	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
+	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
 	"\vChangeBatch\x127\n" +
 	"\tmutations\x18\x01 \x03(\v2\x19.ledgerline.wire.MutationR\tmutations\"\xfa\x01\n" +
 	"\x04Scan\x12!\n" +
@@ -1374,7 +2347,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xd8\x04\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xef\x05\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -1395,7 +2368,73 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\"\n" +
 	"\funreconciled\x18\x1f \x01(\bR\funreconciled\x12'\n" +
 	"\n" +
-	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenInB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenIn\x12/\n" +
+	"\x05dirty\x18* \x01(\v2\x19.ledgerline.wire.DirtyLogR\x05dirty\x12-\n" +
+	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x125\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"W\n" +
+	"\bDirtyLog\x12\x1d\n" +
+	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\x9c\x03\n" +
+	"\x04Copy\x12#\n" +
+	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
+	"\ascanned\x18\x03 \x01(\bR\ascanned\x12#\n" +
+	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x122\n" +
+	"\aread_at\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n" +
+	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x12\x14\n" +
+	"\x05exact\x18\b \x01(\bR\x05exact\x121\n" +
+	"\aexpired\x18\t \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x12+\n" +
+	"\x04kept\x18\n" +
+	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
+	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"j\n" +
+	"\x05Final\x12*\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x125\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
+	"\x04Pull\x12)\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa3\x01\n" +
+	"\x06Pulled\x12%\n" +
+	"\x02to\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x02to\x12.\n" +
+	"\achanged\x18\x02 \x03(\v2\x14.ledgerline.wire.RowR\achanged\x12.\n" +
+	"\ascanned\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\ascanned\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"-\n" +
+	"\x03Row\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"u\n" +
+	"\aCapture\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x87\x01\n" +
+	"\fStoredChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
+	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
+	"\apatched\x18\x05 \x01(\bR\apatched\"\xb6\x01\n" +
+	"\bCaptured\x12\x0e\n" +
+	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
+	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\x124\n" +
+	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\"6\n" +
+	"\rEndedTimeline\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
+	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\"\xad\x01\n" +
+	"\aAdvance\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12&\n" +
+	"\x0fdrop_through_us\x18\x03 \x01(\x03R\rdropThroughUs\x12 \n" +
+	"\fdrop_from_us\x18\x04 \x01(\x03R\n" +
+	"dropFromUs\x12#\n" +
+	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\"w\n" +
+	"\x04Load\x12#\n" +
+	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecordsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -1410,7 +2449,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -1426,44 +2465,77 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Timelines)(nil),         // 11: ledgerline.wire.Timelines
 	(*Epoch)(nil),             // 12: ledgerline.wire.Epoch
 	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
-	(*api.Table)(nil),         // 14: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 15: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 16: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 17: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 18: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 19: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 20: ledgerline.wire.Era
-	(*api.TimeSpan)(nil),      // 21: ledgerline.v1.TimeSpan
+	(*DirtyLog)(nil),          // 14: ledgerline.wire.DirtyLog
+	(*Copy)(nil),              // 15: ledgerline.wire.Copy
+	(*Final)(nil),             // 16: ledgerline.wire.Final
+	(*Pull)(nil),              // 17: ledgerline.wire.Pull
+	(*Pulled)(nil),            // 18: ledgerline.wire.Pulled
+	(*Row)(nil),               // 19: ledgerline.wire.Row
+	(*Capture)(nil),           // 20: ledgerline.wire.Capture
+	(*StoredChange)(nil),      // 21: ledgerline.wire.StoredChange
+	(*Captured)(nil),          // 22: ledgerline.wire.Captured
+	(*EndedTimeline)(nil),     // 23: ledgerline.wire.EndedTimeline
+	(*Advance)(nil),           // 24: ledgerline.wire.Advance
+	(*Load)(nil),              // 25: ledgerline.wire.Load
+	(*api.Table)(nil),         // 26: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 27: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 28: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 29: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 30: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 31: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 32: ledgerline.wire.Era
+	(*api.TimeSpan)(nil),      // 33: ledgerline.v1.TimeSpan
+	(*Position)(nil),          // 34: ledgerline.wire.Position
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	14, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	26, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	10, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	2,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
-	15, // 4: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
-	0,  // 5: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	16, // 6: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	7,  // 7: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	17, // 8: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	18, // 9: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	5,  // 10: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	4,  // 11: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
-	7,  // 12: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	18, // 13: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	17, // 14: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	19, // 15: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	20, // 16: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	21, // 17: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	16, // 18: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	10, // 19: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	12, // 20: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	21, // 21: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	15, // 22: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
+	24, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
+	25, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
+	27, // 7: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	0,  // 8: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	28, // 9: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	7,  // 10: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	29, // 11: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	30, // 12: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	5,  // 13: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	4,  // 14: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
+	20, // 15: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
+	7,  // 16: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	30, // 17: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	29, // 18: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	31, // 19: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	32, // 20: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	33, // 21: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	28, // 22: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	10, // 23: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	12, // 24: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	33, // 25: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	27, // 26: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	14, // 27: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	15, // 28: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	22, // 29: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	34, // 30: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	16, // 31: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	33, // 32: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	33, // 33: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	26, // 34: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	22, // 35: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	15, // 36: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	15, // 37: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	19, // 38: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	19, // 39: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	21, // 40: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	23, // 41: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	19, // 42: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -1479,7 +2551,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

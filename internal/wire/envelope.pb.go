@@ -624,6 +624,9 @@ type Request struct {
 	//	*Request_Repair
 	//	*Request_AwaitIntents
 	//	*Request_Reconcile
+	//	*Request_Pull
+	//	*Request_Changes
+	//	*Request_Load
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,6 +895,33 @@ func (x *Request) GetReconcile() bool {
 	return false
 }
 
+func (x *Request) GetPull() *Pull {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Pull); ok {
+			return x.Pull
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetChanges() *api.ShardChangesRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLoad() *api.LoadRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -987,6 +1017,18 @@ type Request_Reconcile struct {
 	Reconcile bool `protobuf:"varint,71,opt,name=reconcile,proto3,oneof"`
 }
 
+type Request_Pull struct {
+	Pull *Pull `protobuf:"bytes,62,opt,name=pull,proto3,oneof"`
+}
+
+type Request_Changes struct {
+	Changes *api.ShardChangesRequest `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
+}
+
+type Request_Load struct {
+	Load *api.LoadRequest `protobuf:"bytes,72,opt,name=load,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -1030,6 +1072,12 @@ func (*Request_Repair) isRequest_Op() {}
 func (*Request_AwaitIntents) isRequest_Op() {}
 
 func (*Request_Reconcile) isRequest_Op() {}
+
+func (*Request_Pull) isRequest_Op() {}
+
+func (*Request_Changes) isRequest_Op() {}
+
+func (*Request_Load) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1091,6 +1139,8 @@ type Reply struct {
 	// The answer did not come from the leader, but from a replica that names this node as that, if any.
 	Follower bool       `protobuf:"varint,2,opt,name=follower,proto3" json:"follower,omitempty"`
 	Leader   api.NodeID `protobuf:"varint,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	// To a claim: its value may have been let go as late as this, so the write must get a later commit time.
+	ReleasedUs int64 `protobuf:"varint,72,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Reply_Write
@@ -1109,6 +1159,8 @@ type Reply struct {
 	//	*Reply_CheckReplicas
 	//	*Reply_Chunk
 	//	*Reply_Reconcile
+	//	*Reply_Pulled
+	//	*Reply_Changes
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1161,6 +1213,13 @@ func (x *Reply) GetFollower() bool {
 func (x *Reply) GetLeader() api.NodeID {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *Reply) GetReleasedUs() int64 {
+	if x != nil {
+		return x.ReleasedUs
 	}
 	return 0
 }
@@ -1316,6 +1375,24 @@ func (x *Reply) GetReconcile() *ReconcileReply {
 	return nil
 }
 
+func (x *Reply) GetPulled() *Pulled {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Pulled); ok {
+			return x.Pulled
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetChanges() *api.ShardChangesReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1385,6 +1462,14 @@ type Reply_Reconcile struct {
 	Reconcile *ReconcileReply `protobuf:"bytes,71,opt,name=reconcile,proto3,oneof"`
 }
 
+type Reply_Pulled struct {
+	Pulled *Pulled `protobuf:"bytes,62,opt,name=pulled,proto3,oneof"`
+}
+
+type Reply_Changes struct {
+	Changes *api.ShardChangesReply `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1417,11 +1502,15 @@ func (*Reply_Chunk) isReply_Result() {}
 
 func (*Reply_Reconcile) isReply_Result() {}
 
+func (*Reply_Pulled) isReply_Result() {}
+
+func (*Reply_Changes) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"l\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"l\n" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
@@ -1474,7 +1563,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xfd\t\n" +
+	"\x06ANSWER\x10\x03\"\x9c\v\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1504,17 +1593,22 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
 	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12\x1e\n" +
-	"\treconcile\x18G \x01(\bH\x00R\treconcileB\x04\n" +
+	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
+	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
+	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
+	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04loadB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xed\a\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xff\b\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
 	"\x06leader\x18\n" +
 	" \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\x06leader\x121\n" +
+	"\xca\xf3\x18\x06NodeIDR\x06leader\x12\x1f\n" +
+	"\vreleased_us\x18H \x01(\x03R\n" +
+	"releasedUs\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.ledgerline.v1.WriteReplyH\x00R\x05write\x12+\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.ledgerline.v1.GetReplyH\x00R\x03get\x12.\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.ledgerline.v1.ScanReplyH\x00R\x04scan\x121\n" +
@@ -1530,7 +1624,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x1d.ledgerline.wire.InspectReplyH\x00R\ainspect\x12J\n" +
 	"\x0echeck_replicas\x18- \x01(\v2!.ledgerline.v1.CheckReplicasReplyH\x00R\rcheckReplicas\x123\n" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x12?\n" +
-	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcileB\b\n" +
+	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcile\x121\n" +
+	"\x06pulled\x18> \x01(\v2\x17.ledgerline.wire.PulledH\x00R\x06pulled\x12<\n" +
+	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achangesB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1585,21 +1681,26 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
 	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
 	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
-	(*api.Error)(nil),                // 37: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 38: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 39: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 40: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 41: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 42: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 43: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 44: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 45: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 46: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 47: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 48: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 49: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 50: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 51: ledgerline.wire.ReconcileReply
+	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
+	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
+	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
+	(*api.Error)(nil),                // 40: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 41: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 42: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 43: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 44: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 45: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 46: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 47: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 48: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 49: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 50: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 51: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 53: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 54: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 55: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 56: ledgerline.v1.ShardChangesReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1639,28 +1740,33 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
 	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
 	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	22, // 37: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	37, // 38: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	38, // 39: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	39, // 40: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	40, // 41: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	41, // 42: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	42, // 43: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 44: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	43, // 45: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	44, // 46: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	45, // 47: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	46, // 48: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	47, // 49: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	48, // 50: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	49, // 51: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	50, // 52: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	51, // 53: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	37, // 37: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
+	38, // 38: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	39, // 39: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
+	22, // 40: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	40, // 41: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	41, // 42: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	42, // 43: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	43, // 44: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	44, // 45: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	45, // 46: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 47: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	46, // 48: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	47, // 49: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	48, // 50: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	49, // 51: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	50, // 52: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	51, // 53: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	52, // 54: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	53, // 55: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	54, // 56: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	55, // 57: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	56, // 58: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1668,6 +1774,7 @@ func file_internal_wire_envelope_proto_init() {
 	if File_internal_wire_envelope_proto != nil {
 		return
 	}
+	file_internal_wire_basestate_proto_init()
 	file_internal_wire_catalog_proto_init()
 	file_internal_wire_consistency_proto_init()
 	file_internal_wire_index_proto_init()
@@ -1713,6 +1820,9 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
 		(*Request_Reconcile)(nil),
+		(*Request_Pull)(nil),
+		(*Request_Changes)(nil),
+		(*Request_Load)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1731,6 +1841,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_CheckReplicas)(nil),
 		(*Reply_Chunk)(nil),
 		(*Reply_Reconcile)(nil),
+		(*Reply_Pulled)(nil),
+		(*Reply_Changes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -500,6 +500,47 @@ func (m *Request_Reconcile) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Pull) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Pull)(nil)
+	}
+	r := new(Request_Pull)
+	r.Pull = m.Pull.CloneVT()
+	return r
+}
+
+func (m *Request_Changes) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Changes)(nil)
+	}
+	r := new(Request_Changes)
+	if rhs := m.Changes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *api.ShardChangesRequest
+		}); ok {
+			r.Changes = vtpb.CloneVT()
+		} else {
+			r.Changes = proto.Clone(rhs).(*api.ShardChangesRequest)
+		}
+	}
+	return r
+}
+
+func (m *Request_Load) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Load)(nil)
+	}
+	r := new(Request_Load)
+	if rhs := m.Load; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.LoadRequest }); ok {
+			r.Load = vtpb.CloneVT()
+		} else {
+			r.Load = proto.Clone(rhs).(*api.LoadRequest)
+		}
+	}
+	return r
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -531,6 +572,7 @@ func (m *Reply) CloneVT() *Reply {
 	r := new(Reply)
 	r.Follower = m.Follower
 	r.Leader = m.Leader
+	r.ReleasedUs = m.ReleasedUs
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -725,6 +767,30 @@ func (m *Reply_Reconcile) CloneVT() isReply_Result {
 	}
 	r := new(Reply_Reconcile)
 	r.Reconcile = m.Reconcile.CloneVT()
+	return r
+}
+
+func (m *Reply_Pulled) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Pulled)(nil)
+	}
+	r := new(Reply_Pulled)
+	r.Pulled = m.Pulled.CloneVT()
+	return r
+}
+
+func (m *Reply_Changes) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Changes)(nil)
+	}
+	r := new(Reply_Changes)
+	if rhs := m.Changes; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ShardChangesReply }); ok {
+			r.Changes = vtpb.CloneVT()
+		} else {
+			r.Changes = proto.Clone(rhs).(*api.ShardChangesReply)
+		}
+	}
 	return r
 }
 
@@ -1805,6 +1871,62 @@ func (this *Request_AwaitIntents) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Pull) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Pull)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Pull, that.Pull; p != q {
+		if p == nil {
+			p = &Pull{}
+		}
+		if q == nil {
+			q = &Pull{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Changes) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Changes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Changes, that.Changes; p != q {
+		if p == nil {
+			p = &api.ShardChangesRequest{}
+		}
+		if q == nil {
+			q = &api.ShardChangesRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.ShardChangesRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_Reconcile) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_Reconcile)
 	if !ok {
@@ -1818,6 +1940,35 @@ func (this *Request_Reconcile) EqualVT(thatIface isRequest_Op) bool {
 	}
 	if this.Reconcile != that.Reconcile {
 		return false
+	}
+	return true
+}
+
+func (this *Request_Load) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Load)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Load, that.Load; p != q {
+		if p == nil {
+			p = &api.LoadRequest{}
+		}
+		if q == nil {
+			q = &api.LoadRequest{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.LoadRequest) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -1875,6 +2026,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.Leader != that.Leader {
+		return false
+	}
+	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2265,6 +2419,62 @@ func (this *Reply_CheckReplicas) EqualVT(thatIface isReply_Result) bool {
 		}
 		if equal, ok := interface{}(p).(interface {
 			EqualVT(*api.CheckReplicasReply) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Pulled) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Pulled)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Pulled, that.Pulled; p != q {
+		if p == nil {
+			p = &Pulled{}
+		}
+		if q == nil {
+			q = &Pulled{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Changes) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Changes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Changes, that.Changes; p != q {
+		if p == nil {
+			p = &api.ShardChangesReply{}
+		}
+		if q == nil {
+			q = &api.ShardChangesReply{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.ShardChangesReply) bool
 		}); ok {
 			if !equal.EqualVT(q) {
 				return false
@@ -3387,6 +3597,60 @@ func (m *Request_AwaitIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
+func (m *Request_Pull) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Pull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Pull != nil {
+		size, err := m.Pull.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_Changes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Changes != nil {
+		if vtmsg, ok := interface{}(m.Changes).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Changes)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3404,6 +3668,39 @@ func (m *Request_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x4
 	i--
 	dAtA[i] = 0xb8
+	return len(dAtA) - i, nil
+}
+func (m *Request_Load) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Load != nil {
+		if vtmsg, ok := interface{}(m.Load).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Load)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
@@ -3504,6 +3801,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReleasedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Leader != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leader))
@@ -3891,6 +4195,60 @@ func (m *Reply_CheckReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Pulled) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Pulled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Pulled != nil {
+		size, err := m.Pulled.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Changes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Changes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Changes != nil {
+		if vtmsg, ok := interface{}(m.Changes).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Changes)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4495,6 +4853,36 @@ func (m *Request_AwaitIntents) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Request_Pull) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Pull != nil {
+		l = m.Pull.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_Changes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Changes != nil {
+		if size, ok := interface{}(m.Changes).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Changes)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_Reconcile) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4502,6 +4890,24 @@ func (m *Request_Reconcile) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Request_Load) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Load != nil {
+		if size, ok := interface{}(m.Load).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Load)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Relay) SizeVT() (n int) {
@@ -4551,6 +4957,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
+	}
+	if m.ReleasedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4758,6 +5167,36 @@ func (m *Reply_CheckReplicas) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.CheckReplicas)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Pulled) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Pulled != nil {
+		l = m.Pulled.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Changes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Changes != nil {
+		if size, ok := interface{}(m.Changes).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Changes)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6956,6 +7395,104 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_AwaitIntents{AwaitIntents: b}
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pull", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Pull); ok {
+				if err := oneof.Pull.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Pull{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Pull{Pull: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Changes); ok {
+				if unmarshal, ok := interface{}(oneof.Changes).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Changes); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.ShardChangesRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_Changes{Changes: v}
+			}
+			iNdEx = postIndex
 		case 71:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
@@ -6977,6 +7514,63 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Op = &Request_Reconcile{Reconcile: b}
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Load); ok {
+				if unmarshal, ok := interface{}(oneof.Load).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Load); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.LoadRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_Load{Load: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7890,6 +8484,104 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Result = &Reply_CheckReplicas{CheckReplicas: v}
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pulled", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Pulled); ok {
+				if err := oneof.Pulled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Pulled{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Pulled{Pulled: v}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Changes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Changes); ok {
+				if unmarshal, ok := interface{}(oneof.Changes).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Changes); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.ShardChangesReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_Changes{Changes: v}
+			}
+			iNdEx = postIndex
 		case 71:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
@@ -7931,6 +8623,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Result = &Reply_Reconcile{Reconcile: v}
 			}
 			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)
+			}
+			m.ReleasedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

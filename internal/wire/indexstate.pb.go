@@ -25,11 +25,13 @@ const (
 // IndexCommand is one step in an index shard's log. One field is set, besides `source`.
 type IndexCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The source's position in its table.
-	Source uint32  `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	Feed   *Feed   `protobuf:"bytes,2,opt,name=feed,proto3" json:"feed,omitempty"`
-	Intent *Intent `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
-	Chunk  *Chunk  `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The source's position in its table. It counts only if `source_shard` is 0.
+	Source uint32 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	// From data format 4 on, the source is named by its id, since splits and merges move the positions.
+	SourceShard api.ShardID `protobuf:"varint,14,opt,name=source_shard,json=sourceShard,proto3" json:"source_shard,omitempty"`
+	Feed        *Feed       `protobuf:"bytes,2,opt,name=feed,proto3" json:"feed,omitempty"`
+	Intent      *Intent     `protobuf:"bytes,3,opt,name=intent,proto3" json:"intent,omitempty"`
+	Chunk       *Chunk      `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The table, with this build as its only index.
 	Define    *api.Table  `protobuf:"bytes,5,opt,name=define,proto3" json:"define,omitempty"`
 	Spread    *api.Spread `protobuf:"bytes,6,opt,name=spread,proto3" json:"spread,omitempty"`
@@ -41,7 +43,9 @@ type IndexCommand struct {
 	// The crash vector under which the shard is known to have forgotten nothing. It is never empty.
 	Vouched []*Incarnation `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// So many suspicions have proved groundless.
-	Cleared       uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// The step's children take the place of its parents, whose checkpoints have reached their fences.
+	Cutover       *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +83,13 @@ func (*IndexCommand) Descriptor() ([]byte, []int) {
 func (x *IndexCommand) GetSource() uint32 {
 	if x != nil {
 		return x.Source
+	}
+	return 0
+}
+
+func (x *IndexCommand) GetSourceShard() api.ShardID {
+	if x != nil {
+		return x.SourceShard
 	}
 	return 0
 }
@@ -160,9 +171,16 @@ func (x *IndexCommand) GetCleared() uint64 {
 	return 0
 }
 
+func (x *IndexCommand) GetCutover() *api.ReshardStep {
+	if x != nil {
+		return x.Cutover
+	}
+	return nil
+}
+
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of each for every source.
+	// One of each for every source, in the order of their hashes.
 	Checkpoints       []api.LSN  `protobuf:"varint,1,rep,packed,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	ResolvedTerms     []api.Term `protobuf:"varint,2,rep,packed,name=resolved_terms,json=resolvedTerms,proto3" json:"resolved_terms,omitempty"`
 	ResolvedSequences []uint64   `protobuf:"varint,3,rep,packed,name=resolved_sequences,json=resolvedSequences,proto3" json:"resolved_sequences,omitempty"`
@@ -183,7 +201,9 @@ type IndexState struct {
 	Changes     uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
 	Vouched     []*Incarnation  `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
 	// How many entries have come without their claims, to values that others held, since the last walk began that found no duplicate.
-	Suspicions    uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Suspicions uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
+	// No value that is free here was let go at a later commit time.
+	ReleasedUs    int64 `protobuf:"varint,50,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,11 +350,20 @@ func (x *IndexState) GetSuspicions() uint64 {
 	return 0
 }
 
+func (x *IndexState) GetReleasedUs() int64 {
+	if x != nil {
+		return x.ReleasedUs
+	}
+	return 0
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	ReadAt        *Position              `protobuf:"bytes,2,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are as in IndexCommand.
+	Source        uint32      `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	SourceShard   api.ShardID `protobuf:"varint,3,opt,name=source_shard,json=sourceShard,proto3" json:"source_shard,omitempty"`
+	ReadAt        *Position   `protobuf:"bytes,2,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +405,13 @@ func (x *ChunkAhead) GetSource() uint32 {
 	return 0
 }
 
+func (x *ChunkAhead) GetSourceShard() api.ShardID {
+	if x != nil {
+		return x.SourceShard
+	}
+	return 0
+}
+
 func (x *ChunkAhead) GetReadAt() *Position {
 	if x != nil {
 		return x.ReadAt
@@ -387,9 +423,10 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xc3\x03\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xa9\x04\n" +
 	"\fIndexCommand\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\rR\x06source\x12)\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
+	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
 	"\x04feed\x18\x02 \x01(\v2\x15.ledgerline.wire.FeedR\x04feed\x12/\n" +
 	"\x06intent\x18\x03 \x01(\v2\x17.ledgerline.wire.IntentR\x06intent\x12,\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x16.ledgerline.wire.ChunkR\x05chunk\x12,\n" +
@@ -400,7 +437,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
 	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x126\n" +
 	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x18\n" +
-	"\acleared\x18\x14 \x01(\x04R\acleared\"\x80\x05\n" +
+	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
+	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\"\xa1\x05\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -421,10 +459,13 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x1e\n" +
 	"\n" +
 	"suspicions\x18\x14 \x01(\x04R\n" +
-	"suspicions\"X\n" +
+	"suspicions\x12\x1f\n" +
+	"\vreleased_us\x182 \x01(\x03R\n" +
+	"releasedUs\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\rR\x06source\x122\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
+	"\fsource_shard\x18\x03 \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x122\n" +
 	"\aread_at\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAtB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -441,16 +482,17 @@ func file_internal_wire_indexstate_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_indexstate_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_indexstate_proto_goTypes = []any{
-	(*IndexCommand)(nil), // 0: ledgerline.wire.IndexCommand
-	(*IndexState)(nil),   // 1: ledgerline.wire.IndexState
-	(*ChunkAhead)(nil),   // 2: ledgerline.wire.ChunkAhead
-	(*Feed)(nil),         // 3: ledgerline.wire.Feed
-	(*Intent)(nil),       // 4: ledgerline.wire.Intent
-	(*Chunk)(nil),        // 5: ledgerline.wire.Chunk
-	(*api.Table)(nil),    // 6: ledgerline.v1.Table
-	(*api.Spread)(nil),   // 7: ledgerline.v1.Spread
-	(*Incarnation)(nil),  // 8: ledgerline.wire.Incarnation
-	(*Position)(nil),     // 9: ledgerline.wire.Position
+	(*IndexCommand)(nil),    // 0: ledgerline.wire.IndexCommand
+	(*IndexState)(nil),      // 1: ledgerline.wire.IndexState
+	(*ChunkAhead)(nil),      // 2: ledgerline.wire.ChunkAhead
+	(*Feed)(nil),            // 3: ledgerline.wire.Feed
+	(*Intent)(nil),          // 4: ledgerline.wire.Intent
+	(*Chunk)(nil),           // 5: ledgerline.wire.Chunk
+	(*api.Table)(nil),       // 6: ledgerline.v1.Table
+	(*api.Spread)(nil),      // 7: ledgerline.v1.Spread
+	(*Incarnation)(nil),     // 8: ledgerline.wire.Incarnation
+	(*api.ReshardStep)(nil), // 9: ledgerline.v1.ReshardStep
+	(*Position)(nil),        // 10: ledgerline.wire.Position
 }
 var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.IndexCommand.feed:type_name -> ledgerline.wire.Feed
@@ -459,16 +501,17 @@ var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	6,  // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
 	7,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
 	8,  // 5: ledgerline.wire.IndexCommand.vouched:type_name -> ledgerline.wire.Incarnation
-	2,  // 6: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
-	0,  // 7: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
-	7,  // 8: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	8,  // 9: ledgerline.wire.IndexState.vouched:type_name -> ledgerline.wire.Incarnation
-	9,  // 10: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: ledgerline.wire.IndexCommand.cutover:type_name -> ledgerline.v1.ReshardStep
+	2,  // 7: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
+	0,  // 8: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
+	7,  // 9: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
+	8,  // 10: ledgerline.wire.IndexState.vouched:type_name -> ledgerline.wire.Incarnation
+	10, // 11: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_indexstate_proto_init() }

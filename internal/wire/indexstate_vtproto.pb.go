@@ -27,6 +27,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	}
 	r := new(IndexCommand)
 	r.Source = m.Source
+	r.SourceShard = m.SourceShard
 	r.Feed = m.Feed.CloneVT()
 	r.Intent = m.Intent.CloneVT()
 	r.Chunk = m.Chunk.CloneVT()
@@ -56,6 +57,13 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 		}
 		r.Vouched = tmpContainer
 	}
+	if rhs := m.Cutover; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ReshardStep }); ok {
+			r.Cutover = vtpb.CloneVT()
+		} else {
+			r.Cutover = proto.Clone(rhs).(*api.ReshardStep)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +85,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Retired = m.Retired
 	r.Changes = m.Changes
 	r.Suspicions = m.Suspicions
+	r.ReleasedUs = m.ReleasedUs
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -161,6 +170,7 @@ func (m *ChunkAhead) CloneVT() *ChunkAhead {
 	}
 	r := new(ChunkAhead)
 	r.Source = m.Source
+	r.SourceShard = m.SourceShard
 	r.ReadAt = m.ReadAt.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -214,6 +224,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 	if this.Retired != that.Retired {
 		return false
 	}
+	if this.SourceShard != that.SourceShard {
+		return false
+	}
 	if this.Vacant != that.Vacant {
 		return false
 	}
@@ -235,6 +248,13 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 		}
 	}
 	if this.Cleared != that.Cleared {
+		return false
+	}
+	if equal, ok := interface{}(this.Cutover).(interface{ EqualVT(*api.ReshardStep) bool }); ok {
+		if !equal.EqualVT(that.Cutover) {
+			return false
+		}
+	} else if !proto.Equal(this.Cutover, that.Cutover) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -403,6 +423,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.Suspicions != that.Suspicions {
 		return false
 	}
+	if this.ReleasedUs != that.ReleasedUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -423,6 +446,9 @@ func (this *ChunkAhead) EqualVT(that *ChunkAhead) bool {
 		return false
 	}
 	if !this.ReadAt.EqualVT(that.ReadAt) {
+		return false
+	}
+	if this.SourceShard != that.SourceShard {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -465,6 +491,30 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cutover != nil {
+		if vtmsg, ok := interface{}(m.Cutover).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Cutover)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Cleared != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cleared))
 		i--
@@ -495,6 +545,11 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.SourceShard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceShard))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Retired {
 		i--
@@ -637,6 +692,13 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Suspicions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspicions))
@@ -904,6 +966,11 @@ func (m *ChunkAhead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceShard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceShard))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ReadAt != nil {
 		size, err := m.ReadAt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -972,6 +1039,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Retired {
 		n += 2
 	}
+	if m.SourceShard != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceShard))
+	}
 	if m.Vacant {
 		n += 2
 	}
@@ -983,6 +1053,16 @@ func (m *IndexCommand) SizeVT() (n int) {
 	}
 	if m.Cleared != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cleared))
+	}
+	if m.Cutover != nil {
+		if size, ok := interface{}(m.Cutover).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Cutover)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1084,6 +1164,9 @@ func (m *IndexState) SizeVT() (n int) {
 	if m.Suspicions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspicions))
 	}
+	if m.ReleasedUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1100,6 +1183,9 @@ func (m *ChunkAhead) SizeVT() (n int) {
 	if m.ReadAt != nil {
 		l = m.ReadAt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceShard != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1409,6 +1495,25 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceShard", wireType)
+			}
+			m.SourceShard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceShard |= api.ShardID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Vacant", wireType)
@@ -1482,6 +1587,50 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cutover", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Cutover == nil {
+				m.Cutover = &api.ReshardStep{}
+			}
+			if unmarshal, ok := interface{}(m.Cutover).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Cutover); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2283,6 +2432,25 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedUs", wireType)
+			}
+			m.ReleasedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2389,6 +2557,25 @@ func (m *ChunkAhead) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceShard", wireType)
+			}
+			m.SourceShard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceShard |= api.ShardID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

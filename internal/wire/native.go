@@ -18,6 +18,12 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 	if native.Query != nil {
 		req.Op, ops = &Request_Query{Query: native.Query}, ops+1
 	}
+	if native.Changes != nil {
+		req.Op, ops = &Request_Changes{Changes: native.Changes}, ops+1
+	}
+	if native.Load != nil {
+		req.Op, ops = &Request_Load{Load: native.Load}, ops+1
+	}
 	switch {
 	case ops == 0:
 		return nil, nil
@@ -31,5 +37,5 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 
 // Native returns a shard's reply as a client gets it.
 func (r *Reply) Native(id uint64) *api.NativeReply {
-	return &api.NativeReply{Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery()}
+	return &api.NativeReply{Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery(), Changes: r.GetChanges()}
 }

@@ -32,6 +32,10 @@ func (r *Request) ForClient() bool {
 	return r.Priority() == Urgent || r.GetScan() != nil || r.GetWrite() != nil
 }
 
+// Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
+// first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.
+func (r *Request) Bulk() bool { return r.GetChanges() != nil || r.GetLoad() != nil }
+
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.
 // Its caller may then make the ReadIndex round itself, while the request is on its way.
 func (r *Request) OnlyReads() bool { return r.GetRead() != nil }
@@ -51,6 +55,12 @@ func (r *Request) MayUseLeaderLease() bool {
 // GatherTime is how long an aggregator collects refreshes. Index shards send theirs at their first tick after a common time.
 const GatherTime = 75 * time.Millisecond
 
+// PullWait is how long a parent holds the pull of a child that has caught up, in case it is fenced meanwhile.
+const PullWait = 100 * time.Millisecond
+
+// MaxChangesWait is how long a base shard holds the request of a reader that has all its changes, at most.
+const MaxChangesWait = 10 * time.Second
+
 // heartbeatDwell keeps a busy catalog from being taken for a lost one. Every node would then ask
 // its other replicas, and look for a detour to it, and together they would never let it recover.
 const heartbeatDwell = 500 * time.Millisecond
@@ -62,6 +72,10 @@ func (r *Request) Dwell() time.Duration {
 		return heartbeatDwell
 	case r.GetAggregate() != nil:
 		return GatherTime
+	case r.GetPull().GetWait():
+		return PullWait
+	case r.GetChanges() != nil:
+		return min(time.Duration(r.GetChanges().WaitMs)*time.Millisecond, MaxChangesWait)
 	}
 	return 0
 }

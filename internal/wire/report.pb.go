@@ -67,7 +67,11 @@ type Report struct {
 	// The version of the plan that the leader's log has followed, or that a waiting replica goes by, if the node's view is older.
 	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
 	// The replica is stale by another, which may have been given up. It gives way once its node's view is confirmed, or for the catalog, polled.
-	Stale         bool `protobuf:"varint,65,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,65,opt,name=stale,proto3" json:"stale,omitempty"`
+	// About how much disk the leader's replica takes, or 0 until it has looked.
+	Bytes uint64 `protobuf:"varint,31,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Only from the catalog.
+	Progress      []*api.Progress `protobuf:"bytes,50,rep,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +260,20 @@ func (x *Report) GetStale() bool {
 	return false
 }
 
+func (x *Report) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Report) GetProgress() []*api.Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
 type BaseReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the Table object that the shard has logged. It keeps the
@@ -269,7 +287,17 @@ type BaseReport struct {
 	// Once it has logged that its table is being dropped: the times in the request ids that it has decided.
 	TakenIds []*api.TimeSpan `protobuf:"bytes,12,rep,name=taken_ids,json=takenIds,proto3" json:"taken_ids,omitempty"`
 	// Those times leave out these ids, as in a Table.
-	EarlyIds      []uint64 `protobuf:"fixed64,13,rep,packed,name=early_ids,json=earlyIds,proto3" json:"early_ids,omitempty"`
+	EarlyIds []uint64 `protobuf:"fixed64,13,rep,packed,name=early_ids,json=earlyIds,proto3" json:"early_ids,omitempty"`
+	// It is a child that does not yet serve, and has all but the last moment's changes of its parents.
+	CaughtUp bool `protobuf:"varint,42,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// It is a parent whose dirty log has outgrown its bound, so that its children cannot follow it.
+	DirtyLogFull bool `protobuf:"varint,43,opt,name=dirty_log_full,json=dirtyLogFull,proto3" json:"dirty_log_full,omitempty"`
+	// It is a parent that has logged its fence.
+	Fenced bool `protobuf:"varint,44,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// It is a child that serves, and whose parents are still listed. These replicas' logs have all its rows.
+	Filled []api.ReplicaID `protobuf:"varint,45,rep,packed,name=filled,proto3" json:"filled,omitempty"`
+	// Of the changes that it keeps for a feed or a backup.
+	CapturedBytes uint64 `protobuf:"varint,50,opt,name=captured_bytes,json=capturedBytes,proto3" json:"captured_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +379,41 @@ func (x *BaseReport) GetEarlyIds() []uint64 {
 		return x.EarlyIds
 	}
 	return nil
+}
+
+func (x *BaseReport) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *BaseReport) GetDirtyLogFull() bool {
+	if x != nil {
+		return x.DirtyLogFull
+	}
+	return false
+}
+
+func (x *BaseReport) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+func (x *BaseReport) GetFilled() []api.ReplicaID {
+	if x != nil {
+		return x.Filled
+	}
+	return nil
+}
+
+func (x *BaseReport) GetCapturedBytes() uint64 {
+	if x != nil {
+		return x.CapturedBytes
+	}
+	return 0
 }
 
 type ScanReport struct {
@@ -435,9 +498,19 @@ type IndexReport struct {
 	Retired bool    `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	LagMs   *uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// The values whose first bucket is here.
-	Spreads       []*api.Spread `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	Intents       uint64        `protobuf:"varint,7,opt,name=intents,proto3" json:"intents,omitempty"`
-	Changes       uint64        `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	Spreads []*api.Spread `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	Intents uint64        `protobuf:"varint,7,opt,name=intents,proto3" json:"intents,omitempty"`
+	Changes uint64        `protobuf:"varint,8,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Those of its sources that are not among the ranges of this version of the table.
+	TableVersion  uint64        `protobuf:"varint,42,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	FormerSources []api.ShardID `protobuf:"varint,43,rep,packed,name=former_sources,json=formerSources,proto3" json:"former_sources,omitempty"`
+	// Only of a shadow: the shard would answer queries, and as fast as it ever will: it is current with every source, and has their leases.
+	Warm bool `protobuf:"varint,30,opt,name=warm,proto3" json:"warm,omitempty"`
+	// The value that has lately caused most of the shard's queries and changes, if any stands out, and its part of them.
+	Busiest      []byte  `protobuf:"bytes,31,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	BusiestShare float32 `protobuf:"fixed32,32,opt,name=busiest_share,json=busiestShare,proto3" json:"busiest_share,omitempty"`
+	// Those of the spreads whose values would lately have fitted one shard with ease.
+	Cool          []*api.Spread `protobuf:"bytes,33,rep,name=cool,proto3" json:"cool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,11 +601,53 @@ func (x *IndexReport) GetChanges() uint64 {
 	return 0
 }
 
+func (x *IndexReport) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *IndexReport) GetFormerSources() []api.ShardID {
+	if x != nil {
+		return x.FormerSources
+	}
+	return nil
+}
+
+func (x *IndexReport) GetWarm() bool {
+	if x != nil {
+		return x.Warm
+	}
+	return false
+}
+
+func (x *IndexReport) GetBusiest() []byte {
+	if x != nil {
+		return x.Busiest
+	}
+	return nil
+}
+
+func (x *IndexReport) GetBusiestShare() float32 {
+	if x != nil {
+		return x.BusiestShare
+	}
+	return 0
+}
+
+func (x *IndexReport) GetCool() []*api.Spread {
+	if x != nil {
+		return x.Cool
+	}
+	return nil
+}
+
 var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x89\a\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xd4\a\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -562,8 +677,10 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\banswered\x18\x1b \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\banswered\x12)\n" +
 	"\x10followed_version\x18< \x01(\x04R\x0ffollowedVersion\x12\x14\n" +
-	"\x05stale\x18A \x01(\bR\x05staleB\a\n" +
-	"\x05_load\"\x99\x02\n" +
+	"\x05stale\x18A \x01(\bR\x05stale\x12\x14\n" +
+	"\x05bytes\x18\x1f \x01(\x04R\x05bytes\x123\n" +
+	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogressB\a\n" +
+	"\x05_load\"\xc2\x03\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -572,13 +689,18 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
 	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x124\n" +
 	"\ttaken_ids\x18\f \x03(\v2\x17.ledgerline.v1.TimeSpanR\btakenIds\x12\x1b\n" +
-	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\"\x95\x01\n" +
+	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\x12\x1b\n" +
+	"\tcaught_up\x18* \x01(\bR\bcaughtUp\x12$\n" +
+	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
+	"\x06fenced\x18, \x01(\bR\x06fenced\x12%\n" +
+	"\x06filled\x18- \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06filled\x12%\n" +
+	"\x0ecaptured_bytes\x182 \x01(\x04R\rcapturedBytes\"\x95\x01\n" +
 	"\n" +
 	"ScanReport\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9b\x02\n" +
+	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xf2\x03\n" +
 	"\vIndexReport\x12\x18\n" +
 	"\acovered\x18\x01 \x01(\bR\acovered\x128\n" +
 	"\n" +
@@ -589,7 +711,13 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x05 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12/\n" +
 	"\aspreads\x18\x06 \x03(\v2\x15.ledgerline.v1.SpreadR\aspreads\x12\x18\n" +
 	"\aintents\x18\a \x01(\x04R\aintents\x12\x18\n" +
-	"\achanges\x18\b \x01(\x04R\achangesB\t\n" +
+	"\achanges\x18\b \x01(\x04R\achanges\x12#\n" +
+	"\rtable_version\x18* \x01(\x04R\ftableVersion\x122\n" +
+	"\x0eformer_sources\x18+ \x03(\rB\v\xca\xf3\x18\aShardIDR\rformerSources\x12\x12\n" +
+	"\x04warm\x18\x1e \x01(\bR\x04warm\x12\x18\n" +
+	"\abusiest\x18\x1f \x01(\fR\abusiest\x12#\n" +
+	"\rbusiest_share\x18  \x01(\x02R\fbusiestShare\x12)\n" +
+	"\x04cool\x18! \x03(\v2\x15.ledgerline.v1.SpreadR\x04coolB\t\n" +
 	"\a_lag_msB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -611,25 +739,28 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
 	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
 	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
-	(*api.TimeSpan)(nil),    // 5: ledgerline.v1.TimeSpan
-	(*api.Unindexable)(nil), // 6: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 7: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 8: ledgerline.v1.Spread
+	(*api.Progress)(nil),    // 5: ledgerline.v1.Progress
+	(*api.TimeSpan)(nil),    // 6: ledgerline.v1.TimeSpan
+	(*api.Unindexable)(nil), // 7: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 8: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 9: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
-	1, // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
-	3, // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
-	4, // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
-	2, // 3: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	5, // 4: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
-	6, // 5: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	7, // 6: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	8, // 7: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
+	3,  // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
+	4,  // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
+	5,  // 3: ledgerline.wire.Report.progress:type_name -> ledgerline.v1.Progress
+	2,  // 4: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
+	6,  // 5: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
+	7,  // 6: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	8,  // 7: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	9,  // 8: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	9,  // 9: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 )
 
 const (
@@ -39,6 +40,7 @@ func (m *Report) CloneVT() *Report {
 	r.RemovedBy = m.RemovedBy
 	r.FollowedVersion = m.FollowedVersion
 	r.Stale = m.Stale
+	r.Bytes = m.Bytes
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]api.NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -85,6 +87,17 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.Answered = tmpContainer
 	}
+	if rhs := m.Progress; rhs != nil {
+		tmpContainer := make([]*api.Progress, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Progress }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.Progress)
+			}
+		}
+		r.Progress = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -105,6 +118,10 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.Rows = m.Rows
 	r.LogBytes = m.LogBytes
 	r.IdempotencyRecords = m.IdempotencyRecords
+	r.CaughtUp = m.CaughtUp
+	r.DirtyLogFull = m.DirtyLogFull
+	r.Fenced = m.Fenced
+	r.CapturedBytes = m.CapturedBytes
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*ScanReport, len(rhs))
 		for k, v := range rhs {
@@ -127,6 +144,11 @@ func (m *BaseReport) CloneVT() *BaseReport {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.EarlyIds = tmpContainer
+	}
+	if rhs := m.Filled; rhs != nil {
+		tmpContainer := make([]api.ReplicaID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Filled = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -179,6 +201,9 @@ func (m *IndexReport) CloneVT() *IndexReport {
 	r.Retired = m.Retired
 	r.Intents = m.Intents
 	r.Changes = m.Changes
+	r.TableVersion = m.TableVersion
+	r.Warm = m.Warm
+	r.BusiestShare = m.BusiestShare
 	if rhs := m.Duplicates; rhs != nil {
 		tmpContainer := make([]*api.Duplicate, len(rhs))
 		for k, v := range rhs {
@@ -204,6 +229,27 @@ func (m *IndexReport) CloneVT() *IndexReport {
 			}
 		}
 		r.Spreads = tmpContainer
+	}
+	if rhs := m.FormerSources; rhs != nil {
+		tmpContainer := make([]api.ShardID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FormerSources = tmpContainer
+	}
+	if rhs := m.Busiest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Busiest = tmpBytes
+	}
+	if rhs := m.Cool; rhs != nil {
+		tmpContainer := make([]*api.Spread, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.Spread }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.Spread)
+			}
+		}
+		r.Cool = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -310,6 +356,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if p, q := this.Load, that.Load; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
 	if len(this.OtherHistory) != len(that.OtherHistory) {
 		return false
 	}
@@ -317,6 +366,27 @@ func (this *Report) EqualVT(that *Report) bool {
 		vy := that.OtherHistory[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.Progress) != len(that.Progress) {
+		return false
+	}
+	for i, vx := range this.Progress {
+		vy := that.Progress[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.Progress{}
+			}
+			if q == nil {
+				q = &api.Progress{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Progress) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
 		}
 	}
 	if len(this.CopiedTooSlowly) != len(that.CopiedTooSlowly) {
@@ -408,6 +478,27 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CaughtUp != that.CaughtUp {
+		return false
+	}
+	if this.DirtyLogFull != that.DirtyLogFull {
+		return false
+	}
+	if this.Fenced != that.Fenced {
+		return false
+	}
+	if len(this.Filled) != len(that.Filled) {
+		return false
+	}
+	for i, vx := range this.Filled {
+		vy := that.Filled[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CapturedBytes != that.CapturedBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -531,6 +622,48 @@ func (this *IndexReport) EqualVT(that *IndexReport) bool {
 	if this.Changes != that.Changes {
 		return false
 	}
+	if this.Warm != that.Warm {
+		return false
+	}
+	if string(this.Busiest) != string(that.Busiest) {
+		return false
+	}
+	if this.BusiestShare != that.BusiestShare {
+		return false
+	}
+	if len(this.Cool) != len(that.Cool) {
+		return false
+	}
+	for i, vx := range this.Cool {
+		vy := that.Cool[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.Spread{}
+			}
+			if q == nil {
+				q = &api.Spread{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.Spread) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
+	if this.TableVersion != that.TableVersion {
+		return false
+	}
+	if len(this.FormerSources) != len(that.FormerSources) {
+		return false
+	}
+	for i, vx := range this.FormerSources {
+		vy := that.FormerSources[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -612,6 +745,32 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xaa
 	}
+	if len(m.Progress) > 0 {
+		for iNdEx := len(m.Progress) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Progress[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Progress[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.OtherHistory) > 0 {
 		var pksize4 int
 		for _, num := range m.OtherHistory {
@@ -633,6 +792,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xca
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Load != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Load))
@@ -887,6 +1053,71 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CapturedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapturedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Filled) > 0 {
+		var pksize2 int
+		for _, num := range m.Filled {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Filled {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Fenced {
+		i--
+		if m.Fenced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.DirtyLogFull {
+		i--
+		if m.DirtyLogFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.CaughtUp {
+		i--
+		if m.CaughtUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.EarlyIds) > 0 {
 		for iNdEx := len(m.EarlyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1061,6 +1292,90 @@ func (m *IndexReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerSources) > 0 {
+		var pksize2 int
+		for _, num := range m.FormerSources {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.FormerSources {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.TableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
+	if len(m.Cool) > 0 {
+		for iNdEx := len(m.Cool) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Cool[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Cool[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.BusiestShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.BusiestShare))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x85
+	}
+	if len(m.Busiest) > 0 {
+		i -= len(m.Busiest)
+		copy(dAtA[i:], m.Busiest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Busiest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.Warm {
+		i--
+		if m.Warm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Changes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Changes))
@@ -1247,12 +1562,27 @@ func (m *Report) SizeVT() (n int) {
 	if m.Load != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Load))
 	}
+	if m.Bytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
 	if len(m.OtherHistory) > 0 {
 		l = 0
 		for _, e := range m.OtherHistory {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Progress) > 0 {
+		for _, e := range m.Progress {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.CopiedTooSlowly) > 0 {
 		l = 0
@@ -1309,6 +1639,25 @@ func (m *BaseReport) SizeVT() (n int) {
 	}
 	if len(m.EarlyIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EarlyIds)*8)) + len(m.EarlyIds)*8
+	}
+	if m.CaughtUp {
+		n += 3
+	}
+	if m.DirtyLogFull {
+		n += 3
+	}
+	if m.Fenced {
+		n += 3
+	}
+	if len(m.Filled) > 0 {
+		l = 0
+		for _, e := range m.Filled {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CapturedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CapturedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1392,6 +1741,38 @@ func (m *IndexReport) SizeVT() (n int) {
 	}
 	if m.Changes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Changes))
+	}
+	if m.Warm {
+		n += 3
+	}
+	l = len(m.Busiest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BusiestShare != 0 {
+		n += 6
+	}
+	if len(m.Cool) > 0 {
+		for _, e := range m.Cool {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.TableVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableVersion))
+	}
+	if len(m.FormerSources) > 0 {
+		l = 0
+		for _, e := range m.FormerSources {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2115,6 +2496,25 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Load = &v
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 41:
 			if wireType == 0 {
 				var v api.NodeID
@@ -2191,6 +2591,48 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherHistory", wireType)
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Progress", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Progress = append(m.Progress, &api.Progress{})
+			if unmarshal, ok := interface{}(m.Progress[len(m.Progress)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Progress[len(m.Progress)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 53:
 			if wireType == 0 {
 				var v api.NodeID
@@ -2560,6 +3002,161 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlyIds", wireType)
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CaughtUp = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirtyLogFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DirtyLogFull = bool(v != 0)
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fenced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Fenced = bool(v != 0)
+		case 45:
+			if wireType == 0 {
+				var v api.ReplicaID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ReplicaID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Filled = append(m.Filled, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Filled) == 0 {
+					m.Filled = make([]api.ReplicaID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ReplicaID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ReplicaID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Filled = append(m.Filled, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Filled", wireType)
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapturedBytes", wireType)
+			}
+			m.CapturedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CapturedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2964,6 +3561,205 @@ func (m *IndexReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Warm = bool(v != 0)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Busiest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 32:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusiestShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.BusiestShare = float32(math.Float32frombits(v))
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cool", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cool = append(m.Cool, &api.Spread{})
+			if unmarshal, ok := interface{}(m.Cool[len(m.Cool)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Cool[len(m.Cool)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableVersion", wireType)
+			}
+			m.TableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType == 0 {
+				var v api.ShardID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= api.ShardID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FormerSources = append(m.FormerSources, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FormerSources) == 0 {
+					m.FormerSources = make([]api.ShardID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v api.ShardID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= api.ShardID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FormerSources = append(m.FormerSources, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSources", wireType)
 			}
 		default:
 			iNdEx = preIndex

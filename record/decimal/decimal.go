@@ -1,9 +1,12 @@
 // Package decimal reads a JSON number exactly, and decides which numbers a
-// record may hold. It does no arithmetic.
+// record may hold. It compares and adds them.
 package decimal
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"math/big"
 	"strconv"
 	"strings"
 )
@@ -17,10 +20,13 @@ const (
 	MaxExponent = 309
 )
 
+var errSyntax = errors.New("not a number")
+
+// The ways in which a number can be out of range.
 var (
-	errSyntax = errors.New("not a number")
-	errDigits = errors.New("number out of range: more than 38 significant digits")
-	errRange  = errors.New("number out of range: its magnitude must be at least 1e-324 and below 1e309")
+	ErrDigits   = errors.New("number out of range: more than 38 significant digits")
+	ErrTooSmall = errors.New("number out of range: its magnitude must be at least 1e-324")
+	ErrTooLarge = errors.New("number out of range: its magnitude must be below 1e309")
 )
 
 // Number is ±0.Digits × 10^Exponent. Digits neither begin nor end with a zero,
@@ -64,7 +70,7 @@ func Parse(text []byte) (Number, error) {
 			case c == '0':
 				zeros++
 			case n.count+zeros >= MaxDigits:
-				return Number{}, errDigits
+				return Number{}, ErrDigits
 			default:
 				for ; zeros > 0; zeros-- {
 					n.push('0')
@@ -76,8 +82,11 @@ func Parse(text []byte) (Number, error) {
 	if n.count == 0 {
 		return Number{}, nil
 	}
-	if n.Exponent < MinExponent || n.Exponent > MaxExponent {
-		return Number{}, errRange
+	if n.Exponent < MinExponent {
+		return Number{}, ErrTooSmall
+	}
+	if n.Exponent > MaxExponent {
+		return Number{}, ErrTooLarge
 	}
 	return n, nil
 }
@@ -152,4 +161,36 @@ func (n *Number) String() string {
 	default:
 		return sign + "0." + strings.Repeat("0", -n.Exponent) + digits
 	}
+}
+
+// Compare returns -1, 0 or 1 as n is less than, equal to or greater than m.
+func (n *Number) Compare(m *Number) int {
+	if order := cmp.Compare(n.sign(), m.sign()); order != 0 {
+		return order
+	}
+	return n.sign() * cmp.Or(cmp.Compare(n.Exponent, m.Exponent), bytes.Compare(n.Digits(), m.Digits()))
+}
+
+func (n *Number) sign() int {
+	if n.Negative {
+		return -1
+	}
+	return min(n.count, 1)
+}
+
+// Add returns the exact sum. It never rounds: a sum that a record may not hold is an error.
+func Add(a, b Number) (Number, error) {
+	unit := min(a.Exponent-a.count, b.Exponent-b.count)
+	sum := a.in(unit)
+	text := append(sum.Add(sum, b.in(unit)).Append(nil, 10), 'e')
+	return Parse(strconv.AppendInt(text, int64(unit), 10))
+}
+
+// in returns the number as a multiple of 10^unit, which must divide it.
+func (n *Number) in(unit int) *big.Int {
+	multiple, _ := new(big.Int).SetString("0"+string(n.Digits())+strings.Repeat("0", n.Exponent-n.count-unit), 10)
+	if n.Negative {
+		multiple.Neg(multiple)
+	}
+	return multiple
 }

@@ -56,6 +56,7 @@ func TestCommands(t *testing.T) {
 	for name, scenario := range map[string]func(shell){
 		"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable,
 		"transfer": transfer, "killedImport": killedImport, "importOnAFullDisk": importOnAFullDisk,
+		"messages": messages, "reshard": reshard,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}
@@ -86,6 +87,22 @@ func records(s shell) {
 	s.fails("table drop notes", `add --yes`)
 	s.ok("table drop notes --yes", `Dropped`)
 	s.fails("get notes id=2", `no table "notes"`)
+}
+
+func messages(s shell) {
+	s.ok("table create messages --key room,n --partition room --local-index by_author=author --shards 2", ``)
+	s.ok(`put messages [{"room":1,"n":1,"author":"bo"},{"room":1,"n":2,"author":"al"},{"room":2,"n":1}]`, `(Committed.*){3}`)
+	s.ok(`update messages room=1 n=3 --upsert --add likes=2 --append log=a --set meta.os=x --json`, `"meta":\{"os":"x"\},"likes":2,"log":\["a"\]`)
+	s.ok(`update messages room=1 n=3 --add likes=1 --if likes<3 --old`, `likes +3.*It was .*"likes":2`)
+	s.fails(`delete messages room=1 n=3 --if {"not":{"field":"log","op":"contains","value":"a"}} --old`, `condition_failed.*"likes":3`)
+	s.fails(`get messages [{"room":2,"n":1},{"room":2,"n":2}]`, `version.*Failed: not_found.*1 of 2 failed`)
+	s.ok("query messages room=1 --desc --project n --json", `"n":3.*"n":2.*"n":1`)
+	s.ok("query messages by_author room=1 --prefix author=b --count", `^1\n$`)
+	s.ok("scan messages --filter n=1 --count", `^2\n$`)
+	s.ok("index list messages", `by_author +room +author +2 +ready`)
+	s.ok("table expire messages until", `expire by until`)
+	s.ok("table label messages team=chat", `Labelled`)
+	s.ok("table list --json", `"partition":\["room"\],"labels":\{"team":"chat"\},"expires":"until"`)
 }
 
 func indexes(s shell) {
@@ -239,4 +256,16 @@ func TestDemo(t *testing.T) {
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("it left %s behind", left[0].Name())
 	}
+}
+
+func reshard(s shell) {
+	s.ok("table create grown --shards 1", ``)
+	s.ok("put grown id=1 kind=a", ``)
+	s.ok("index create grown by_kind --partition kind --shards 1", ``)
+	s.fails("table reshard grown --shards 0", `shards must be from 1`)
+	s.ok("table reshard grown --shards 2", `grown is resharded`)
+	s.ok("index reshard grown by_kind --shards 3", `grown/by_kind is resharded`)
+	s.ok("table create grown --shards 1", `2 shards`)
+	s.ok("index list grown", `by_kind +kind +- +3 +ready`)
+	s.ok("query grown by_kind kind=a --json", `"id":1`)
 }

@@ -34,8 +34,8 @@ type rig struct {
 	lastID  atomic.Int64
 }
 
-func newRig(t testing.TB, nodes, shards int) *rig {
-	r := &rig{TB: t, cluster: localtest.Start(t, local.Config{Nodes: nodes})}
+func newRig(t testing.TB, nodes, shards int, nodeFlags ...string) *rig {
+	r := &rig{TB: t, cluster: localtest.Start(t, local.Config{Nodes: nodes, Args: func(int) []string { return nodeFlags }})}
 	var err error
 	if r.client, err = client.Dial(t.Context(), client.Config{Addresses: r.cluster.Addresses(), Timeout: time.Minute}); err != nil {
 		t.Fatal(err)

@@ -109,6 +109,8 @@ func (s *secured) rightsOverHTTP(t *testing.T) {
 		{"POST /v1/tables/orders/update", `{"key": {"id": 1}, "set": {"a": 1}}`, writers},
 		{"PUT /v1/tables/orders/indexes/by_a", `{"partition": ["a"], "shards": 1}`, "orders:admin *:admin"},
 		{"GET /v1/tables/orders/indexes/by_a", ``, readers},
+		{"PUT /v1/tables/orders/changes", `{"keep_s": 60}`, "orders:admin *:admin"},
+		{"POST /v1/tables/orders/changes", `{}`, readers},
 		{"POST /v1/tables/accounts/get", `{"key": {"id": 0}}`, "*:read *:admin"},
 		{"PUT /v1/tables/more", `{"key": ["id"], "shards": 1}`, "*:admin"},
 		{"GET /v1/status", ``, "*:read *:admin"},
@@ -149,6 +151,14 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 	want(t, "a reader's write", err, client.ErrForbidden)
 	_, err = reader.Table("accounts").Get(ctx, row{}, &row{})
 	want(t, "a read of another table", err, client.ErrForbidden)
+
+	_, err = reader.Changes(ctx, &api.ChangesRequest{Table: "orders", Backup: &api.BackupRead{}})
+	want(t, "a reader's backup", err, client.ErrForbidden)
+	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Watch(
+		metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.keys["orders:read"]), &api.ChangesRequest{Table: "accounts"})
+	must(t, err)
+	_, err = stream.Recv()
+	want(t, "a stream of another table", grpcutil.FromStatus(err), client.ErrForbidden)
 
 	owner := s.client(t, s.keys["orders:admin"])
 	want(t, "dropping another table", owner.Table("accounts").Drop(ctx), client.ErrForbidden)

@@ -106,6 +106,10 @@ func (s *Store) ChangeEmail(ctx context.Context, a quillmart.Account, to string)
 	return err
 }
 
+func (s *Store) UpdateAccount(ctx context.Context, a quillmart.Account) error {
+	return s.write(ctx, "UPDATE shop.accounts SET profile = ? WHERE id = ?", a.Profile, a.ID)
+}
+
 func (s *Store) Login(ctx context.Context, email string) (a quillmart.Account, err error) {
 	err = s.read(ctx, []any{&a.ID}, func() {}, "SELECT id FROM shop.emails WHERE email = ?", email)
 	if err == nil && a.ID != 0 {

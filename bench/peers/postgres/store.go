@@ -104,6 +104,10 @@ func (s *Store) ChangeEmail(ctx context.Context, a quillmart.Account, to string)
 	return s.write(ctx, "UPDATE accounts SET email = $2 WHERE id = $1", a.ID, to)
 }
 
+func (s *Store) UpdateAccount(ctx context.Context, a quillmart.Account) error {
+	return s.write(ctx, "UPDATE accounts SET profile = $2 WHERE id = $1", a.ID, a.Profile)
+}
+
 func (s *Store) Login(ctx context.Context, email string) (a quillmart.Account, err error) {
 	err = s.read(ctx, []any{&a.ID, &a.Email, &a.Profile}, func() {}, "SELECT id, email, profile FROM accounts WHERE email = $1", email)
 	return a, err

@@ -13,8 +13,12 @@ import (
 	"github.com/schollz/progressbar/v3"
 )
 
-// Bytes is the unit that is shown as kB, MB and so on.
-const Bytes = "B"
+const (
+	// Bytes is the unit that is shown as kB, MB and so on.
+	Bytes = "B"
+	// Percent is the unit of a job that has no count or rate worth showing.
+	Percent = "%"
+)
 
 const (
 	redrawGap = 50 * time.Millisecond
@@ -70,15 +74,16 @@ func (b *Bar) options() []progressbar.Option {
 	options := []progressbar.Option{
 		progressbar.OptionSetDescription(b.label),
 		progressbar.OptionSetWidth(24),
-		progressbar.OptionShowCount(),
 		// The first drawing comes before any work is counted, or its rate would be absurd.
 		progressbar.OptionSetRenderBlankState(true),
 		progressbar.OptionSetSpinnerChangeInterval(0),
 	}
-	if b.unit == Bytes {
-		options = append(options, progressbar.OptionShowBytes(true))
-	} else {
-		options = append(options, progressbar.OptionShowIts(), progressbar.OptionSetItsString(b.unit))
+	switch b.unit {
+	case Percent:
+	case Bytes:
+		options = append(options, progressbar.OptionShowCount(), progressbar.OptionShowBytes(true))
+	default:
+		options = append(options, progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString(b.unit))
 	}
 	if IsTerminal(b.out) {
 		return append(options, progressbar.OptionSetWriter(b.out), progressbar.OptionThrottle(redrawGap))

@@ -10,15 +10,18 @@ import (
 
 // Status is the whole cluster at a glance.
 type Status struct {
-	Cluster   string   `json:"cluster"`
-	CatalogUp bool     `json:"catalog_up"`
-	Format    uint32   `json:"data_format"`
-	Problems  []string `json:"problems"`
-	Notes     []string `json:"notes,omitzero"`
-	Traffic   Traffic  `json:"traffic"`
-	Nodes     []Node   `json:"nodes"`
-	Indexes   []Index  `json:"indexes"`
-	Shards    []Shard  `json:"shards"`
+	Cluster   string     `json:"cluster"`
+	CatalogUp bool       `json:"catalog_up"`
+	Format    uint32     `json:"data_format"`
+	Problems  []string   `json:"problems"`
+	Notes     []string   `json:"notes,omitzero"`
+	Traffic   Traffic    `json:"traffic"`
+	Nodes     []Node     `json:"nodes"`
+	Tables    []Table    `json:"tables"`
+	Indexes   []Index    `json:"indexes"`
+	Shards    []Shard    `json:"shards"`
+	Backups   []Backup   `json:"backups,omitzero"`
+	Consumers []Consumer `json:"consumers,omitzero"`
 }
 
 // Node is a node and its share of the work.
@@ -35,6 +38,8 @@ type Node struct {
 	Leaders  uint32     `json:"leaders"`
 	Disk     *Disk      `json:"disk,omitzero"`
 	Traffic  Traffic    `json:"traffic"`
+	// IndexNode says that it is to hold index shards and nothing else.
+	IndexNode bool `json:"index_node,omitzero"`
 	// DamageFound counts its finds of damage to its disk since it started.
 	DamageFound     uint64 `json:"damage_found,omitzero"`
 	DamagedReplicas uint32 `json:"damaged_replicas,omitzero"`
@@ -64,17 +69,23 @@ type Shard struct {
 	Leader          api.NodeID   `json:"leader,omitzero"`
 	HealthyReplicas uint32       `json:"healthy_replicas"`
 	WaitingFor      []api.NodeID `json:"waiting_for,omitzero"`
+	Bytes           uint64       `json:"bytes"`
+	Load            uint32       `json:"load"`
 	// CheckedAt is when its replicas were last found alike. Differences counts the checks that found otherwise.
 	CheckedAt   time.Time `json:"checked_at,omitzero"`
 	Differences uint64    `json:"differences,omitzero"`
 }
 
-// NewStatus describes the cluster. It takes only names from the view.
+// NewStatus describes the cluster. It takes only names and tables from the view.
 func NewStatus(view *topology.View, status *api.StatusReply) Status {
 	shown := Status{Cluster: api.ClusterName(status.Cluster), CatalogUp: status.CatalogUp, Format: status.Format, Problems: status.Problems, Notes: status.Notes}
 	shown.Traffic = newTraffic(status.Nodes...)
+	shown.Backups, shown.Consumers = newProgress(status.Progress)
 	for _, n := range status.Nodes {
 		shown.Nodes = append(shown.Nodes, newNode(n))
+	}
+	for _, table := range view.Tables() {
+		shown.Tables = append(shown.Tables, NewTable(table, status.Shards...))
 	}
 	for _, x := range status.Indexes {
 		if table := view.TableNamed(x.Table); table != nil {
@@ -90,7 +101,7 @@ func NewStatus(view *topology.View, status *api.StatusReply) Status {
 func newNode(status *api.NodeStatus) Node {
 	n := status.Node
 	return Node{
-		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(),
+		ID: n.GetId(), Name: n.GetName(), GRPC: n.GetAddress(), HTTP: n.GetHttpAddress(), Zone: n.GetZone(), IndexNode: n.GetIndexNode(),
 		State: strings.ToLower(n.GetState().String()), Up: status.Up, Replicas: status.Replicas, Leaders: status.Leaders,
 		Format: n.GetNewestFormat(), Traffic: newTraffic(status), DamageFound: status.Damage.GetFound(), DamagedReplicas: status.Damage.GetReplicas(),
 		Disk: newDisk(status.Disk),
@@ -103,6 +114,7 @@ func newShard(view *topology.View, status *api.ShardStatus) Shard {
 		ID: shard.GetId(), Kind: strings.ToLower(shard.GetKind().String()),
 		Table: table.GetName(), Index: topology.Build(table, shard.GetBuild()).GetName(),
 		Leader: status.Leader, HealthyReplicas: status.HealthyReplicas, WaitingFor: status.WaitingFor,
+		Bytes: status.Bytes, Load: status.Load,
 	}
 	shown.Differences = status.Consistency.GetDifferences()
 	if at := status.Consistency.GetCheckedAt(); at != 0 {

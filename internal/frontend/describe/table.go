@@ -4,6 +4,8 @@
 package describe
 
 import (
+	"strings"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -17,29 +19,71 @@ type Table struct {
 	Shards   int      `json:"shards"`
 	Replicas int      `json:"replicas"`
 	Indexes  []string `json:"indexes"`
+	// Partition names the first fields of the key, if the table was created with those as its partition.
+	Partition []string          `json:"partition,omitempty"`
+	Types     []Type            `json:"types,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	// Expires names the field that records expire by.
+	Expires string `json:"expires,omitzero"`
+	// Changes is set if it has a change feed.
+	Changes *Retention `json:"changes,omitzero"`
+	Resharding
+	// Restoring says that it does not yet have all of a backup, and serves nobody.
+	Restoring bool `json:"restoring,omitzero"`
 	// Dropping says that the table is being dropped, and still has its name.
 	Dropping bool `json:"dropping,omitzero"`
 	// Unconfirmed says that the catalog did not answer, so the table may be gone or have changed.
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
 }
 
-// NewTable describes a table.
-func NewTable(table *api.Table) Table {
-	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges), Replicas: table.WantedReplicas(), Dropping: table.Dropping}
+// Type says what a field must hold.
+type Type struct {
+	Field    string `json:"field"`
+	Kind     string `json:"kind"`
+	MaxBytes uint32 `json:"max_bytes,omitzero"`
+}
+
+func newTypes(types []*api.FieldType) (shown []Type) {
+	for _, t := range types {
+		shown = append(shown, Type{t.Field, strings.ToLower(t.Kind.String()), t.MaxBytes})
+	}
+	return shown
+}
+
+// NewTable describes a table. The shards' status, if given, only makes the progress of a resharding finer.
+func NewTable(table *api.Table, shards ...*api.ShardStatus) Table {
+	shown := Table{Name: table.Name, Key: table.Key, Shards: len(table.Ranges), Replicas: table.WantedReplicas(), Expires: table.Expires, Dropping: table.Dropping}
+	shown.Resharding = newResharding(table.WantedShards, topology.ReshardProgress(table, shards))
+	shown.Partition, shown.Types, shown.Labels = table.Key[:table.PartitionFields], newTypes(table.Types), map[string]string{}
+	for _, label := range table.Labels {
+		shown.Labels[label.Name] = label.Value
+	}
+	shown.Changes, shown.Restoring = newRetention(table.Changes), table.Restoring
 	for _, x := range NamedIndexes(table) {
 		shown.Indexes = append(shown.Indexes, x.Name)
 	}
 	return shown
 }
 
-// NamedIndexes leaves out the builds that have been replaced.
+// Resharding says whether a table or an index is on its way to other shards, and how far that is.
+type Resharding struct {
+	UnderWay        bool    `json:"resharding,omitzero"`
+	WantedShards    uint32  `json:"wanted_shards,omitzero"`
+	ReshardProgress float64 `json:"reshard_progress,omitzero"`
+}
+
+func newResharding(wanted uint32, progress float64) Resharding {
+	return Resharding{UnderWay: wanted != 0, WantedShards: wanted, ReshardProgress: progress}
+}
+
+// NamedIndexes leaves out shadows, and the builds that have been replaced.
 func NamedIndexes(table *api.Table) (named []*api.Index) {
 	for _, x := range table.Indexes {
 		if topology.IndexNamed(table, x.Name) == x {
 			named = append(named, x)
 		}
 	}
-	return named
+	return append(named, table.LocalIndexes...)
 }
 
 // Definition is what an index is created from.
@@ -48,6 +92,9 @@ type Definition struct {
 	Sort            []string   `json:"sort"`
 	Where           record.Doc `json:"where"`
 	Include         []string   `json:"include"`
+	IncludeAll      bool       `json:"include_all,omitzero"`
+	Types           []Type     `json:"types,omitempty"`
+	Local           bool       `json:"local,omitzero"`
 	Unique          bool       `json:"unique"`
 	CaseInsensitive bool       `json:"case_insensitive"`
 	NoSpreading     bool       `json:"no_spreading"`
@@ -60,6 +107,7 @@ type Index struct {
 	Name  string `json:"name"`
 	Table string `json:"table"`
 	Definition
+	Resharding
 	State       string        `json:"state"`
 	Progress    float64       `json:"progress"`
 	LagMS       *uint32       `json:"lag_ms"`
@@ -68,6 +116,7 @@ type Index struct {
 	RowsTotal   uint64        `json:"rows_total"`
 	Intents     uint64        `json:"intents"`
 	Spreads     []Spread      `json:"spreads"`
+	Isolated    []record.Doc  `json:"isolated,omitzero"`
 	Failure     string        `json:"failure,omitzero"`
 	Duplicates  []Duplicate   `json:"duplicates,omitzero"`
 	Unindexable []Unindexable `json:"unindexable,omitzero"`
@@ -98,11 +147,16 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		Name: x.GetName(), Table: table.GetName(),
 		Definition: Definition{
 			Partition: def.GetPartition(), Sort: def.GetSort(), Where: def.GetWhere(), Include: def.GetInclude(),
+			IncludeAll: def.GetIncludeAll(), Types: newTypes(def.GetTypes()), Local: def.GetLocal(),
 			Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
 			NoSpreading: def.GetNoSpreading(), CheckOnRead: def.GetCheckOnRead(), Shards: new(def.GetShards()),
 		},
-		State: "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused(),
+		State: "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
+		Resharding:  newResharding(x.GetWantedShards(), status.ReshardProgress),
 		RowsScanned: status.RowsScanned, RowsTotal: status.RowsTotal, Intents: status.Intents, Failure: x.GetFailure(),
+	}
+	if shown.Local {
+		shown.Shards = new(uint32(len(table.GetRanges())))
 	}
 	switch x.GetState() {
 	case api.Index_READY:
@@ -115,6 +169,9 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 	}
 	for _, s := range status.Spreads {
 		shown.Spreads = append(shown.Spreads, Spread{keys.Document(def.GetPartition(), s.Value), s.Width})
+	}
+	for _, value := range x.GetIsolated() {
+		shown.Isolated = append(shown.Isolated, keys.Document(def.GetPartition(), value))
 	}
 	for _, d := range x.GetDuplicates() {
 		duplicate := Duplicate{Match: d.Match}

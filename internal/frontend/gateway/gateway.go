@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
@@ -44,7 +45,10 @@ type Gateway struct{ *dispatch.Dispatcher }
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
-	return &Gateway{dispatch.New(dispatch.Config{TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, ReadCatalog: node.readCatalog, Local: node, Hold: hold})}
+	return &Gateway{dispatch.New(dispatch.Config{
+		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold,
+		ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress,
+	})}
 }
 
 func hold(ctx context.Context, bytes int) error {
@@ -72,7 +76,7 @@ func (l local) Submit(native *api.NativeRequest, cancelled func() bool, respond 
 	}
 	req.Account = native.Account
 	memory := new(l.Memory.For(quota.Account(native.Account)))
-	turn, ok := limits.ReserveAtShard(memory, native.SizeVT(), len(native.Query.GetFilter())+len(native.Query.GetTokens()))
+	turn, ok := limits.ReserveAtShard(memory, native.SizeVT(), fieldsOf(native))
 	if turn == nil {
 		l.submit(ok, memory, native.Shard, req, cancelled, respond)
 		return
@@ -94,6 +98,12 @@ func (l local) submit(charged bool, memory *quota.Reservation, id api.ShardID, r
 	})
 }
 
+// fieldsOf counts what can be many in a request.
+func fieldsOf(native *api.NativeRequest) int {
+	return len(native.Query.GetTokens()) + len(native.Query.GetProject()) + len(native.Scan.GetProject()) +
+		expr.Nodes(native.Query.Where(), nil) + expr.Nodes(native.Scan.GetFilter(), nil) + expr.Nodes(native.Write.GetCondition(), native.Write.GetActions())
+}
+
 // readCatalog asks the catalog's leader, since the node's own copy may be behind.
 func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.View, error) {
 	deadline, _ := ctx.Deadline()
@@ -112,4 +122,12 @@ func (l local) readCatalog(ctx context.Context, have *topology.View) (*topology.
 	case <-ctx.Done():
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog did not answer in time")
 	}
+}
+
+// noteProgress waits for no answer: the next note makes up for one that is lost.
+func (l local) noteProgress(ctx context.Context, progress *api.Progress) error {
+	deadline, _ := ctx.Deadline()
+	note := &wire.CatalogRequest{Op: &wire.CatalogRequest_Progress{Progress: progress}}
+	l.Host.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: note}}, time.Until(deadline), func(*wire.Reply) {})
+	return nil
 }

@@ -20,8 +20,11 @@ import (
 type Backend interface {
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
+	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Changes(context.Context, *api.ChangesRequest) (*api.ChangesReply, error)
 	// Catalog returns the catalog as it is now, or else an error and the last copy.
 	Catalog(context.Context) (*api.Delta, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
@@ -42,7 +45,12 @@ func New(backend Backend) http.Handler {
 		table + "/delete": {"POST": endpoint(t, dataTimeout, s.delete)},
 		table + "/get":    {"POST": endpoint(t, dataTimeout, s.get)},
 		table + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
+		table + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
+		index + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
 		index + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
+
+		table + "/batch_get":   {"POST": endpoint(t, dataTimeout, s.batchGet)},
+		table + "/batch_write": {"POST": endpoint(t, dataTimeout, s.batchWrite)},
 
 		"/v1/status": {"GET": endpoint(t, dataTimeout, s.status)},
 		"/v1/tables": {"GET": endpoint(t, dataTimeout, s.listTables)},
@@ -51,15 +59,24 @@ func New(backend Backend) http.Handler {
 			"PUT":    endpoint(t, alterTimeout, s.createTable),
 			"DELETE": endpoint(t, alterTimeout, s.dropTable),
 		},
+		table + "/expiry": {"POST": endpoint(t, alterTimeout, s.setExpiry)},
+		table + "/labels": {"POST": endpoint(t, alterTimeout, s.setLabels)},
+		table + "/changes": {
+			"POST":   endpoint(t, dataTimeout, s.changes),
+			"PUT":    endpoint(t, alterTimeout, s.keepChanges),
+			"DELETE": endpoint(t, alterTimeout, s.dropChanges),
+		},
 		table + "/indexes": {"GET": endpoint(t, dataTimeout, s.listIndexes)},
 		index: {
 			"GET":    endpoint(t, dataTimeout, s.getIndex),
 			"PUT":    endpoint(t, alterTimeout, s.createIndex),
 			"DELETE": endpoint(t, alterTimeout, s.dropIndex),
 		},
-		index + "/pause":  {"POST": endpoint(t, alterTimeout, s.pauseBuild)},
-		index + "/resume": {"POST": endpoint(t, alterTimeout, s.resumeBuild)},
-		index + "/spread": {"POST": endpoint(t, alterTimeout, s.spread)},
+		table + "/reshard": {"POST": endpoint(t, alterTimeout, s.reshard)},
+		index + "/reshard": {"POST": endpoint(t, alterTimeout, s.reshard)},
+		index + "/pause":   {"POST": endpoint(t, alterTimeout, s.pauseBuild)},
+		index + "/resume":  {"POST": endpoint(t, alterTimeout, s.resumeBuild)},
+		index + "/spread":  {"POST": endpoint(t, alterTimeout, s.spread)},
 	} {
 		mux.Handle(path, handler)
 	}

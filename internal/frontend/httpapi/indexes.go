@@ -22,15 +22,24 @@ type spreadBody struct {
 	describe.Spread
 }
 
+func definition(d describe.Definition) (*api.IndexDefinition, error) {
+	shards, err := shardCount(d.Shards)
+	if err != nil {
+		return nil, err
+	}
+	types, err := fieldTypes(d.Types)
+	return &api.IndexDefinition{
+		Partition: d.Partition, Sort: d.Sort, Where: d.Where, Include: d.Include, IncludeAll: d.IncludeAll, Types: types, Shards: shards,
+		Unique: d.Unique, Local: d.Local, CaseInsensitive: d.CaseInsensitive, NoSpreading: d.NoSpreading, CheckOnRead: d.CheckOnRead,
+	}, err
+}
+
 func (s server) createIndex(ctx context.Context, t target, b indexBody) (describe.Index, error) {
-	shards, err := shardCount(b.Shards)
+	def, err := definition(b.Definition)
 	if err != nil {
 		return describe.Index{}, err
 	}
-	create := &api.CreateIndex{Name: t.indexName(), Definition: &api.IndexDefinition{
-		Partition: b.Partition, Sort: b.Sort, Where: b.Where, Include: b.Include, Shards: shards,
-		Unique: b.Unique, CaseInsensitive: b.CaseInsensitive, NoSpreading: b.NoSpreading, CheckOnRead: b.CheckOnRead,
-	}}
+	create := &api.CreateIndex{Name: t.indexName(), Definition: def}
 	if _, err := s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
 		return describe.Index{}, err
 	}

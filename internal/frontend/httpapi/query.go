@@ -2,22 +2,31 @@ package httpapi
 
 import (
 	"context"
-	"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
 
+// reading is what queries and scans share.
+type reading struct {
+	Filter   condition  `json:"filter"`
+	Limit    uint32     `json:"limit"`
+	MaxBytes uint32     `json:"max_bytes"`
+	Cursor   string     `json:"cursor"`
+	After    record.Doc `json:"after"`
+	Project  []string   `json:"project"`
+	Count    bool       `json:"count"`
+	Full     bool       `json:"full"`
+}
+
 type queryBody struct {
 	common
-	Match  record.Doc  `json:"match"`
-	Range  sortRange   `json:"range"`
-	Filter []condition `json:"filter"`
-	Order  *string     `json:"order"`
-	Limit  uint32      `json:"limit"`
-	Cursor string      `json:"cursor"`
-	Tokens []string    `json:"tokens"`
-	Full   bool        `json:"full"`
+	reading
+	Match  record.Doc `json:"match"`
+	Range  sortRange  `json:"range"`
+	Prefix record.Doc `json:"prefix"`
+	Order  *string    `json:"order"`
+	Tokens []string   `json:"tokens"`
 }
 
 type sortRange struct {
@@ -27,37 +36,19 @@ type sortRange struct {
 	LTE record.Doc `json:"lte"`
 }
 
-type condition struct {
-	Field *string      `json:"field"`
-	Op    string       `json:"op"`
-	Value record.Value `json:"value"`
-}
-
-var operators = map[string]api.Condition_Op{
-	"eq": api.Condition_EQ, "ne": api.Condition_NE,
-	"lt": api.Condition_LT, "lte": api.Condition_LE,
-	"gt": api.Condition_GT, "gte": api.Condition_GE,
-}
-
-type queryReply struct{ *api.QueryReply }
-
-func (q queryReply) size() int { return page{records: q.Records}.size() }
-
-func (q queryReply) appendJSON(dst []byte) []byte {
-	dst = append(page{q.Records, q.Versions, q.Cursor, q.StoppedEarly}.appendFields(append(dst, '{')), `,"lag_ms":`...)
-	if q.LagMs == nil {
-		return append(dst, "null}"...)
-	}
-	return append(strconv.AppendUint(dst, uint64(*q.LagMs), 10), '}')
-}
-
-func (s server) query(ctx context.Context, t target, b queryBody) (queryReply, error) {
+func (s server) query(ctx context.Context, t target, b queryBody) (page, error) {
 	req, err := b.request(t)
 	if err != nil {
-		return queryReply{}, err
+		return page{}, err
 	}
 	reply, err := s.backend.Query(ctx, req)
-	return queryReply{reply}, err
+	if err != nil {
+		return page{}, err
+	}
+	return page{
+		records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
+		count: reply.Count, showCount: b.Count, lag: reply.LagMs, showLag: true,
+	}, nil
 }
 
 func (b queryBody) request(t target) (*api.QueryRequest, error) {
@@ -69,19 +60,13 @@ func (b queryBody) request(t target) (*api.QueryRequest, error) {
 	case r.GT != nil && r.GTE != nil, r.LT != nil && r.LTE != nil:
 		return nil, invalid("range takes at most one of gt and gte, and one of lt and lte")
 	}
-	req := &api.QueryRequest{
-		Table: t.table, Index: t.index, Match: b.Match,
+	filter, err := b.Filter.tree("filter")
+	return &api.QueryRequest{
+		Table: t.table, Index: t.index, Match: b.Match, Prefix: b.Prefix,
 		Lower: bound(b.Range.GT, b.Range.GTE), Upper: bound(b.Range.LT, b.Range.LTE),
-		Descending: b.Order != nil && *b.Order == "desc", Limit: b.Limit, Cursor: b.Cursor, Tokens: b.Tokens, Full: b.Full,
-	}
-	for _, c := range b.Filter {
-		op, known := operators[c.Op]
-		if !known || c.Field == nil || c.Value == nil {
-			return nil, invalid("filter: each condition needs a field, a value, and an op among eq, ne, lt, lte, gt and gte")
-		}
-		req.Filter = append(req.Filter, &api.Condition{Field: *c.Field, Op: op, Value: c.Value})
-	}
-	return req, nil
+		Descending: b.Order != nil && *b.Order == "desc", Tokens: b.Tokens, Cursor: b.Cursor,
+		Filter: filter.Conjuncts(), Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
+	}, err
 }
 
 func bound(exclusive, inclusive record.Doc) *api.Bound {

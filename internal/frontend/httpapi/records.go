@@ -1,89 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"strconv"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
-
-// write is what the bodies of all writes share.
-type write struct {
-	common
-	RequestID string   `json:"request_id"`
-	Retry     bool     `json:"retry"`
-	IfVersion *api.LSN `json:"if_version"`
-	IfAbsent  bool     `json:"if_absent"`
-}
-
-type putBody struct {
-	write
-	Record record.Doc `json:"record"`
-}
-
-type updateBody struct {
-	write
-	Key    record.Doc `json:"key"`
-	Set    record.Doc `json:"set"`
-	Remove []string   `json:"remove"`
-}
-
-type deleteBody struct {
-	write
-	Key record.Doc `json:"key"`
-}
-
-type writeReply struct {
-	version api.LSN
-	token   string
-	record  record.Doc
-}
-
-func (r writeReply) size() int { return len(r.record) }
-
-func (r writeReply) appendJSON(dst []byte) []byte {
-	dst = strconv.AppendUint(append(dst, `{"version":`...), uint64(r.version), 10)
-	dst, _ = jsontext.AppendQuote(append(dst, `,"token":`...), r.token) // It fails only for invalid UTF-8.
-	if r.record != nil {
-		dst = r.record.AppendJSON(append(dst, `,"record":`...))
-	}
-	return append(dst, '}')
-}
-
-func (s server) put(ctx context.Context, t target, b putBody) (writeReply, error) {
-	if b.Record == nil {
-		return writeReply{}, missing("record")
-	}
-	return s.write(ctx, t, b.write, &api.WriteRequest{Op: api.WriteRequest_PUT, Fields: b.Record})
-}
-
-func (s server) update(ctx context.Context, t target, b updateBody) (writeReply, error) {
-	return s.write(ctx, t, b.write, &api.WriteRequest{
-		Op: api.WriteRequest_UPDATE, Key: b.Key, Fields: b.Set, Remove: b.Remove, ReturnRecord: true,
-	})
-}
-
-func (s server) delete(ctx context.Context, t target, b deleteBody) (writeReply, error) {
-	return s.write(ctx, t, b.write, &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: b.Key})
-}
-
-func (s server) write(ctx context.Context, t target, b write, req *api.WriteRequest) (writeReply, error) {
-	// The backend would make up an id, and the retry would be a second write.
-	if b.Retry && b.RequestID == "" {
-		return writeReply{}, invalid("retry needs the request_id of the earlier try")
-	}
-	req.Table, req.RequestId, req.Retry = t.table, []byte(b.RequestID), b.Retry
-	req.IfVersion, req.IfAbsent = b.IfVersion, b.IfAbsent
-	reply, err := s.backend.Write(ctx, req)
-	if err != nil {
-		return writeReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
-	}
-	return writeReply{reply.Version, reply.Token, reply.Record}, nil
-}
 
 type getBody struct {
 	common
@@ -113,8 +38,9 @@ func (s server) get(ctx context.Context, t target, b getBody) (row, error) {
 
 type scanBody struct {
 	common
-	Limit  uint32 `json:"limit"`
-	Cursor string `json:"cursor"`
+	reading
+	Segment  uint32 `json:"segment"`
+	Segments uint32 `json:"segments"`
 }
 
 type page struct {
@@ -122,6 +48,10 @@ type page struct {
 	versions     []api.LSN
 	cursor       string
 	stoppedEarly bool
+	// The count is shown if it was asked for, and the lag if the page is of an index or a query.
+	count              uint64
+	lag                *uint32
+	showCount, showLag bool
 }
 
 func (p page) size() (bytes int) {
@@ -131,10 +61,8 @@ func (p page) size() (bytes int) {
 	return bytes
 }
 
-func (p page) appendJSON(dst []byte) []byte { return append(p.appendFields(append(dst, '{')), '}') }
-
-func (p page) appendFields(dst []byte) []byte {
-	dst = append(dst, `"rows":[`...)
+func (p page) appendJSON(dst []byte) []byte {
+	dst = append(dst, `{"rows":[`...)
 	for i, doc := range p.records {
 		r := row{record: doc}
 		if i < len(p.versions) {
@@ -152,7 +80,15 @@ func (p page) appendFields(dst []byte) []byte {
 	if p.stoppedEarly {
 		dst = append(dst, `,"stopped_early":true`...)
 	}
-	return dst
+	if p.showCount {
+		dst = strconv.AppendUint(append(dst, `,"count":`...), p.count, 10)
+	}
+	if p.showLag && p.lag == nil {
+		dst = append(dst, `,"lag_ms":null`...)
+	} else if p.showLag {
+		dst = strconv.AppendUint(append(dst, `,"lag_ms":`...), uint64(*p.lag), 10)
+	}
+	return append(dst, '}')
 }
 
 func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
@@ -160,8 +96,19 @@ func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
 	if err != nil {
 		return page{}, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
 	}
-	reply, err := s.backend.Scan(ctx, &api.ScanRequest{Table: t.table, Limit: b.Limit, Cursor: cursor})
-	return page{reply.GetRecords(), reply.GetVersions(), base64.RawURLEncoding.EncodeToString(reply.GetCursor()), reply.GetStoppedEarly()}, err
+	filter, err := b.Filter.tree("filter")
+	if err != nil {
+		return page{}, err
+	}
+	reply, err := s.backend.Scan(ctx, &api.ScanRequest{
+		Table: t.table, Index: t.index, Segment: b.Segment, Segments: b.Segments, Cursor: cursor,
+		Filter: filter, Limit: b.Limit, Full: b.Full, After: b.After, Project: b.Project, Count: b.Count, MaxBytes: b.MaxBytes,
+	})
+	return page{
+		records: reply.GetRecords(), versions: reply.GetVersions(), cursor: base64.RawURLEncoding.EncodeToString(reply.GetCursor()),
+		count: reply.GetCount(), showCount: b.Count, lag: cmp.Or(reply, &api.ScanReply{}).LagMs, showLag: t.index != "",
+		stoppedEarly: reply.GetStoppedEarly(),
+	}, err
 }
 
 func missing(field string) error { return invalid("field %q is missing", field) }

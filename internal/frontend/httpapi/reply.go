@@ -4,12 +4,14 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const usualReplyBytes = 16 << 10
@@ -21,6 +23,7 @@ var statuses = map[api.Error_Code]int{
 	api.Error_NOT_FOUND:        http.StatusNotFound,
 	api.Error_DUPLICATE:        http.StatusConflict,
 	api.Error_CONDITION_FAILED: http.StatusConflict,
+	api.Error_CURSOR_EXPIRED:   http.StatusGone,
 	api.Error_OVERLOADED:       http.StatusTooManyRequests,
 	api.Error_NOT_CURRENT:      http.StatusServiceUnavailable,
 	api.Error_INDEX_NOT_READY:  http.StatusServiceUnavailable,
@@ -33,15 +36,25 @@ type errorReply struct {
 }
 
 type errorDetail struct {
-	Code          string  `json:"code"`
-	Message       string  `json:"message"`
-	RetryAfterMS  uint32  `json:"retry_after_ms,omitzero"`
-	LagMS         *uint32 `json:"lag_ms,omitzero"`
-	ClusterTimeMS int64   `json:"cluster_time_ms,omitzero"`
+	Code          string     `json:"code"`
+	Reason        string     `json:"reason,omitzero"`
+	Message       string     `json:"message"`
+	RetryAfterMS  uint32     `json:"retry_after_ms,omitzero"`
+	LagMS         *uint32    `json:"lag_ms,omitzero"`
+	ClusterTimeMS int64      `json:"cluster_time_ms,omitzero"`
+	Record        record.Doc `json:"record,omitzero"`
+	Version       api.LSN    `json:"version,omitzero"`
 }
 
 func describeError(e *api.Error) errorReply {
-	return errorReply{errorDetail{e.Code.Name(), e.Message, e.RetryAfterMs, e.LagMs, e.ClusterTimeMs}}
+	detail := errorDetail{Code: e.Code.Name(), Message: e.Message, RetryAfterMS: e.RetryAfterMs, LagMS: e.LagMs, ClusterTimeMS: e.ClusterTimeMs, Version: e.Version}
+	if e.Reason != api.Error_OTHER {
+		detail.Reason = strings.ToLower(e.Reason.String())
+	}
+	if len(e.Record) > 0 {
+		detail.Record = e.Record
+	}
+	return errorReply{detail}
 }
 
 // Refuse answers with an error in the API's form.
@@ -69,7 +82,7 @@ type appender interface {
 	size() int
 }
 
-var _ = []appender{writeReply{}, row{}, page{}, queryReply{}}
+var _ = []appender{writeReply{}, row{}, page{}, batchGetReply{}, batchWriteReply{}}
 
 // All replies share these header values.
 var jsonType, noSniffing = []string{"application/json"}, []string{"nosniff"}

@@ -18,7 +18,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -51,8 +53,17 @@ type common struct {
 
 func (c common) timeoutMS() uint32 { return c.TimeoutMS }
 
+// dwell is how long the caller asks to be kept waiting, which the usual timeout leaves room for.
+func (common) dwell() time.Duration { return 0 }
+
+// timed is a body that embeds common.
+type timed interface {
+	timeoutMS() uint32
+	dwell() time.Duration
+}
+
 // endpoint makes a handler from a function of the decoded body.
-func endpoint[Body interface{ timeoutMS() uint32 }, Reply any](
+func endpoint[Body timed, Reply any](
 	large turns, usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
 ) http.HandlerFunc {
 	handle := func(r *http.Request) (any, error) {
@@ -69,7 +80,7 @@ func endpoint[Body interface{ timeoutMS() uint32 }, Reply any](
 			return nil, invalid("invalid UTF-8 in the path")
 		}
 		asked := time.Duration(cmp.Or(body.timeoutMS(), inURL)) * time.Millisecond
-		ctx, cancel := context.WithTimeout(r.Context(), min(cmp.Or(asked, usual), maxTimeout))
+		ctx, cancel := context.WithTimeout(r.Context(), min(cmp.Or(asked, usual+body.dwell()), maxTimeout))
 		defer cancel()
 		return serve(ctx, t, body)
 	}
@@ -122,10 +133,10 @@ func decode(r *http.Request, large turns, into any) error {
 // Drain reads and drops the body of a request that is refused.
 func Drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes) }
 
-// IsWrite reports whether a request is the write of a record.
+// IsWrite reports whether a request writes records.
 func IsWrite(r *http.Request) bool {
 	op := path.Base(r.URL.Path)
-	return op == "put" || op == "update" || op == "delete"
+	return op == "put" || op == "update" || op == "delete" || op == "batch_write"
 }
 
 // CutShort is the error for a body that stalled or broke off. The request may have been well formed, and
@@ -162,7 +173,11 @@ var strictly = json.JoinOptions(
 			}
 			return checkLength(d)
 		}),
-		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *condition) error { return checkLength(d) }),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *record.Value) error { return checkLength(d) }),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *record.Doc) error { return checkLength(d) }),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *batchedWrite) error { return checkLength(d) }),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *firstIndex) error { return checkLength(d) }),
+		json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *describe.Type) error { return checkLength(d) }),
 	)),
 )
 

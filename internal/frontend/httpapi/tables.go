@@ -3,12 +3,14 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // change is part of the body of a creation, and all of that of a drop.
@@ -34,9 +36,32 @@ func (c change) identify(req *api.AlterRequest) error {
 
 type tableBody struct {
 	change
-	Key      []string `json:"key"`
-	Shards   *uint32  `json:"shards"`
-	Replicas *uint32  `json:"replicas"`
+	Key       []string            `json:"key"`
+	Shards    *uint32             `json:"shards"`
+	Replicas  *uint32             `json:"replicas"`
+	Partition []string            `json:"partition"`
+	Expires   string              `json:"expires"`
+	Types     []describe.Type     `json:"types"`
+	Labels    record.Doc          `json:"labels"`
+	Indexes   []firstIndex        `json:"indexes"`
+	Changes   *describe.Retention `json:"changes"`
+}
+
+// firstIndex is one that a table is born with.
+type firstIndex struct {
+	Name string `json:"name"`
+	describe.Definition
+}
+
+type expiryBody struct {
+	change
+	Field string `json:"field"`
+}
+
+type labelsBody struct {
+	change
+	Set    record.Doc `json:"set"`
+	Remove []string   `json:"remove"`
 }
 
 type tablesReply struct {
@@ -54,7 +79,10 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 	if err != nil {
 		return describe.Table{}, err
 	}
-	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards}
+	create := &api.CreateTable{Name: t.table, Key: b.Key, Shards: shards, Expires: b.Expires, Changes: b.Changes.API()}
+	if err := b.addSettings(create); err != nil {
+		return describe.Table{}, err
+	}
 	if b.Replicas != nil {
 		if err := schema.CheckReplicas(*b.Replicas); err != nil {
 			return describe.Table{}, err
@@ -67,6 +95,58 @@ func (s server) createTable(ctx context.Context, t target, b tableBody) (describ
 	return created(s.getTable(ctx, t, b.common))
 }
 
+func (b tableBody) addSettings(create *api.CreateTable) (err error) {
+	if create.PartitionFields, err = schema.CountPartition(b.Key, b.Partition); err != nil {
+		return err
+	}
+	if create.Types, err = fieldTypes(b.Types); err != nil {
+		return err
+	}
+	for _, x := range b.Indexes {
+		def, err := definition(x.Definition)
+		if err != nil {
+			return err
+		}
+		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Index: x.Name}, Definition: def})
+	}
+	create.Labels, err = labels(b.Labels)
+	return err
+}
+
+func fieldTypes(given []describe.Type) (types []*api.FieldType, _ error) {
+	for _, t := range given {
+		kind, known := api.FieldType_Kind_value[strings.ToUpper(t.Kind)]
+		if !known || t.Kind != strings.ToLower(t.Kind) {
+			return nil, invalid(`types: a kind must be "text", "number" or "bytes"`)
+		}
+		types = append(types, &api.FieldType{Field: t.Field, Kind: api.FieldType_Kind(kind), MaxBytes: t.MaxBytes})
+	}
+	return types, nil
+}
+
+func labels(given record.Doc) (labels []*api.Label, _ error) {
+	for name, v := range given.All() {
+		text, ok := v.Text()
+		if !ok {
+			return nil, invalid("label %.64q must be text", string(name))
+		}
+		labels = append(labels, &api.Label{Name: string(name), Value: text})
+	}
+	return labels, schema.CheckLabels(labels)
+}
+
+func (s server) setExpiry(ctx context.Context, t target, b expiryBody) (done, error) {
+	return s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_SetExpiry{SetExpiry: &api.SetExpiry{Table: t.table, Field: b.Field}}})
+}
+
+func (s server) setLabels(ctx context.Context, t target, b labelsBody) (done, error) {
+	set, err := labels(b.Set)
+	if err != nil {
+		return done{}, err
+	}
+	return s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_SetLabels{SetLabels: &api.SetLabels{Table: t.table, Set: set, Remove: b.Remove}}})
+}
+
 // shardCount returns 0, which leaves it to the catalog, only if none was given.
 func shardCount(given *uint32) (uint32, error) {
 	if given == nil {
@@ -76,6 +156,17 @@ func shardCount(given *uint32) (uint32, error) {
 		return 0, invalid("shards must be from 1 to %d", schema.MaxShards)
 	}
 	return *given, nil
+}
+
+type reshardBody struct {
+	change
+	Shards uint32 `json:"shards"`
+}
+
+// reshard takes a table, or an index if the path names one.
+func (s server) reshard(ctx context.Context, t target, b reshardBody) (done, error) {
+	reshard := &api.Reshard{Table: t.table, Index: t.index, Shards: b.Shards}
+	return s.alter(ctx, b.change, &api.AlterRequest{Change: &api.AlterRequest_Reshard{Reshard: reshard}})
 }
 
 func (s server) dropTable(ctx context.Context, t target, b change) (done, error) {

@@ -22,6 +22,8 @@ const (
 	CallBytes = 32 << 10
 	// FreeIntake is what a connection may hold for calls that are not let in before its account is charged. An ordinary call fits.
 	FreeIntake = 16 << 10
+	// BatchedCallBytes is what each get or write of a batch takes besides its messages: a goroutine.
+	BatchedCallBytes = 8 << 10
 	// Copies is how many times over such a call holds its messages: as they came, as they are passed on, and as they go.
 	Copies = 3
 	// RequestBytes is what a request at a shard takes besides its message.

@@ -27,7 +27,7 @@ func (fakeHost) Stats() host.Stats { return host.Stats{Elections: 6} }
 
 func (fakeHost) View() *topology.View {
 	d := &api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1}}, Tables: []*api.Table{{
-		Id: 1, Name: "orders", Ranges: []*api.Range{{Shard: 2}, {Shard: 3}},
+		Id: 1, Name: "orders", Changes: &api.ChangeRetention{}, Ranges: []*api.Range{{Shard: 2}, {Shard: 3}},
 		Indexes: []*api.Index{
 			{Build: 1, Name: "open", State: api.Index_READY, Ranges: []*api.Range{{Shard: 4}, {Shard: 5}}},
 			{Build: 2, Name: "stuck", State: api.Index_READY, Ranges: []*api.Range{{Shard: 6}}},
@@ -44,7 +44,7 @@ func (fakeHost) View() *topology.View {
 func (fakeHost) Reports() ([]*wire.Report, int) {
 	base := &wire.BaseReport{Rows: 100, Scans: []*wire.ScanReport{{Build: 4, Rows: 30}}}
 	return []*wire.Report{
-		{Shard: 1, Term: 1, HealthyReplicas: 2},
+		{Shard: 1, Term: 1, HealthyReplicas: 2, Progress: []*api.Progress{{Name: "/backups", ThroughMs: 5000}, {Table: "orders", Name: "search"}}},
 		{Shard: 2, Term: 1, HealthyReplicas: 3, Base: base},
 		{Shard: 3, Term: 1, HealthyReplicas: 3, Base: base},
 		{Shard: 4, Term: 1, HealthyReplicas: 3, Index: &wire.IndexReport{LagMs: new(uint32(250)), Spreads: []*api.Spread{{Value: []byte("secret")}}}},
@@ -107,7 +107,7 @@ func TestScrape(t *testing.T) {
 		`request_errors_total{code="duplicate",op="write"} 1`,
 		`request_failures_total 1`, `disk_full 1`,
 		`shards_led 6`, `shards_weak 1`, `replicas_waiting 1`,
-		`table_rows{table="orders"} 200`,
+		`table_rows{table="orders"} 200`, `backup_timestamp_seconds{to="/backups"} 5`,
 		`index_lag_seconds{index="open",table="orders"} 0.25`,
 		`index_lag_seconds{index="stuck",table="orders"} +Inf`,
 		`index_state{index="new",state="rebuilding",table="orders"} 1`,

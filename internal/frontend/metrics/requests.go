@@ -24,10 +24,13 @@ const (
 	get
 	scan
 	query
+	// These are bulk work, or wait on purpose, so they are no part of the Traffic.
+	changes
+	load
 	ops
 )
 
-var opNames = [ops]string{"write", "get", "scan", "query"}
+var opNames = [ops]string{"write", "get", "scan", "query", "changes", "load"}
 
 // Requests times the requests that clients make of this node's shards.
 type Requests struct {
@@ -84,6 +87,10 @@ func (r *Requests) Start(req *wire.Request) Timer {
 		t.op = get
 	case *wire.Request_Scan:
 		t.op = scan
+	case *wire.Request_Changes:
+		t.op = changes
+	case *wire.Request_Load:
+		t.op = load
 	}
 	return t
 }
@@ -140,7 +147,7 @@ func (r *Requests) Traffic() *api.Traffic {
 
 func (r *Requests) totals() totals {
 	t := totals{at: time.Since(r.epoch), failures: read(r.failures).GetCounter().GetValue()}
-	for o, histogram := range r.byOp {
+	for o, histogram := range r.byOp[:changes] {
 		sum, h := &t.reads, read(histogram).GetHistogram()
 		if op(o) == write {
 			sum = &t.writes

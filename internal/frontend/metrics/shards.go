@@ -3,10 +3,12 @@ package metrics
 import (
 	"math"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -32,8 +34,9 @@ func (s scrape) shards(view *topology.View, reports []*wire.Report) {
 	s.gauge("shards_weak", "Led shards with too few healthy replicas.", weak, nil)
 	s.gauge("replicas_waiting", "Replicas that wait to rejoin after a restart.", waiting, nil)
 	s.consistency(led)
-	if led[api.CatalogShard] != nil {
+	if catalog := led[api.CatalogShard]; catalog != nil {
 		s.catalog(view)
+		s.progress(changefeed.AsOf(view, catalog.Progress, time.Now()))
 	}
 	for _, t := range view.Tables() {
 		if t.Dropping {
@@ -91,12 +94,34 @@ func (s scrape) catalog(view *topology.View) {
 	}
 	s.gauge("cluster_moves", "Replicas being copied, for repair or balance.", float64(moving), nil)
 	for _, t := range view.Tables() {
+		if t.Dropping {
+			continue
+		}
+		s.layout(t.Name, "", len(t.Ranges), t.WantedShards)
 		for _, x := range t.Indexes {
-			if !t.Dropping && topology.IndexNamed(t, x.Name) == x {
+			if topology.IndexNamed(t, x.Name) == x {
+				s.layout(t.Name, x.Name, len(x.Ranges), x.WantedShards)
 				s.gauge("index_state", "1 for the state that an index is in.", 1, prometheus.Labels{"table": t.Name, "index": x.Name, "state": stateName(x)})
 			}
 		}
 	}
+}
+
+func (s scrape) progress(noted []*api.Progress) {
+	for _, p := range noted {
+		if p.Table == "" {
+			s.gauge("backup_timestamp_seconds", "The latest moment that a backup can restore.", float64(p.ThroughMs)/1000, prometheus.Labels{"to": p.Name})
+		} else {
+			s.gauge("consumer_lag_seconds", "How far a named reader of a change feed is behind.", float64(p.LagMs)/1000, prometheus.Labels{"table": p.Table, "consumer": p.Name})
+		}
+	}
+}
+
+// layout takes a table's own shards by no index.
+func (s scrape) layout(table, index string, shards int, wanted uint32) {
+	labels := prometheus.Labels{"table": table, "index": index}
+	s.gauge("layout_shards", "The shards of a table or an index.", float64(shards), labels)
+	s.gauge("layout_wanted_shards", "The shards that it is to have, while it is being resharded; otherwise 0.", float64(wanted), labels)
 }
 
 func stateName(x *api.Index) string {
@@ -110,15 +135,17 @@ func (s scrape) table(t *api.Table, reports []*wire.Report) {
 	if len(reports) == 0 {
 		return
 	}
-	var rows, logBytes, results uint64
+	var rows, logBytes, results, captured uint64
 	for _, r := range reports {
 		rows += r.Base.GetRows()
 		logBytes += r.Base.GetLogBytes()
 		results += r.Base.GetIdempotencyRecords()
+		captured += r.Base.GetCapturedBytes()
 	}
 	labels := prometheus.Labels{"table": t.Name}
 	s.gauge("table_rows", "Records in led shards.", float64(rows), labels)
 	s.gauge("request_ids", "Writes whose results led shards keep for retries.", float64(results), labels)
+	s.gauge("change_feed_bytes", "Changes that led shards keep for a change feed or a backup.", float64(captured), labels)
 	s.gauge("change_log_bytes", "Changes that led shards keep for indexes that have yet to take them.", float64(logBytes), labels)
 }
 

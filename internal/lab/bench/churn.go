@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	quarters     = 4
+	quarters = 4
+	// waveSeconds is about how long a wave of flushes and compactions lasts.
+	waveSeconds  = 10
 	keptInterval = 5 * time.Second
 	// At 5,000 writes a second a merchant is busy, but not hot.
 	pileGap = 200 * time.Microsecond
@@ -96,6 +98,13 @@ func churnFigures(r *report.Result) {
 	r.Note("last_minute_lookup_p99_ms", lookupP99(last))
 	r.AtMost("lookup_p99_ratio", ratio(lookupP99(last), lookupP99(first)), 1.5)
 	r.AtMost("write_p99_ratio", ratio(last.Waits(report.Writes...).P99, first.Waits(report.Writes...).P99), 1.5)
+	var lookups, writes float64
+	for at := 0; at < n; at += waveSeconds {
+		wave := r.Series.Cut(at, min(at+waveSeconds, n))
+		lookups, writes = max(lookups, lookupP99(wave)), max(writes, wave.Waits(report.Writes...).P99)
+	}
+	r.AtMost("worst_10s_lookup_p99_ratio", ratio(lookups, lookupP99(r.Series)), 2)
+	r.AtMost("worst_10s_write_p99_ratio", ratio(writes, r.Series.Waits(report.Writes...).P99), 2)
 	for _, at := range []struct {
 		name   string
 		second int

@@ -39,8 +39,9 @@ type ClusterOptions struct {
 	Layout    quillmart.Layout `json:"layout"`
 	TLS       bool             `json:"tls,omitempty"`
 	HTTP      bool             `json:"http,omitempty"`
+	DynamoDB  bool             `json:"dynamodb,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
-	// MemoryCap, unless 0, is a node's memory with its page cache. Only a Cgroup holds the latter to it.
+	// MemoryCap, unless 0, is a node's memory with its page cache.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
 	Cgroup    string `json:"cgroup,omitempty"`
 	// Credentials, unless nil, adds to a client's config what a running cluster asks for.
@@ -65,6 +66,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	// --http shows what HTTP costs: about 1.5 times the nodes' CPU. It gains no speed. It is off since the Go client is the cheaper way.
 	// Turn it on to size for callers in other languages. See journal/http-cost.md.
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
+	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
 	// --share-cpus: a busy node can then borrow CPUs. That showed only at 90,000 operations a second, where one run in three had errors
 	// without it. It is off since sharing took a login's p99 from 3.2-3.7 ms to 6.2-7.9, at 12,000. Turn it on if the nodes' loads are
 	// uneven, or other work shares the machine. See journal/wake-ups.md.
@@ -258,8 +260,10 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	transport.MaxIdleConnsPerHost = c.MaxInFlight
 	for _, other := range c.others {
 		shop := quillmart.Shop{Cluster: other}
-		if c.HTTP {
-			shop.Cluster = httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}
+		if web := (httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}); c.DynamoDB {
+			shop.Cluster = dynamoCluster{web}
+		} else if c.HTTP {
+			shop.Cluster = web
 		}
 		shops = append(shops, shop)
 	}

@@ -7,6 +7,7 @@
 //
 //	history.jsonl.gz   every call and its answer
 //	timeline.txt       the faults, and second by second what succeeded
+//	backup/            the backup that was made meanwhile
 //	cluster/logs/      the nodes' output
 package chaos
 
@@ -51,6 +52,8 @@ type Config struct {
 	// The gain was not measured. It is off since every call then crosses a proxy. Turn it on for a scene that cuts clients off. No journal
 	// entry treats it.
 	ProxyClients bool
+	// Changes has the change feed read, and the cluster backed up and restored, under the faults.
+	Changes bool
 	// Out is told what happens.
 	Out io.Writer
 }
@@ -107,15 +110,29 @@ func play(ctx context.Context, cfg Config, demands checker.Options, scenario fun
 		if err != nil {
 			return err
 		}
-		trouble = scenario(lab)
-		lab.Heal()
-		trouble = errors.Join(trouble, lab.Audit(ctx), lab.close())
+		trouble = errors.Join(lab.play(ctx, cfg, scenario), lab.close())
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	return errors.Join(trouble, judge(cfg.Out, []string{path}, 0, demands))
+}
+
+func (lab *Lab) play(ctx context.Context, cfg Config, scenario func(*Lab) error) error {
+	if !cfg.Changes {
+		trouble := scenario(lab)
+		lab.Heal()
+		return errors.Join(trouble, lab.Audit(ctx))
+	}
+	followers, err := lab.Follow(ctx, filepath.Join(cfg.Dir, "backup"))
+	if err != nil {
+		return err
+	}
+	trouble := scenario(lab)
+	lab.Heal()
+	followers.Stop()
+	return errors.Join(trouble, lab.Audit(ctx), followers.Finish(ctx))
 }
 
 // Record sends the workload to a cluster whose faults are someone else's doing,

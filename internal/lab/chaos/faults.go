@@ -48,6 +48,8 @@ var faults = []fault{
 	{"broken-links", 2, (*nemesis).brokenLinks},
 	{"restored-majority", 3, (*nemesis).restoredMajority},
 	{"lost-majority", 3, (*nemesis).lostMajority},
+	{"reshard-index", 4, (*nemesis).reshardIndex},
+	{"reshard-table", 5, (*nemesis).reshardTable},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -56,6 +58,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over",
 }
 
 func (n *nemesis) leader() int {
@@ -214,12 +217,18 @@ func (n *nemesis) fallOff() (string, func()) {
 	return fmt.Sprintf("index shard %d has fallen off the change logs, if it had changes to take", shard), func() {}
 }
 
+var failpointActions = []string{" exit", " exit", " sleep 300ms"}
+
 func (n *nemesis) failpoint() (string, func()) {
-	line := Failpoints[n.aim.IntN(len(Failpoints))] + [...]string{" exit", " exit", " sleep 300ms"}[n.aim.IntN(3)]
+	line := Failpoints[n.aim.IntN(len(Failpoints))] + failpointActions[n.aim.IntN(len(failpointActions))]
 	nodes := n.some(1 + n.aim.IntN(2))
 	if strings.HasPrefix(line, "index-feed") {
 		line, nodes = "index-feed skip", n.some(1+n.aim.IntN(n.Size()))
 	}
+	return n.arm(line, nodes)
+}
+
+func (n *nemesis) arm(line string, nodes []int) (string, func()) {
 	n.Arm(line, nodes...)
 	return fmt.Sprintf("%q at %s", line, names(nodes...)), func() {
 		n.Disarm(nodes...)

@@ -30,7 +30,9 @@ func (c *checker) checkAudit() {
 		}
 	}
 	for _, t := range c.tables {
-		if scans[t.Name] == nil && c.Audited && !t.reused {
+		if scan := scans[t.Name]; scan != nil {
+			c.checkExpired(t, scan)
+		} else if c.Audited && !t.reused {
 			c.lack(Audit, "the history has no final scan of %s", t.Name)
 		}
 	}
@@ -66,6 +68,9 @@ func (c *checker) compare(x *index, scan *history.Op) {
 		if !finished[e.value] {
 			c.violate(Audit, scan, "the audit did not read all of %s in %s", stored.Record.Project(x.Partition...), x.Name)
 			return
+		}
+		if rows[at] == nil && x.table.due(stored.Record) <= c.ops[len(c.ops)-1].Done {
+			continue // It may have expired since the scan.
 		}
 		if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
 			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.timeline(at.life, scan.Sent, never))
@@ -129,7 +134,7 @@ func (c *checker) isRandom(op *history.Op) bool {
 func (c *checker) count(op *history.Op) {
 	kind := string(op.Kind)
 	switch x := c.index(op.Table, op.Index); {
-	case x == nil && c.isRandom(op):
+	case c.isRandom(op) && (x == nil || !x.Online):
 		kind = "random table"
 	case x == nil:
 	case x.Online:

@@ -5,8 +5,9 @@
 // Versions put each record's writes in order, and the calls' times bound when
 // each version began and ended (life.go). Keys and unique values go to Porcupine
 // (keys.go, owners.go), and each page is compared with what its records may have
-// been and must have been while it was read (pages.go). A name that is dropped and created
-// again is first split into its lifetimes (lifetimes.go). Wherever a history allows
+// been and must have been while it was read (pages.go). An expiry is a delete that nobody sent (expiry.go).
+// A name that is dropped and created again is first split into its lifetimes (lifetimes.go). A change feed is compared with those versions (feeds.go).
+// Wherever a history allows
 // two readings, the checker takes the one that is kinder to the store.
 package checker
 
@@ -34,6 +35,7 @@ const (
 	P5       Promise = "P5"       // A page is as complete as its lag says.
 	P6       Promise = "P6"       // P2 to P5, for an index built under writes.
 	Paging   Promise = "paging"   // Pages are in order and full, and neither skip nor repeat.
+	Changes  Promise = "changes"  // A feed has every change once and in order, and any moment of it is a state that could have been.
 	Audit    Promise = "audit"    // In the end all serves, and indexes equal tables.
 	Progress Promise = "progress" // Enough succeeded.
 	Contract Promise = "contract" // Replies have the shape that the API gives them.
@@ -80,7 +82,7 @@ type Report struct {
 	Start time.Duration
 	Calls map[string]*Tally
 	// Keys and Values went to Porcupine. Open counts the writes whose outcome nobody ever learned.
-	Keys, Values, Rows, Open int
+	Keys, Values, Rows, Changes, Open int
 }
 
 // Err is nil if the history passed, and otherwise explains the first
@@ -111,7 +113,7 @@ func (r *Report) String() string {
 		}
 		text.WriteByte('\n')
 	}
-	fmt.Fprintf(&text, "checked %d keys, %d unique values and %d rows; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Open)
+	fmt.Fprintf(&text, "checked %d keys, %d unique values, %d rows and %d changes; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Changes, r.Open)
 	return text.String()
 }
 
@@ -134,7 +136,7 @@ func History(h *history.History, options Options) *Report {
 		c.Start = c.ops[0].Sent
 	}
 	for _, t := range h.Tables {
-		c.tables = append(c.tables, &table{Table: t, byKey: map[string]*life{}})
+		c.tables = append(c.tables, &table{Table: t, byKey: map[string]*life{}, began: c.Start})
 	}
 	for _, x := range h.Indexes {
 		c.indexes = append(c.indexes, newIndex(x, c.table(x.Table)))
@@ -153,6 +155,9 @@ func History(h *history.History, options Options) *Report {
 	c.checkInvalid()
 	for _, f := range h.FailedBuilds {
 		c.checkFailure(f)
+	}
+	for _, f := range h.Feeds {
+		c.checkFeed(f)
 	}
 	c.checkAudit()
 	c.checkProgress()
@@ -210,6 +215,8 @@ func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 		return ""
 	case op.IsWrite() && (op.Version == 0 || op.Token == ""):
 		return "a write must return a version and a token"
+	case op.Kind == history.KindQuery && x.Local && (op.LagMs == nil || *op.LagMs != 0):
+		return "a local index has no lag"
 	case op.Kind == history.KindUpdate && len(op.Rows) == 0:
 		return "an update must return its record"
 	}

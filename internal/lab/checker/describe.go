@@ -34,9 +34,14 @@ func (c *checker) describe(op *history.Op) string {
 	}
 	search, _ := json.Marshal(op.Search)
 	say(op.Search != nil, "%s", search)
+	if op.Search != nil && op.Search.Filter != nil {
+		say(true, "%s", history.Describe(op.Search.Filter))
+	}
 	say(op.Key != nil, "%s", op.Key)
 	say(op.Fields != nil, "%s", op.Fields)
 	say(op.Remove != nil, "remove %v", op.Remove)
+	say(op.Upsert, "upsert")
+	say(op.Condition != nil || op.Actions != nil, "%s", describeTrees(op))
 	say(op.IfAbsent, "if absent")
 	if op.IfVersion != nil {
 		say(true, "if version %d", *op.IfVersion)
@@ -54,10 +59,22 @@ func (c *checker) describe(op *history.Op) string {
 	default:
 		say(true, "%d rows", len(op.Rows))
 	}
+	say(op.Old != nil, "was %s", op.Old)
 	say(op.Cursor != "", "and a cursor")
 	say(op.StoppedEarly, "having stopped early")
 	if op.LagMs != nil {
 		say(true, "lag %d ms", *op.LagMs)
+	}
+	return strings.Join(words, " ")
+}
+
+func describeTrees(write *history.Op) string {
+	var words []string
+	for _, a := range write.Actions {
+		words = append(words, history.Describe(a))
+	}
+	if write.Condition != nil {
+		words = append(words, "if", history.Describe(write.Condition))
 	}
 	return strings.Join(words, " ")
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -68,7 +67,7 @@ func (x *index) blame(p Promise) Promise {
 // selects reports whether a record should have an entry.
 func (x *index) selects(r history.Record) bool {
 	for path, want := range x.Where {
-		if !compares(r.Get(path), api.Condition_EQ, want) {
+		if !equal(r.Get(path), want) {
 			return false
 		}
 	}

@@ -19,10 +19,12 @@ type register struct {
 	// turn counts the steps so far that name a version. They can happen in only
 	// one order, and saying so spares Porcupine all the others.
 	turn int
+	// notBefore, counted from the history's first call, is when the last record that expired was due.
+	notBefore time.Duration
 }
 
 func (r register) equal(o register) bool {
-	return r.turn == o.turn && r.Version == o.Version && r.unseen == o.unseen && maps.Equal(r.Record, o.Record)
+	return r.turn == o.turn && r.notBefore == o.notBefore && r.Version == o.Version && r.unseen == o.unseen && maps.Equal(r.Record, o.Record)
 }
 
 func (r register) holds(w *history.Op) bool {
@@ -31,6 +33,7 @@ func (r register) holds(w *history.Op) bool {
 
 func (r register) write(w *history.Op, made history.Row) (register, bool) {
 	record, ok := outcome(w, r.Record)
+	ok = ok && (!w.ReturnOld || w.Failure == history.Unknown || maps.Equal(w.Old, r.Record))
 	return register{Row: made, turn: r.turn}, ok && r.holds(w) && made.Version > r.Version && maps.Equal(record, made.Record)
 }
 
@@ -56,7 +59,7 @@ func (c *checker) checkKeys(t *table) {
 		if !c.reconstruct(l) {
 			continue
 		}
-		s := search[register]{promise: P1, subject: l.key, equal: register.equal, seen: append(versionedSteps(l), otherSteps(l)...)}
+		s := search[register]{promise: P1, subject: l.key, equal: register.equal, seen: t.withExpiry(append(versionedSteps(l), otherSteps(l)...))}
 		if len(l.open) > 0 {
 			s.all = func() []step[register] { return slices.Concat(s.seen, openSteps(l)) }
 		}
@@ -147,9 +150,15 @@ func otherSteps(l *life) []step[register] {
 	for _, w := range l.refused {
 		switch w.Failure {
 		case history.NotFound:
+			if w.Upsert || !passes(w.Condition, nil) {
+				steps = append(steps, observation(w, "cannot be not found", func(register) bool { return false }))
+			}
 			absent(w)
 		case history.ConditionFailed:
-			fails := func(r register) (register, bool) { return r, !r.holds(w) || (w.IfAbsent && r.Record != nil) }
+			fails := func(r register) (register, bool) {
+				failed := !r.holds(w) || (w.IfAbsent && r.Record != nil) || !passes(w.Condition, r.Record)
+				return r, failed && (!w.ReturnOnFailure || maps.Equal(w.Old, r.Record))
+			}
 			steps = append(steps, change(w.Sent, w.Done, fails, "fails a condition", w))
 		}
 	}
@@ -160,6 +169,9 @@ func openSteps(l *life) []step[register] {
 	var steps []step[register]
 	for _, w := range l.open {
 		steps = append(steps, change(w.Sent, never, func(r register) (register, bool) { return r.maybe(w) }, "may be written", w))
+		if l.table.Expiry != nil {
+			steps = append(steps, l.table.expiryBefore(w))
+		}
 	}
 	return steps
 }

@@ -26,10 +26,13 @@ type table struct {
 	scans []*history.Op
 	// reused says that this is one lifetime of a name. It is meant to refuse much, and may not last until the audit.
 	reused bool
+	// began is the time of the history's first call.
+	began time.Duration
 }
 
 // life is all that the history says about one key.
 type life struct {
+	table *table
 	key   string // the key fields, as JSON
 	tries []*history.Op
 	reads []read
@@ -67,7 +70,7 @@ func (t *table) life(fields history.Record) *life {
 	id := encode(fields, t.Key)
 	l := t.byKey[id]
 	if l == nil {
-		l = &life{key: t.Name + fields.Pick(t.Key...).String()}
+		l = &life{table: t, key: t.Name + fields.Pick(t.Key...).String()}
 		t.byKey[id] = l
 		t.lives = append(t.lives, l)
 	}
@@ -101,27 +104,27 @@ func (t *table) add(op *history.Op) {
 }
 
 // outcome is the record that a write leaves if it takes effect. Only a put
-// takes effect on an absent record.
+// or an upsert takes effect on an absent record.
 func outcome(write *history.Op, old history.Record) (history.Record, bool) {
 	switch {
-	case write.IfAbsent && old != nil:
+	case write.IfAbsent && old != nil, !passes(write.Condition, old):
 		return nil, false
 	case write.Kind == history.KindPut:
 		return write.Fields, true
-	case write.Kind == history.KindDelete || old == nil:
+	case write.Kind == history.KindDelete || old == nil && !write.Upsert:
 		return nil, old != nil
+	case old == nil:
+		old = write.Key
 	}
-	updated := maps.Clone(old)
-	maps.Copy(updated, write.Fields)
-	for _, name := range write.Remove {
-		delete(updated, name)
-	}
-	return updated, true
+	record, err := updated(write, old)
+	return record, err == nil
 }
 
 // content is the same for the tries of one write. A different write under the same
 // request id is no try of it, and must not get its answer.
-func content(write *history.Op) string { return fmt.Sprint(write.Kind, write.Fields, write.Remove) }
+func content(write *history.Op) string {
+	return fmt.Sprint(write.Kind, write.Fields, write.Remove, write.Upsert, describeTrees(write))
+}
 
 // reusedIDs returns the request ids under which different writes were sent, each with the first try of the second write.
 func reusedIDs(ops []*history.Op) map[string]*history.Op {
@@ -166,7 +169,7 @@ func (c *checker) joinTries(l *life) {
 			sent := w.Sent
 			*w = *try
 			w.Sent = sent
-		case w.Version != try.Version || w.Token != try.Token || fmt.Sprint(w.Rows) != fmt.Sprint(try.Rows):
+		case w.Version != try.Version || w.Token != try.Token || fmt.Sprint(w.Rows, w.Old) != fmt.Sprint(try.Rows, try.Old):
 			c.violate(P1, try, "two tries of one write got different final answers\n  the other:\n    %s", c.describe(w))
 		default:
 			w.Done = min(w.Done, try.Done)
@@ -218,7 +221,7 @@ func (c *checker) reconstruct(l *life) bool {
 
 // attribute finds the unknown write behind a version that was read but never acknowledged.
 func (c *checker) attribute(l *life, s *state, reader *history.Op) bool {
-	fits := func(w *history.Op) bool { return w.Kind != history.KindDelete && s.Record.Has(w.Fields) }
+	fits := func(w *history.Op) bool { return w.Kind != history.KindDelete && shows(s.Record, w.Fields) }
 	first := slices.IndexFunc(l.open, fits)
 	if first < 0 {
 		s.from = dawn
@@ -230,6 +233,16 @@ func (c *checker) attribute(l *life, s *state, reader *history.Op) bool {
 	if !slices.ContainsFunc(l.open[first+1:], fits) {
 		s.write = l.open[first]
 		l.open = slices.Delete(l.open, first, first+1)
+	}
+	return true
+}
+
+// shows reports whether a record has the given values at their dotted paths.
+func shows(r, fields history.Record) bool {
+	for path, v := range fields {
+		if !slices.Contains(r.At(path), v) {
+			return false
+		}
 	}
 	return true
 }
@@ -276,21 +289,35 @@ func (l *life) must(from, to time.Duration, such func(history.Record) bool) bool
 	return !l.may(from, to, func(r history.Record) bool { return !such(r) })
 }
 
-// unseen returns what the open writes, in any order, can have made of a state
+// unseen returns what expiry and the open writes, in any order, can have made of a state
 // by the time `to` and before the next state replaced it.
 func (l *life) unseen(s *state, to time.Duration) []history.Record {
-	if len(l.open) == 0 {
+	if len(l.open) == 0 && l.table.due(s.Record) > never {
 		return nil
 	}
 	records, known := []history.Record{s.Record}, map[string]bool{s.Record.String(): true}
+	// A write with actions may change a record again and again, so each record has a list of those that it took.
+	took := [][]int{nil}
 	for i := 0; i < len(records); i++ {
-		for _, w := range l.open {
-			if w.Sent > min(to, s.until) || (w.IfVersion != nil && (i > 0 || *w.IfVersion != s.Version)) {
+		if gone := fmt.Sprint("expired", took[i]); l.table.due(records[i]) <= min(to, s.until) && !known[gone] {
+			known[gone] = true
+			records, took = append(records, nil), append(took, took[i])
+		}
+		for n, w := range l.open {
+			if w.Sent > min(to, s.until) || (w.IfVersion != nil && (i > 0 || *w.IfVersion != s.Version)) || slices.Contains(took[i], n) {
 				continue
 			}
-			if r, ok := outcome(w, records[i]); ok && !known[r.String()] {
-				known[r.String()] = true
-				records = append(records, r)
+			r, ok := outcome(w, records[i])
+			id, spent := r.String(), took[i]
+			if len(w.Actions) > 0 {
+				spent = slices.Sorted(slices.Values(append(slices.Clip(spent), n)))
+			}
+			if len(spent) > 0 {
+				id += fmt.Sprint(spent)
+			}
+			if ok && !known[id] {
+				known[id] = true
+				records, took = append(records, r), append(took, spent)
 			}
 		}
 	}

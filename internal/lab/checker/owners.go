@@ -112,7 +112,7 @@ func (c *checker) addLookups(us *uniques, x *index) {
 				c.violate(x.blame(P4), q, "the lookup returned a record that does not match")
 			}
 		}
-		if len(found) == 0 && len(q.Search.Filter) > 0 {
+		if len(found) == 0 && q.Search.Filter != nil {
 			continue
 		}
 		u := us.of(x, q.Search.Match)
@@ -172,17 +172,20 @@ func (u *unique) steps(withOpen bool) []step[owners] {
 		}
 		steps = append(steps, u.changes(l, blurred)...)
 	}
+	for i, s := range steps {
+		steps[i] = u.withExpiry(s)
+	}
 	return steps
 }
 
 // changes returns the steps at which a record gained or lost the value. From
 // the time `blurred` on, an open write may lie between any two of its states,
-// so each state says anew whether it has the value.
+// so each state says anew whether it has the value. So does one that may follow an expiry.
 func (u *unique) changes(l *life, blurred time.Duration) []step[owners] {
 	var steps []step[owners]
-	held := false
+	held, expired := false, false
 	for _, s := range l.states {
-		holds, exact := u.heldBy(s.Record), s.sure < blurred
+		holds, exact := u.heldBy(s.Record), s.sure < blurred && !expired
 		if holds != held || !exact {
 			apply := func(o owners) (owners, bool) {
 				next, ok := o.set(l.key, holds)
@@ -190,7 +193,7 @@ func (u *unique) changes(l *life, blurred time.Duration) []step[owners] {
 			}
 			steps = append(steps, change(s.from, s.sure, apply, verb(holds)+l.key, s.write))
 		}
-		held = holds
+		held, expired = holds, holds && l.mayExpire(s, never)
 	}
 	return steps
 }
@@ -205,8 +208,9 @@ func (u *unique) openSteps(l *life) []step[owners] {
 				record, ok := outcome(w, old)
 				return ok && u.heldBy(record) == holds && u.heldBy(old) != holds
 			})
+			take := u.withExpiry(change(w.Sent, never, func(o owners) (owners, bool) { return o.set(l.key, holds) }, "", w))
 			apply := func(o owners) (owners, bool) {
-				if next, ok := o.set(l.key, holds); ok {
+				if next, ok := take.apply(o); ok {
 					return next, true
 				}
 				return o, true

@@ -48,7 +48,7 @@ func TestRowsMatch(t *testing.T) {
 		}},
 		{"a filter trusts a stale field", P4, func(s *script) {
 			s.shop().set(10, 11, b, "total", int64(9))
-			s.list(12, 13, a, b, c).lag(50).Search.Filter = []history.Condition{{Op: api.Condition_LT, Than: rec{"total": int64(5)}}}
+			s.list(12, 13, a, b, c).lag(50).Search.Filter = history.Compare("total", api.Condition_LT, int64(5))
 		}},
 		{"bounds hold", "", func(s *script) {
 			s.shop().list(2, 3, b, c).Search.Lower = &history.Bound{Fields: rec{"at": int64(-5)}, Exclusive: true}

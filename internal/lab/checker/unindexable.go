@@ -1,11 +1,8 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
@@ -16,6 +13,9 @@ import (
 
 // unindexable reports whether a record surely is, and whether it may be. The two differ just at the limit of size.
 func (x *index) unindexable(r history.Record) (surely, maybe bool) {
+	if x.Name == history.Primary {
+		return false, false
+	}
 	if slices.ContainsFunc(x.dotted, func(path string) bool { return len(r.At(path)) > 1 }) {
 		return true, true
 	}
@@ -68,11 +68,6 @@ func (c *checker) checkInvalid() {
 					c.violate(Contract, w, "a valid write must not get this error%s", c.timeline(l, w.Sent, w.Done))
 				}
 			}
-			for _, w := range l.acked {
-				if w.Kind == history.KindUpdate && namesInnerPath(w, l.before(w)) {
-					c.violate(Contract, w, "an update that names a path into a map must be refused%s", c.timeline(l, w.Sent, w.Done))
-				}
-			}
 		}
 	}
 	for _, op := range c.ops {
@@ -82,34 +77,11 @@ func (c *checker) checkInvalid() {
 	}
 }
 
-// before returns the record that an acknowledged write replaced, or nil if an open write may have come between.
-func (l *life) before(w *history.Op) history.Record {
-	at, _ := slices.BinarySearchFunc(l.states, w.Version, func(s *state, version api.LSN) int { return cmp.Compare(s.Version, version) })
-	if at < 1 || len(l.open) > 0 {
-		return nil
-	}
-	return l.states[at-1].Record
-}
-
 func (c *checker) mayRefuse(t *table, w *history.Op, old history.Record) bool {
-	record, _ := outcome(w, old)
+	record, ok := outcome(w, old)
 	refuses := func(x *index) bool { return x.table == t && w.Sent <= x.gone && x.mayBeUnindexable(record) }
-	return slices.ContainsFunc(c.indexes, refuses) || w.Kind == history.KindUpdate && namesInnerPath(w, old)
-}
-
-// namesInnerPath reports whether an update names something inside one of a record's maps or lists.
-func namesInnerPath(w *history.Op, old history.Record) bool {
-	for _, path := range slices.AppendSeq(slices.Clone(w.Remove), maps.Keys(w.Fields)) {
-		if _, topLevel := old[path]; topLevel {
-			continue
-		}
-		for name, v := range old {
-			if isCompound(v) && strings.HasPrefix(path, name+".") {
-				return true
-			}
-		}
-	}
-	return false
+	fails := !ok && w.Kind == history.KindUpdate && (old != nil || w.Upsert) && (old == nil || !w.IfAbsent) && passes(w.Condition, old)
+	return fails || slices.ContainsFunc(c.indexes, refuses)
 }
 
 func (x *index) mayBeTooLarge(search *history.Search) bool {

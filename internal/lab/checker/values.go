@@ -7,7 +7,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -83,44 +82,10 @@ func appendNumber(out []byte, spelling string) []byte {
 
 func isCompound(v any) bool {
 	switch v.(type) {
-	case history.List, history.Map:
+	case history.List, history.Map, history.Set:
 		return true
 	}
 	return false
-}
-
-// compares applies an operator. Values of different kinds are unequal, and have no order.
-func compares(v any, op api.Condition_Op, than any) bool {
-	a, b := string(appendValue(nil, v)), string(appendValue(nil, than))
-	if a[0] != b[0] {
-		return op == api.Condition_NE
-	}
-	return accepts[op][strings.Compare(a, b)+1]
-}
-
-// accepts says whether an operator accepts less, equal and greater.
-var accepts = map[api.Condition_Op][3]bool{
-	api.Condition_EQ: {false, true, false}, api.Condition_NE: {true, false, true},
-	api.Condition_LT: {true, false, false}, api.Condition_LE: {true, true, false},
-	api.Condition_GT: {false, false, true}, api.Condition_GE: {false, true, true},
-}
-
-// passes applies a filter. A condition must hold for every value at its path, or for null if there is none.
-func passes(filter []history.Condition, r history.Record) bool {
-	for _, c := range filter {
-		for path, than := range c.Than {
-			values := r.At(path)
-			if len(values) == 0 {
-				values = []any{nil}
-			}
-			for _, v := range values {
-				if !compares(v, c.Op, than) {
-					return false
-				}
-			}
-		}
-	}
-	return true
 }
 
 // cases returns the least and the greatest of the runes that differ from r only in case.

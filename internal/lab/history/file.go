@@ -17,6 +17,7 @@ type line struct {
 	Index *Index `json:"index,omitempty"`
 	Op    *Op    `json:"op,omitempty"`
 	Event *Event `json:"event,omitempty"`
+	Feed  *Feed  `json:"feed,omitempty"`
 
 	FailedBuild *FailedBuild `json:"failed_build,omitempty"`
 	// End holds the format, and says that no call is still open. Without it a
@@ -46,6 +47,9 @@ func (r *Recorder) Op(op *Op) { r.write(line{Op: op}) }
 
 // Event records a line of the timeline.
 func (r *Recorder) Event(e Event) { r.write(line{Event: &e}) }
+
+// Feed records all that a reader has got.
+func (r *Recorder) Feed(f *Feed) { r.write(line{Feed: f}) }
 
 // FailedBuild records why a build failed.
 func (r *Recorder) FailedBuild(f FailedBuild) { r.write(line{FailedBuild: &f}) }
@@ -85,6 +89,8 @@ func Read(r io.Reader) (*History, error) {
 			h.Ops = append(h.Ops, l.Op)
 		case l.Event != nil:
 			h.Events = append(h.Events, *l.Event)
+		case l.Feed != nil:
+			h.Feeds = append(h.Feeds, l.Feed)
 		case l.Table != nil:
 			h.Tables = append(h.Tables, *l.Table)
 		case l.Index != nil:

@@ -17,6 +17,7 @@ type History struct {
 	Indexes []Index
 	Ops     []*Op
 	Events  []Event
+	Feeds   []*Feed
 
 	FailedBuilds []FailedBuild
 }
@@ -27,8 +28,23 @@ type Table struct {
 	Key  []string `json:"key"`
 	// Random says that its schema and records were drawn. Its calls are counted apart,
 	// so that they cannot make up for failures of the others.
-	Random bool `json:"random,omitempty"`
+	Random bool    `json:"random,omitempty"`
+	Expiry *Expiry `json:"expiry,omitempty"`
 }
+
+// Expiry says how a table's records expire. The history has their times as whole numbers.
+type Expiry struct {
+	Field string `json:"field"`
+	// Epoch is the time since 1970 at which the history's clock read 0.
+	Epoch time.Duration `json:"epoch,omitempty"`
+	// Early is how far ahead most of the nodes' clocks may have been.
+	Early time.Duration `json:"early,omitempty"`
+	// Late, unless 0, is for how long a record may outlive its time once every fault is healed.
+	Late time.Duration `json:"late,omitempty"`
+}
+
+// Primary names a table's own order, which a query without an index reads.
+const Primary = "(table)"
 
 // Index is one build of an index. Its name is used once, unless CreateIndex records it.
 type Index struct {
@@ -40,6 +56,8 @@ type Index struct {
 	Include         []string `json:"include,omitempty"`
 	Unique          bool     `json:"unique,omitempty"`
 	CaseInsensitive bool     `json:"case_insensitive,omitempty"`
+	// Local says that it changes in its records' own commits, and so has no lag.
+	Local bool `json:"local,omitempty"`
 	// Online says that the index was built while writes went on, so that the
 	// promises hold from its first answer. Any other was ready before the first write.
 	Online bool `json:"online,omitempty"`
@@ -75,6 +93,13 @@ func Merge(uncertainty time.Duration, parts ...*History) *History {
 			f.Sent, f.Done = f.Sent-uncertainty, f.Done+uncertainty
 			all.FailedBuilds = append(all.FailedBuilds, f)
 		}
+		for _, f := range part.Feeds {
+			f.Started, f.Ended = f.Started+uncertainty, max(f.Ended-uncertainty, 0)
+			for i := range f.Changes {
+				f.Changes[i].Received += uncertainty
+			}
+		}
+		all.Feeds = append(all.Feeds, part.Feeds...)
 		all.Ops = append(all.Ops, part.Ops...)
 		all.Events = append(all.Events, part.Events...)
 	}

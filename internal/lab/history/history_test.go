@@ -13,14 +13,14 @@ import (
 func TestAHistorySurvivesItsFile(t *testing.T) {
 	record := Record{"id": int64(math.MinInt64), "name": "", "open": true, "note": nil}
 	record["price"], record["raw"], record["none"] = Decimal("1"), Bytes("\xff"), Bytes("")
-	record["nested"] = NewMap(Record{"list": NewList(Decimal("1.0"), NewList(), NewMap(nil), nil)})
+	record["nested"] = NewMap(Record{"list": NewList(Decimal("1.0"), NewList(), NewMap(nil), nil), "set": NewSet("a", "b")})
 	want := &History{
 		Tables:  []Table{{Name: "t", Key: []string{"id"}}},
 		Indexes: []Index{{Table: "t", Name: "x", Partition: []string{"name"}, Where: Record{"open": true}}},
 		Events:  []Event{{At: 3, Text: "kill n1"}},
 		Ops: []*Op{
 			Write(Call{Client: "c", Sent: 1, Done: 2}, &api.WriteRequest{Table: "t", Fields: record.Encode()}, nil, errors.New("lost")),
-			Query(Call{}, &api.QueryRequest{Match: record.Encode(), Filter: []*api.Condition{{Field: "id", Value: EncodeValue(int64(4))}}},
+			Query(Call{}, &api.QueryRequest{Match: record.Encode(), Filter: Compare("id", api.Condition_EQ, int64(4)).Conjuncts()},
 				&api.QueryReply{Records: [][]byte{record.Encode()}, LagMs: new(uint32)}, nil),
 		},
 	}

@@ -1,10 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -62,21 +65,28 @@ type Op struct {
 	Index string `json:"index,omitempty"`
 
 	// Key is nil for a put, whose Fields hold it.
-	Key       Record   `json:"key,omitempty"`
-	Fields    Record   `json:"fields,omitempty"`
-	Remove    []string `json:"remove,omitempty"`
-	RequestID string   `json:"request_id,omitempty"`
-	Retry     bool     `json:"retry,omitempty"`
-	IfVersion *api.LSN `json:"if_version,omitempty"`
-	IfAbsent  bool     `json:"if_absent,omitempty"`
-	Search    *Search  `json:"search,omitempty"`
-	NewTable  *Table   `json:"new_table,omitempty"`
-	NewIndex  *Index   `json:"new_index,omitempty"`
+	Key             Record         `json:"key,omitempty"`
+	Fields          Record         `json:"fields,omitempty"`
+	Remove          []string       `json:"remove,omitempty"`
+	RequestID       string         `json:"request_id,omitempty"`
+	Retry           bool           `json:"retry,omitempty"`
+	IfVersion       *api.LSN       `json:"if_version,omitempty"`
+	IfAbsent        bool           `json:"if_absent,omitempty"`
+	Condition       *api.Condition `json:"condition,omitempty"`
+	Actions         []*api.Action  `json:"actions,omitempty"`
+	Upsert          bool           `json:"upsert,omitempty"`
+	ReturnOld       bool           `json:"return_old,omitempty"`
+	ReturnOnFailure bool           `json:"return_on_failure,omitempty"`
+	Search          *Search        `json:"search,omitempty"`
+	NewTable        *Table         `json:"new_table,omitempty"`
+	NewIndex        *Index         `json:"new_index,omitempty"`
 
 	Failure Failure `json:"failure,omitempty"`
 	Message string  `json:"message,omitempty"`
 	Version api.LSN `json:"version,omitempty"`
 	Token   string  `json:"token,omitempty"`
+	// Old is the record that a write replaced, or that failed its condition, if it asked for that.
+	Old Record `json:"old,omitempty"`
 	// Rows holds every record that came back, from any kind of call.
 	Rows   []Row   `json:"rows,omitempty"`
 	Cursor string  `json:"cursor,omitempty"`
@@ -87,14 +97,14 @@ type Op struct {
 
 // Search is what a query asked of its index.
 type Search struct {
-	Match      Record      `json:"match"`
-	Lower      *Bound      `json:"lower,omitempty"`
-	Upper      *Bound      `json:"upper,omitempty"`
-	Descending bool        `json:"descending,omitempty"`
-	Limit      int         `json:"limit,omitempty"`
-	Cursor     string      `json:"cursor,omitempty"`
-	Filter     []Condition `json:"filter,omitempty"`
-	Full       bool        `json:"full,omitempty"`
+	Match      Record         `json:"match"`
+	Lower      *Bound         `json:"lower,omitempty"`
+	Upper      *Bound         `json:"upper,omitempty"`
+	Descending bool           `json:"descending,omitempty"`
+	Limit      int            `json:"limit,omitempty"`
+	Cursor     string         `json:"cursor,omitempty"`
+	Filter     *api.Condition `json:"filter,omitempty"`
+	Full       bool           `json:"full,omitempty"`
 	// Tokens are as the writes returned them. A client that merged some before
 	// sending records the originals.
 	Tokens []string `json:"tokens,omitempty"`
@@ -106,16 +116,18 @@ type Bound struct {
 	Exclusive bool   `json:"exclusive,omitempty"`
 }
 
-// Condition compares a record's field with the one field of Than.
-type Condition struct {
-	Op   api.Condition_Op `json:"op"`
-	Than Record           `json:"than"`
-}
-
 // Row is a record that came back. Only a whole record has a version.
 type Row struct {
 	Record  Record  `json:"record"`
 	Version api.LSN `json:"version,omitempty"`
+}
+
+// RequestID is the same for all the tries of a write. Stamped ones have UUIDs that differ in their first 6 bytes, the time.
+func RequestID(req *api.WriteRequest) string {
+	if id, err := uuid.FromBytes(req.RequestId); err == nil && req.Stamped {
+		return fmt.Sprintf("stamped-%x", id[6:])
+	}
+	return fmt.Sprintf("%x", req.RequestId)
 }
 
 // Write records a write. An update must ask for its record. Any error that is
@@ -123,13 +135,18 @@ type Row struct {
 func Write(call Call, req *api.WriteRequest, reply *api.WriteReply, err error) *Op {
 	op := newOp(call, Kind(strings.ToLower(req.Op.String())), req.Table, err)
 	op.Key, op.Fields, op.Remove = Decode(req.Key), Decode(req.Fields), req.Remove
-	op.RequestID, op.Retry = fmt.Sprintf("%x", req.RequestId), req.Retry
+	op.RequestID, op.Retry = RequestID(req), req.Retry
 	op.IfVersion, op.IfAbsent = req.IfVersion, req.IfAbsent
+	op.Condition, op.Actions, op.Upsert = req.Condition, req.Actions, req.Upsert
+	op.ReturnOld, op.ReturnOnFailure = req.ReturnOld, req.ReturnOnFailure
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		op.Old = Decode(refusal.Record)
+	}
 	if op.Failure == Invalid && Untimely(op.Message) {
 		op.Failure = Unavailable // This try wrote nothing, and that is no verdict on the record.
 	}
 	if err == nil {
-		op.Version, op.Token = reply.Version, reply.Token
+		op.Version, op.Token, op.Old = reply.Version, reply.Token, Decode(reply.Old)
 		if len(reply.Record) > 0 && op.Kind != KindDelete {
 			op.Rows = []Row{{Decode(reply.Record), reply.Version}}
 		}
@@ -165,15 +182,10 @@ func Scan(call Call, table string, pages []*api.ScanReply, err error) *Op {
 // Query records one page.
 func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *Op {
 	op := newOp(call, KindQuery, req.Table, err)
-	op.Index = req.Index
+	op.Index = cmp.Or(req.Index, Primary)
 	op.Search = &Search{
 		Match: Decode(req.Match), Lower: bound(req.Lower), Upper: bound(req.Upper), Descending: req.Descending,
-		Limit: int(req.Limit), Cursor: req.Cursor, Full: req.Full, Tokens: req.Tokens,
-	}
-	for _, c := range req.Filter {
-		var v api.Value
-		_ = v.UnmarshalVTUnsafe(c.Value) // A damaged value is recorded as unsupported.
-		op.Search.Filter = append(op.Search.Filter, Condition{c.Op, Record{c.Field: decodeValue(&v)}})
+		Limit: int(req.Limit), Cursor: req.Cursor, Filter: req.Where(), Full: req.Full || req.Index == "", Tokens: req.Tokens,
 	}
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
@@ -210,7 +222,7 @@ func Drop(call Call, table, index string, err error) *Op {
 func Definition(table, name string, def *api.IndexDefinition) Index {
 	return Index{
 		Table: table, Name: name, Partition: def.Partition, Sort: def.Sort, Where: Decode(def.Where),
-		Include: def.Include, Unique: def.Unique, CaseInsensitive: def.CaseInsensitive,
+		Include: def.Include, Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
 	}
 }
 

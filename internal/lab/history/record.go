@@ -41,6 +41,13 @@ func decodeFields(d *api.Document) Record {
 	return r
 }
 
+// DecodeValue reads a serialized api.Value. A damaged one is recorded as unsupported.
+func DecodeValue(value []byte) any {
+	var v api.Value
+	_ = v.UnmarshalVTUnsafe(value)
+	return decodeValue(&v)
+}
+
 func decodeValue(v *api.Value) any {
 	switch kind := v.GetKind().(type) {
 	case *api.Value_Null:
@@ -57,6 +64,8 @@ func decodeValue(v *api.Value) any {
 		return Bytes(kind.Binary)
 	case *api.Value_List:
 		return NewList(decodeItems(kind.List)...)
+	case *api.Value_Set:
+		return NewSet(decodeItems(kind.Set)...)
 	case *api.Value_Map:
 		return NewMap(decodeFields(kind.Map))
 	}
@@ -95,6 +104,8 @@ func encodeValue(v any) *api.Value {
 		return &api.Value{Kind: &api.Value_Binary{Binary: []byte(v)}}
 	case List:
 		return &api.Value{Kind: &api.Value_List{List: v.message()}}
+	case Set:
+		return &api.Value{Kind: &api.Value_Set{Set: List(v).message()}}
 	case Map:
 		return &api.Value{Kind: &api.Value_Map{Map: v.message()}}
 	}

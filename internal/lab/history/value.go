@@ -18,12 +18,14 @@ type (
 	Bytes string
 	// List is made by NewList.
 	List string
+	// Set is made by NewSet.
+	Set string
 	// Map is made by NewMap.
 	Map string
 )
 
 // In a saved history, these are the only field of an object that stands for such a value.
-const decimalName, bytesName = "$decimal", "$bytes"
+const decimalName, bytesName, setName = "$decimal", "$bytes", "$set"
 
 // NewList makes a list.
 func NewList(items ...any) List {
@@ -34,6 +36,15 @@ func NewList(items ...any) List {
 	encoded, _ := list.MarshalVT()
 	return List(encoded)
 }
+
+// Items returns a copy of the list's items.
+func (l List) Items() []any { return decodeItems(l.message()) }
+
+// NewSet makes a set of members that are in rising order.
+func NewSet(members ...any) Set { return Set(NewList(members...)) }
+
+// Members returns a copy of the set's members.
+func (s Set) Members() []any { return List(s).Items() }
 
 // NewMap makes a nested record.
 func NewMap(r Record) Map { return Map(r.Encode()) }
@@ -129,6 +140,9 @@ func (b Bytes) MarshalJSON() ([]byte, error) {
 // MarshalJSON writes an array.
 func (l List) MarshalJSON() ([]byte, error) { return json.Marshal(decodeItems(l.message())) }
 
+// MarshalJSON keeps a set apart from a list.
+func (s Set) MarshalJSON() ([]byte, error) { return json.Marshal(map[string]List{setName: List(s)}) }
+
 // MarshalJSON writes an object.
 func (m Map) MarshalJSON() ([]byte, error) { return json.Marshal(m.Record()) }
 
@@ -154,6 +168,9 @@ func fromJSON(v any) (value any, err error) {
 		}
 		if err := Record(v).fromJSON(); err != nil {
 			return nil, err
+		}
+		if list, ok := v[setName].(List); ok && len(v) == 1 {
+			return Set(list), nil
 		}
 		return NewMap(v), nil
 	}

@@ -291,6 +291,9 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}
+	if c.cfg.Cap.Bytes > 0 && c.cfg.Cap.Cgroup == "" {
+		go p.evictBeyond(c.cfg.Cap.Bytes) // It ends with the process.
+	}
 	if i == len(c.processes) {
 		c.processes = append(c.processes, nil)
 	}

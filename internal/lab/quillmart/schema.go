@@ -55,6 +55,11 @@ func (l Layout) MerchantIndex() *api.CreateIndex {
 // StatusIndex defines an index with two values, one of them very hot.
 func (l Layout) StatusIndex() *api.CreateIndex { return l.ordersBy(ByStatus, "status", l.StatusShards) }
 
+// BuyerIndex defines one of any number of alike indexes, which only a new order changes.
+func (l Layout) BuyerIndex(number int) *api.CreateIndex {
+	return l.ordersBy(fmt.Sprint("by_buyer", number), "buyer_id", l.StatusShards)
+}
+
 func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 	return &api.CreateIndex{
 		Name: &api.IndexName{Table: Orders, Index: name},

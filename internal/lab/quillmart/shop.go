@@ -60,6 +60,12 @@ func (s Shop) ChangeEmail(ctx context.Context, a Account, to string) error {
 	return err
 }
 
+// UpdateAccount stores an account's profile, which no index uses.
+func (s Shop) UpdateAccount(ctx context.Context, a Account) error {
+	_, err := s.update(ctx, Accounts, a.ID, textDoc("profile", a.Profile))
+	return err
+}
+
 // Login returns the account that has an email, or one with id 0.
 func (s Shop) Login(ctx context.Context, email string) (Account, error) {
 	reply, err := s.Cluster.Query(ctx, &api.QueryRequest{Table: Accounts, Index: ByEmail, Match: textDoc("email", email)})

@@ -9,10 +9,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
-// Definition draws an index of the table.
+// Definition draws an index of the table. The checker cannot follow the build of a unique one over records that expire.
 func (t *Table) Definition(rng *rand.Rand) *api.IndexDefinition {
 	def := &api.IndexDefinition{
-		Unique: chance(rng, 35), CaseInsensitive: chance(rng, 40), CheckOnRead: chance(rng, 25), NoSpreading: chance(rng, 10), Shards: 1 + rng.Uint32N(3),
+		Unique: chance(rng, 35) && t.Expires == "", CaseInsensitive: chance(rng, 40), CheckOnRead: chance(rng, 25), NoSpreading: chance(rng, 10), Shards: 1 + rng.Uint32N(3),
 	}
 	unused := shuffled(rng, slices.Concat(paths, t.Key))
 	take := func(n int) (taken []string) {
@@ -67,11 +67,14 @@ func (t *Table) Query(rng *rand.Rand, x *api.CreateIndex, like record) *api.Quer
 	}
 	for range oneOf(rng, 0, 0, 0, 0, 0, 1, 1, 2) {
 		path := oneOf(rng, paths...)
-		c := &api.Condition{Field: path, Op: api.Condition_Op(rng.IntN(len(api.Condition_Op_name))), Value: history.EncodeValue(near(path, 50))}
+		c := history.Compare(path, api.Condition_Op(rng.IntN(int(api.Condition_GE)+1)), near(path, 50))
 		if chance(rng, 15) {
-			c.Op, c.Value = oneOf(rng, api.Condition_EQ, api.Condition_NE), history.EncodeValue(nil)
+			c = history.Compare(path, oneOf(rng, api.Condition_EQ, api.Condition_NE), nil)
 		}
 		req.Filter = append(req.Filter, c)
+	}
+	if t.Rich && chance(rng, 20) {
+		req.Filter = t.Condition(rng, 2).Conjuncts()
 	}
 	return req
 }

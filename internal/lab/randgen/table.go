@@ -32,6 +32,7 @@ var (
 // Table is a table's definition, and the values that its records are drawn from.
 type Table struct {
 	*api.CreateTable
+	Rich  bool
 	keys  []record
 	pools map[string][]spellings // by path, the key's fields included
 	// So many values in a hundred at each path are a list or a map, or are reached in an odd way.
@@ -69,7 +70,11 @@ func NewTable(rng *rand.Rand, name string) *Table {
 
 // History describes the table for a history.
 func (t *Table) History() history.Table {
-	return history.Table{Name: t.Name, Key: t.Key, Random: true}
+	described := history.Table{Name: t.Name, Key: t.Key, Random: true}
+	if t.Expires != "" {
+		described.Expiry = &history.Expiry{Field: t.Expires, Late: expiryLate}
+	}
+	return described
 }
 
 func (t *Table) value(rng *rand.Rand, path string) any {

@@ -81,7 +81,7 @@ func respell(rng *rand.Rand, v any, anyCase bool) any {
 
 func isScalar(v any) bool {
 	switch v.(type) {
-	case nil, history.List, history.Map:
+	case nil, history.List, history.Set, history.Map:
 		return false
 	}
 	return true

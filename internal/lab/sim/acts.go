@@ -23,7 +23,9 @@ func (w *world) playActs(load *workload) {
 	w.hurt(length)
 	for w.recovers(load) && (w.suspect.held == 0 || w.chance(50) || w.rebootBesideLost()) && more() && w.beginAct() {
 		load.startClients()
-		w.hurt(between(w.schedule, time.Second, 4*time.Second))
+		length = between(w.schedule, time.Second, 4*time.Second)
+		load.planReshards(length)
+		w.hurt(length)
 	}
 }
 

@@ -29,6 +29,11 @@ type call struct {
 	record  recorder // or nil
 	done    func(history.Call, *wire.Reply, error)
 
+	// view is the one by which the call last started. While it is relocating, its end is not the caller's concern.
+	view       *topology.View
+	deadline   time.Duration
+	relocating bool
+
 	began history.Call
 	tries []*try // by their router.Try.ID
 	reply *wire.Reply
@@ -55,13 +60,15 @@ func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recor
 	if c.timeout > 0 {
 		timeout = c.timeout
 	}
-	k := &call{client: c, request: req.CloneVT(), record: record, done: done, began: c.stamp()}
+	k := &call{client: c, request: req.CloneVT(), record: record, done: done, began: c.stamp(), view: c.view, deadline: c.now + timeout + margin}
 	hedge := c.timeout == 0 && c.chance(30)
 	write := req.GetWrite()
 	k.Call = router.Call{
 		Request: k, Shard: shard, Timeout: timeout + margin, Margin: margin, Hedge: hedge && write == nil,
 		Write: write != nil, Retry: write.GetRetry(), First: c.first,
 	}
+	k.follow()
+	shard = k.Shard
 	// Starting at any replica is how a client finds leaders that are cut off.
 	if members := c.view.Shard(shard).GetMembers(); k.First == 0 && len(members) > 0 && (!c.called[shard] || c.chance(10)) {
 		k.First = oneOf(c.schedule, members...).Node
@@ -74,7 +81,7 @@ func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recor
 func (c *client) route(event func(*router.Router)) {
 	if c.router == nil {
 		policy := router.ClientPolicy
-		if c.audit || c.timeout > 0 {
+		if c.audit || c.timeout > 0 && !c.persistent {
 			// These must be answered the first time, so no refusal may be retried for them.
 			policy.Persistent, policy.ProbeLive = false, false
 		}
@@ -100,7 +107,7 @@ func (c *client) stamp() history.Call {
 
 // Send makes one try, which may arrive after the call has ended.
 func (k *call) Send(routed router.Try) (uint64, *api.Error) {
-	c := k.client
+	c, shard := k.client, k.Shard
 	t := &try{Try: routed, request: k.request.CloneVT(), call: c.stamp()}
 	t.request.CatalogVersion, t.request.TimeoutMs = c.view.Version, uint32(max(t.Timeout.Milliseconds(), 1))
 	if t.Via != 0 {
@@ -123,11 +130,11 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		c.after(latency(), func() {
 			p.do(func() {
 				arrived := p.now
-				p.host.Submit(k.Shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
+				p.host.Submit(shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
 					reply = reply.CloneVT()
-					p.noteShown(k.Shard, reply)
+					p.noteShown(shard, reply)
 					if reply.GetQuery() != nil && t.Via == 0 {
-						p.checkPage(k.Shard, t.request.GetQuery(), arrived)
+						p.checkPage(shard, t.request.GetQuery(), arrived)
 					}
 					c.after(latency(), func() { k.answer(t, reply) })
 				})
@@ -203,6 +210,10 @@ func (k *call) note(t *try, reply *wire.Reply, err error) {
 }
 
 func (k *call) Done(err *api.Error) {
+	if k.relocating {
+		return
+	}
+	k.unfollow()
 	k.began.Done = k.client.now
 	if err == nil {
 		k.done(k.began, k.reply, nil)

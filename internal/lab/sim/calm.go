@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -15,6 +16,7 @@ import (
 var calmPlots = map[uint64]func(*workload){
 	7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink,
 	16: (*workload).brokenLinks, 41: (*workload).brokenLinks, 66: (*workload).brokenLinks, 91: (*workload).brokenLinks,
+	33: (*workload).reshardCalmly, 37: (*workload).reshardTablesCalmly,
 }
 
 // leasesOver is longer than a base shard waits for a silent index shard.
@@ -78,6 +80,7 @@ func (l *workload) brokenLink() {
 	l.start(time.Second)
 	l.sleep(2 * time.Second)
 	l.settle("before the cut")
+	l.keepResharding(l.now + length)
 	l.stats.Faults++
 	l.during(length, l.breakLinks(func(from, to *machine) bool { return from == a && to == b || both && from == b && to == a }))
 	end := l.now + length
@@ -87,12 +90,19 @@ func (l *workload) brokenLink() {
 
 // mustServe makes calls of every kind until some time, and fails the schedule unless each is answered.
 func (l *workload) mustServe(end time.Duration, while string) {
-	c := l.newClient("patient")
-	c.timeout = leasesOver
+	patient, persistent := l.newClient("patient"), l.newClient("persistent")
+	patient.timeout, persistent.timeout, persistent.persistent = leasesOver, leasesOver, true
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
+		// Only a parent that is being fenced may refuse a try, which the real client then repeats.
+		c := patient
+		if slices.ContainsFunc(l.view.Tables(), func(t *api.Table) bool { return t.WantedShards != 0 || len(t.Steps) > 0 }) {
+			c = persistent
+		}
 		var last *history.Op
 		done := func() { last = c.lastTry }
-		switch x := oneOf(l.schedule, l.open, l.byEmail); l.rand.IntN(4) {
+		x := oneOf(l.schedule, l.open, l.byEmail)
+		asked := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
+		switch l.rand.IntN(4) {
 		case 0:
 			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })
 		case 1:
@@ -102,6 +112,9 @@ func (l *workload) mustServe(end time.Duration, while string) {
 		}
 		if !l.await("a call", func() bool { return last != nil }) {
 			return
+		}
+		if last.Kind == history.KindQuery && l.superseded(x, asked) {
+			continue
 		}
 		if !last.Answered() && !l.metRebuild(last) {
 			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -25,6 +26,10 @@ type client struct {
 	audit bool
 	// With a timeout of its own, a client is neither hasty nor slowed on its way.
 	timeout time.Duration
+	// Such a client takes the first refusal for an answer, unless it is persistent, as the real one is.
+	persistent bool
+	// pause is about how long it waits between two pages.
+	pause time.Duration
 	// It can reach these nodes only by way of others, until the faults end. Its connections to them are refused, or else go silent.
 	unreachable []api.NodeID
 	refused     bool
@@ -57,16 +62,21 @@ func (c *client) record(op *history.Op) *history.Op {
 
 // write tries until it has a final answer, and passes on the reply, or nil.
 func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
-	table := c.view.TableNamed(req.Table)
-	shard := schema.RecordShard(table, must(schema.WriteKey(table, req)))
+	shard := func() api.ShardID {
+		table := c.view.TableNamed(req.Table)
+		return schema.RecordShard(table, must(schema.WriteKey(table, req)))
+	}
 	hopeless := false
 	record := c.writeRecorder(&hopeless)
 	var try func(left int)
 	try = func(left int) {
-		c.recordedCall(shard, &wire.Request{Op: &wire.Request_Write{Write: req}}, record, func(_ history.Call, reply *wire.Reply, err error) {
+		c.recordedCall(shard(), &wire.Request{Op: &wire.Request_Write{Write: c.restamp(req)}}, record, func(_ history.Call, reply *wire.Reply, err error) {
 			// Now and then a client loses a good answer, and asks again.
 			again := asRefusal(err).GetCode() == api.Error_OUTCOME_UNKNOWN || err == nil && c.chance(3)
 			if !again || hopeless || left == 0 {
+				if c.resharding != nil && err == nil {
+					c.resharding.keep(c.schedule, souvenir{req, reply.GetWrite(), shard()})
+				}
 				done(reply.GetWrite())
 				return
 			}
@@ -105,7 +115,11 @@ func (c *client) get(req *api.GetRequest, done func(*api.GetReply)) {
 // query does not wait for the catalog to call an index ready: its shards must know better.
 func (c *client) query(req *api.QueryRequest, done func(*api.QueryReply)) {
 	table := c.view.TableNamed(req.Table)
-	index := topology.IndexNamed(table, req.Index)
+	if req.Index == "" || topology.LocalIndexNamed(table, req.Index) != nil {
+		c.askQuery(partitionShard(table, req.Match), req, done)
+		return
+	}
+	index := c.buildToAsk(table, req.Index)
 	if len(index.GetRanges()) == 0 {
 		done(nil)
 		return
@@ -115,7 +129,15 @@ func (c *client) query(req *api.QueryRequest, done func(*api.QueryReply)) {
 		bucket = c.rand.IntN(len(index.Ranges))
 	}
 	value, _ := schema.NewIndex(table, index.Definition).Value(req.Match) // Any shard can refuse a bad match.
-	shard := schema.BucketShard(index.Ranges, value, bucket)
+	c.askQuery(schema.BucketShard(index.Ranges, value, bucket), req, done)
+}
+
+func partitionShard(table *api.Table, match []byte) api.ShardID {
+	value, _ := schema.Partition(table, match) // Any shard can refuse a bad match.
+	return table.Ranges[topology.Locate(table.Ranges, schema.Hash(value))].Shard
+}
+
+func (c *client) askQuery(shard api.ShardID, req *api.QueryRequest, done func(*api.QueryReply)) {
 	c.recordedCall(shard, &wire.Request{Op: &wire.Request_Query{Query: req}}, c.recordRead, func(_ history.Call, reply *wire.Reply, _ error) {
 		done(reply.GetQuery())
 	})
@@ -130,24 +152,35 @@ func (c *client) walk(req *api.QueryRequest, pages int, done func()) {
 		}
 		next := req.CloneVT()
 		next.Cursor = reply.Cursor
-		c.walk(next, pages-1, done)
+		c.betweenPages(func() { c.walk(next, pages-1, done) })
 	})
 }
 
-// scan reads a whole table, shard by shard.
+// scan reads a whole table, span by span. A span that has come to lie on several shards goes on at each, from the same key.
 func (c *client) scan(name string, done func()) {
-	ranges, sent := c.view.TableNamed(name).Ranges, c.now
+	left, sent := []*api.ScanRequest{{Table: name, Limit: 7, Span: schema.Segment(0, 1)}}, c.now
+	if c.pause > 0 {
+		left[0].Limit = 2
+	}
 	var pages []*api.ScanReply
-	var next func(cursor []byte)
-	next = func(cursor []byte) {
-		req := &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{Table: name, Limit: 7, Cursor: cursor}}}
-		c.call(ranges[0].Shard, req, func(call history.Call, reply *wire.Reply, err error) {
-			page := reply.GetScan()
-			if pages = append(pages, page); len(page.GetCursor()) == 0 {
-				ranges = ranges[1:]
+	var next func()
+	next = func() {
+		table := c.view.TableNamed(name)
+		for _, span := range slices.Backward(schema.SplitSpan(table, left[0].Span)[1:]) {
+			rest := left[0].CloneVT()
+			rest.Span, left[0].Span.Last = span, span.First-1
+			left = slices.Insert(left, 1, rest)
+		}
+		shard, _ := schema.SpanShard(table, left[0].Span)
+		c.call(shard, &wire.Request{Op: &wire.Request_Scan{Scan: left[0]}}, func(call history.Call, reply *wire.Reply, err error) {
+			if page := reply.GetScan(); err == nil {
+				pages = append(pages, page)
+				if left[0].Cursor = page.Cursor; len(page.Cursor) == 0 {
+					left = left[1:]
+				}
 			}
-			if err == nil && len(ranges) > 0 {
-				next(page.Cursor)
+			if len(left) > 0 && (err == nil || !topology.Has(c.view.TableNamed(name).Ranges, shard)) {
+				c.betweenPages(next)
 				return
 			}
 			call.Sent = sent
@@ -155,7 +188,15 @@ func (c *client) scan(name string, done func()) {
 			done()
 		})
 	}
-	next(nil)
+	next()
+}
+
+func (c *client) betweenPages(next func()) {
+	if c.pause > 0 && !c.healed {
+		c.after(c.upTo(2*c.pause), next)
+	} else {
+		next()
+	}
 }
 
 // askCatalog repeats a request until the catalog grants or refuses it.

@@ -77,4 +77,19 @@ func (m *machine) jumpClockBy(by time.Duration) {
 	m.note("the wall clock of %s jumps by %v", m, by)
 	m.wallError += by
 	m.slowest = max(m.slowest, -m.wallError)
+	if !slices.Contains(m.jumped, m) {
+		m.jumped = append(m.jumped, m)
+	}
+	if m.expiry == nil {
+		return
+	}
+	// One clock that is behind may hold expiry up, while another machine is lost. It takes two to bring it forward.
+	if by < 0 {
+		m.expiry.Late = 0
+	}
+	if len(m.jumped) > 1 {
+		for _, other := range m.jumped {
+			m.expiry.Early = max(m.expiry.Early, other.wallError)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type leases struct {
 	carrying map[string]bool
 	// hidden is a base shard's. For each change that nobody has been shown yet, it has what notes its removal.
 	hidden map[api.LSN]func()
+	// alsoHas is a shadow's. It lists, by source, the hidden changes that were sent here too.
+	alsoHas map[api.ShardID][]api.LSN
 }
 
 type grant struct {
@@ -67,6 +70,11 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 			w.process.fail("shard %d got a lease for a leader whose term is not known, so it cannot be checked", w.id)
 		}
 		w.truth.granted = append(w.truth.granted, grant{source, w.truth.terms[fetch.Leader], feed.Through, sent + wire.SourceLeaseTime})
+		// A shadow that has its leases may take the name at any moment, and then shows all that it has.
+		for _, version := range w.truth.alsoHas[source] {
+			w.process.truths[source].show(version)
+		}
+		delete(w.truth.alsoHas, source)
 	}
 }
 
@@ -90,6 +98,12 @@ func (w *watched) noteCommit(c *wire.Commit) {
 		if t == nil || !e.ChangesEntry() {
 			continue
 		}
+		if slices.ContainsFunc(c.Mutations, func(other *wire.Mutation) bool { return other.Invalidates && other.Shard != e.Shard }) {
+			if t.alsoHas == nil {
+				t.alsoHas = map[api.ShardID][]api.LSN{}
+			}
+			t.alsoHas[w.id] = append(t.alsoHas[w.id], e.Version)
+		}
 		repair := e.RecordVersion != 0
 		if e.Op == wire.Mutation_DELETE || t.carrying[string(e.Key)] && !repair {
 			remove := func() {
@@ -109,11 +123,25 @@ func (w *watched) noteCommit(c *wire.Commit) {
 func (w *world) noteShown(id api.ShardID, reply *wire.Reply) {
 	t := w.truths[id]
 	for _, version := range append([]api.LSN{reply.GetWrite().GetVersion(), reply.GetGet().GetVersion()}, reply.GetRead().GetVersions()...) {
-		if t != nil && t.hidden[version] != nil {
-			t.hidden[version]()
-			delete(t.hidden, version)
+		if t != nil {
+			t.show(version)
 		}
 	}
+}
+
+func (l *leases) show(version api.LSN) {
+	if remove := l.hidden[version]; remove != nil {
+		remove()
+		delete(l.hidden, version)
+	}
+}
+
+// showHidden is called when a child serves, and so may show any change of this shard.
+func (l *leases) showHidden() {
+	for _, version := range slices.Sorted(maps.Keys(l.hidden)) {
+		l.hidden[version]()
+	}
+	clear(l.hidden)
 }
 
 // noteDefinition is called as the first replica of a base shard applies a command. If that removes a build, the
@@ -121,9 +149,13 @@ func (w *world) noteShown(id api.ShardID, reply *wire.Reply) {
 func (w *watched) noteDefinition(command []byte) {
 	var c wire.BaseCommand
 	wire.MustReread(&c, command)
+	if len(c.Fill) > 0 {
+		w.noteFill(c.Fill)
+	}
 	if c.Define == nil || c.Define.Dropping || c.Define.Version <= w.truth.table.GetVersion() {
 		return
 	}
+	w.noteParent(c.Define.CloneVT())
 	for _, x := range w.truth.table.GetIndexes() {
 		if !fed(x) || fed(topology.Build(c.Define, x.Build)) {
 			continue
@@ -146,14 +178,14 @@ func (w *world) definitionOf(id api.ShardID) *api.IndexDefinition {
 	return topology.Build(w.view.Table(s.GetTable()), s.GetBuild()).GetDefinition()
 }
 
-// check excuses the leases of a deposed leader, which can confirm no page.
-func (l *leases) check(id api.ShardID) error {
+// check excuses the leases of a deposed leader, which can confirm no page. A child is bound by the leases of its ancestors.
+func (l *leases) check(id api.ShardID, truths map[api.ShardID]*truth) error {
 	for _, r := range l.removals {
 		if at := l.marks[r.mark]; at != 0 && at <= r.at {
 			continue
 		}
 		for _, g := range l.granted {
-			if g.source == r.source && g.term >= r.term && g.through < r.lsn && r.at < g.until {
+			if bound := g.source == r.source || slices.Contains(truths[r.source].ancestors, g.source); bound && g.term >= r.term && g.through < r.lsn && r.at < g.until {
 				return fmt.Errorf("at %.6fs: shard %d removed an unmarked entry at LSN %d, under a lease of shard %d in term %d", r.at.Seconds(), r.source, r.lsn, id, g.term)
 			}
 		}

@@ -51,7 +51,7 @@ type machine struct {
 	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
 	shortOfSpace int
 	wallError    time.Duration
-	// stranded, unless 0, is a shard of whose log the machine hears nothing.
+	// stranded, unless 0, is a shard of whose log the machine hears nothing, or everyShard.
 	stranded api.ShardID
 	// parted, unless 0, is a shard whose other replicas neither hear the one here nor are heard by it.
 	parted api.ShardID
@@ -335,8 +335,10 @@ func (p *process) turn() {
 	}
 	if view := p.host.View(); !p.strays() && view.History().Compare(p.view.History()) == topology.Ahead {
 		p.watchFormat(view)
+		before := p.view
 		p.view = view
 		p.noteReady()
+		p.watchSteps(before)
 	}
 	if !p.syncDue {
 		p.syncDue = true

@@ -18,19 +18,20 @@ import (
 // five minutes on 11 cores. Turn it on after changing the simulation, the checker or a safety rule. See journal/planted-bugs.md.
 var planted = flag.Bool("planted", false, "build each planted bug, and see that the simulation catches it")
 
-// huntSchedules is how many seeds a planted bug may hide for.
-const huntSchedules = 20_000
+// A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.
+const huntSchedules, huntTime = 20_000, "20m"
 
 // A bug is a file in testdata/planted. Its lines are
 //
 //	text              what the bug is
 //	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count
 //	by: TEST [PATH]   the test that is aimed at it, if schedules seldom meet it, and its package unless it is this one
+//	kind: KINDS       if given, the hunt plays only such seeds (see -kind), which saves time and changes no schedule
 //	in: PATH          starts an edit to that file
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	caught string
+	caught, kind string
 	// test is empty unless one is aimed at the bug. It is in the folder testDir.
 	test, testDir string
 	edits         []*edit
@@ -74,6 +75,8 @@ func parseBug(text string) (b bug) {
 		case "by:":
 			test, path, _ := strings.Cut(rest, " ")
 			b.test, b.testDir = test, "../../../"+cmp.Or(path, "internal/lab/sim")
+		case "kind:":
+			b.kind = rest
 		case "in:":
 			e = &edit{path: rest}
 			b.edits = append(b.edits, e)
@@ -122,7 +125,7 @@ func (b bug) hunt(t *testing.T, overlay string) {
 		return
 	}
 	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "^TestSchedules$", ".",
-		"-schedules", fmt.Sprint(huntSchedules), "-failures", "1", "-only", b.caught).CombinedOutput()
+		"-schedules", fmt.Sprint(huntSchedules), "-kind", b.kind, "-failures", "1", "-only", b.caught).CombinedOutput()
 	seed := regexp.MustCompile(`(seed \d+) \(replay`).FindSubmatchIndex(output)
 	if seed == nil {
 		t.Fatalf("not caught:\n%s", output)

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	randomName = "random"
+	randomName, richName = "random", "rich"
 	// So many schedules in a hundred have a random table.
 	randomPercent = 40
 	// With more ready indexes than this the oldest is dropped, which lets in the records that it kept out.
@@ -25,6 +26,7 @@ type randomTable struct {
 	*randgen.Table
 	load    *workload
 	indexes []*api.CreateIndex // oldest first; the last may still be building
+	born    []*api.CreateIndex
 	builds  int
 	// like is a record that was written lately.
 	like fields
@@ -38,18 +40,35 @@ func (s RandomStats) plus(t RandomStats) RandomStats {
 }
 
 func (l *workload) createRandomTables() {
-	if !l.chance(randomPercent) {
-		return
+	if l.chance(randomPercent) {
+		l.stats.Random.Tables++
+		l.createRandomTable(randgen.NewTable(l.rand, randomName))
 	}
-	t := &randomTable{Table: randgen.NewTable(l.rand, randomName), load: l}
-	l.random, l.history.Tables = append(l.random, t), append(l.history.Tables, t.History())
-	l.stats.Random.Tables++
+	if l.rich {
+		l.createRandomTable(randgen.NewRichTable(l.rand, richName))
+	}
+}
+
+func (l *workload) createRandomTable(drawn *randgen.Table) {
+	born, indexes := drawn.Born()
+	t, described := &randomTable{Table: drawn, load: l, born: born}, drawn.History()
+	if described.Expiry != nil {
+		l.expiry = described.Expiry
+		if l.drifting || l.deposing {
+			l.expiry.Early = time.Second // The catalog carries a heartbeat's time forward by its own monotonic clock.
+		}
+		l.expiry.Epoch = time.Duration(l.trueTime().UnixNano()) - l.now
+	}
+	l.random, l.history.Tables, l.history.Indexes = append(l.random, t), append(l.history.Tables, described), append(l.history.Indexes, indexes...)
 	l.note("a random table: %v", t.CreateTable)
 	l.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: t.CreateTable}}, nil)
 }
 
 func (t *randomTable) startClients() {
 	l := t.load
+	if t.Expires != "" && len(l.jumped) == 0 && l.chance(25) {
+		oneOf(l.schedule, l.machines...).jumpClockBy(4 * time.Second) // That is too little for the node to distrust it.
+	}
 	for i := range between(l.schedule, 1, 3) {
 		l.running++
 		t.loop(l.newClient(fmt.Sprint("r", i)))
@@ -74,8 +93,10 @@ func (t *randomTable) loop(c *client) {
 		c.scan(t.Name, next)
 	case n < 40:
 		t.query(c, nil, next)
+	case n < 46 && t.Rich:
+		t.batch(c, next)
 	default:
-		t.write(c, t.Write(l.rand, t.AnyKey(l.rand), l.stamps+1), func(reply *api.WriteReply) {
+		t.write(c, t.anyWrite(t.AnyKey(l.rand)), func(reply *api.WriteReply) {
 			if reply == nil || l.chance(50) {
 				next()
 				return
@@ -85,10 +106,27 @@ func (t *randomTable) loop(c *client) {
 	}
 }
 
+func (t *randomTable) anyWrite(key fields) *api.WriteRequest {
+	return t.AnyWrite(t.load.rand, key, t.load.stamps+1, t.load.trueTime())
+}
+
+// batch sends writes at one instant, often to one key. No shard can tell a real batch from that.
+func (t *randomTable) batch(c *client, done func()) {
+	left, key := between(c.schedule, 2, 4), t.AnyKey(c.rand)
+	for range left {
+		t.write(c, t.anyWrite(oneOf(c.schedule, key, t.AnyKey(c.rand))), func(*api.WriteReply) {
+			if left--; left == 0 {
+				done()
+			}
+		})
+	}
+}
+
 // write expects the next of the workload's stamps in the request.
 func (t *randomTable) write(c *client, req *api.WriteRequest, done func(*api.WriteReply)) {
 	t.load.stamps++
 	req.RequestId = t.load.requestID()
+	t.load.maybeStamp(req)
 	c.write(req, func(reply *api.WriteReply) {
 		if len(reply.GetRecord()) > 0 {
 			t.like = history.Decode(reply.Record)
@@ -99,11 +137,12 @@ func (t *randomTable) write(c *client, req *api.WriteRequest, done func(*api.Wri
 
 func (t *randomTable) query(c *client, tokens []string, done func()) {
 	l := t.load
-	if len(t.indexes) == 0 {
+	indexes := slices.Concat(t.indexes, t.born)
+	if len(indexes) == 0 {
 		done()
 		return
 	}
-	req := t.Query(l.rand, oneOf(l.schedule, t.indexes...), t.like)
+	req := t.Query(l.rand, oneOf(l.schedule, indexes...), t.like)
 	req.Tokens = tokens
 	c.walk(req, between(l.schedule, 1, 4), done)
 }
@@ -179,7 +218,7 @@ func (t *randomTable) audit(c *client) {
 	l.running++
 	c.scan(t.Name, func() {
 		scan := l.history.Ops[len(l.history.Ops)-1]
-		for _, x := range t.indexes {
+		for _, x := range slices.Concat(t.indexes, t.born) {
 			for _, req := range t.Audit(l.rand, x, scan.Rows) {
 				l.running++
 				c.walk(req, 0, finish)
@@ -187,6 +226,26 @@ func (t *randomTable) audit(c *client) {
 		}
 		finish()
 	})
+}
+
+// RichStats counts what the clients of rich tables saw.
+type RichStats struct{ Actions, Repeated, Failed, LocalRows, Expiries int }
+
+func (s RichStats) plus(t RichStats) RichStats {
+	return RichStats{s.Actions + t.Actions, s.Repeated + t.Repeated, s.Failed + t.Failed, s.LocalRows + t.LocalRows, s.Expiries + t.Expiries}
+}
+
+func (s *RichStats) count(op *history.Op) {
+	switch {
+	case op.Failure == history.ConditionFailed:
+		s.Failed++
+	case op.Failure == "" && len(op.Actions) > 0 && op.Retry:
+		s.Repeated++
+	case op.Failure == "" && len(op.Actions) > 0:
+		s.Actions++
+	case strings.HasPrefix(op.Index, "local"):
+		s.LocalRows += len(op.Rows)
+	}
 }
 
 // count keeps a random table's calls out of the shop's figures.

@@ -24,6 +24,25 @@ func (l *workload) requestID() []byte {
 	return id.Bytes()
 }
 
+// maybeStamp has every other write of some schedules come as from DynamoDB's protocol, where each try has a time of its own.
+func (l *workload) maybeStamp(req *api.WriteRequest) {
+	if req.Stamped = l.stamping && !l.healed && l.stamps%2 == 0; req.Stamped {
+		req.RequestId = must(schema.ParseRequestID(req.RequestId)).Bytes()
+	}
+}
+
+// restamp returns a write as it is sent now. Its stamps keep within the spread for which one effect is promised.
+func (w *world) restamp(req *api.WriteRequest) *api.WriteRequest {
+	if !req.Stamped {
+		return req
+	}
+	spread := schema.StampSpread(w.retention).Milliseconds()
+	first, try := must(schema.ParseRequestID(req.RequestId)).Millis(), req.CloneVT()
+	stamp := schema.NewRequestID(time.UnixMilli(min(max(w.callersTime().UnixMilli(), first), first+spread)), 0)
+	copy(try.RequestId, stamp[:6])
+	return try
+}
+
 // writeID is the same for the tries of one write.
 type writeID struct {
 	request     string
@@ -31,7 +50,7 @@ type writeID struct {
 }
 
 func idOf(req *api.WriteRequest) writeID {
-	return writeID{string(req.RequestId), schema.Fingerprint(req)}
+	return writeID{history.RequestID(req), schema.Fingerprint(req)}
 }
 
 func timeIn(req *api.WriteRequest) time.Time {
@@ -112,8 +131,12 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 		inherited := c.takenAround(c.now, drawn) || c.inheritsAllIDs()
 		return req.Table == trials && inherited && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
-	// Where results are kept for seconds, they still outlast the ids that callers have just drawn.
-	fresh := c.trueTime().Sub(drawn) < min(c.retention/2, schema.MaxClockLead) && !c.wrongClocks()
+	// Where results are kept for seconds, they still outlast the ids that callers have just drawn. A stamp's spread takes most of that margin up.
+	margin := c.retention / 2
+	if req.Stamped {
+		margin = c.retention / 10
+	}
+	fresh := c.trueTime().Sub(drawn) < min(margin, schema.MaxClockLead) && !c.wrongClocks()
 	kept := cmp.Or(c.retention, 10*time.Minute) * 100 / (100 + maxDrift)
 	return c.takenAround(c.now-kept, drawn) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
 }
@@ -143,7 +166,7 @@ func (l *workload) misbehave(c *client, done func()) {
 	default: // Another write has the same id, and may come while the first is in flight.
 		other := l.newWrite(oneOf(l.schedule, api.WriteRequest_PUT, api.WriteRequest_UPDATE, api.WriteRequest_DELETE),
 			orders, history.Decode(req.Fields).Pick("id"), l.anyOrder())
-		other.RequestId = req.RequestId
+		other.RequestId, other.Stamped = req.RequestId, req.Stamped
 		l.running++
 		l.after(l.upTo(time.Second), func() { c.write(other, func(*api.WriteReply) { l.running-- }) })
 	}
@@ -154,6 +177,7 @@ func (l *workload) misbehave(c *client, done func()) {
 func (l *workload) holdUp(c *client, req *api.WriteRequest) {
 	l.running++
 	sent := history.Call{Client: c.name, Sent: l.now, Done: l.now}
+	req = l.restamp(req)
 	c.recordTry(sent, req, nil, errNoReply)
 	l.after(between(l.schedule, 0, longest), func() {
 		table := l.view.TableNamed(req.Table)

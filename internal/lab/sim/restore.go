@@ -20,9 +20,9 @@ const grantDelay = 2500 * time.Millisecond
 
 // maybeDisaster ends some schedules with one.
 func (w *world) maybeDisaster(load *workload) {
-	var strike func(*contest)
+	strike := load.drawReshardDisaster()
 	switch n := w.rand.IntN(100); {
-	case len(w.processes()) < len(w.machines):
+	case strike != nil, len(w.processes()) < len(w.machines):
 	case w.forgetting != nil:
 		strike = func(*contest) { w.forgetting(w) }
 	case n < 15 && len(w.machines) > 3: // With three machines, the latest backup has every shard.
@@ -45,12 +45,14 @@ func (w *world) maybeDisaster(load *workload) {
 	}
 	load.building = false // A builder could not be told that the catalog has forgotten its index.
 	load.startClients()
+	w.resumeFeeds()
 	strike(load.startContest())
 	load.stopped = true
 	if w.settle("after a disaster") && w.await("the clients to finish", func() bool { return load.running == 0 }) {
 		w.sleep(healthyLag)
 		w.rest()
 		w.verifyIndexes()
+		w.checkFeedsAfterDisaster()
 	}
 }
 
@@ -225,11 +227,17 @@ func (w *world) giveUpIndexShard(c *contest) {
 	if w.view.Version != version {
 		return
 	}
-	w.note("shard %d is given up, but for its replica on %s", s.Id, behind)
+	w.giveUpAllBut(s, last)
+	behind.stranded = 0
+	w.sleep(3 * time.Second)
+}
+
+func (w *world) giveUpAllBut(s *api.Shard, last *api.Member) {
+	w.note("shard %d is given up, but for its replica on %v", s.Id, w.homes[last.GetNode()])
 	w.stats.LastCopies++
 	lost := &wire.Lost{}
 	for _, m := range s.Members {
-		if m != last {
+		if m.Replica != last.GetReplica() {
 			lost.Replicas = append(lost.Replicas, m.Replica)
 		}
 	}
@@ -242,8 +250,6 @@ func (w *world) giveUpIndexShard(c *contest) {
 	w.sleep(time.Second / 2)                                                     // Those that were given up hear of it first, or they would bring the last one up to date.
 	w.forgetTruths(func(other *api.Shard) bool { return other.GetId() == s.Id }) // The shard has one log again, and is held to it.
 	w.writeOff(lost.Replicas...)
-	behind.stranded = 0
-	w.sleep(3 * time.Second)
 }
 
 // restoreTwoOfFive has three of a shard's five replicas go on alone. Two of those are then set back while the third is down.

@@ -132,6 +132,12 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	if index != "" {
 		req.Change = &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: trials, Index: index}}
 	}
+	r.maybeReshardTrial()
+	r.reshard(trials)
+	if r.resharding != nil && !r.calm && r.chance(50) {
+		r.awaitUnheardCutover(r.now+3*time.Second, func() { r.dropSoon(req, index, create) })
+		return
+	}
 	// Only in a unique index does a follower answer.
 	x := topology.IndexNamed(r.view.TableNamed(trials), index)
 	if x.GetState() == api.Index_READY && x.Definition.Unique && r.chance(50) {
@@ -145,7 +151,27 @@ func (r *reuser) drop(index string, ranges []*api.Range, create func(done func()
 	} else if r.chance(70) {
 		r.inject(0, func() { r.cutOffMajority(oneOf(r.schedule, ranges...).Shard) })
 	}
+	r.dropSoon(req, index, create)
+}
 
+// awaitUnheardCutover keeps the catalog's news from a parent's leader, which so goes on serving after its cutover.
+func (r *reuser) awaitUnheardCutover(giveUpAt time.Duration, then func()) {
+	var parent *truth
+	cutOver := func(s *api.ReshardStep) bool { return s.Cutover != 0 }
+	r.once(func() bool {
+		for _, step := range r.view.TableNamed(trials).GetSteps() {
+			id := step.Parents[0].Shard
+			if t := r.truths[id]; parent == nil && !r.healed && t != nil && t.term != 0 && topology.ParentIn(t.table, id) != nil {
+				parent = t
+				r.faultsUntil = max(r.faultsUntil, r.now+longest)
+				t.leader().machine.deafen(longest)
+			}
+		}
+		return r.now > giveUpAt || slices.ContainsFunc(r.view.TableNamed(trials).GetSteps(), cutOver)
+	}, then)
+}
+
+func (r *reuser) dropSoon(req *api.AlterRequest, index string, create func(done func())) {
 	before, dropped, eager := r.view, false, r.chance(30)
 	begun := func() bool {
 		table := r.view.TableNamed(trials)

@@ -21,6 +21,7 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
+			w.giveUpOrphans(reports)
 			var refusal string
 			var hopeless bool
 			if w.rescue == nil {
@@ -96,13 +97,22 @@ func (w *world) problem(reports []*wire.Report) string {
 			return fmt.Sprintf("shard %d %s (%v)", s.Id, problem, s)
 		}
 	}
+	if orphans := w.orphans(reports); len(orphans) > 0 {
+		return fmt.Sprintf("shards %v wait for parents that are gone", orphans)
+	}
 	for _, t := range w.view.Tables() {
 		if t.Dropping {
 			return fmt.Sprintf("table %s is being dropped", t.Name)
 		}
+		if problem := w.reshardProblem(t); problem != "" {
+			return problem
+		}
 		for _, x := range t.Indexes {
 			if x.State != api.Index_READY && x.State != api.Index_FAILED {
 				return fmt.Sprintf("index %s is %v", x.Name, x.State)
+			}
+			if x.Replaces != 0 || x.State == api.Index_READY && x.WantedShards != 0 {
+				return fmt.Sprintf("index %s is being resharded", x.Name)
 			}
 		}
 	}
@@ -162,7 +172,18 @@ func (w *world) sumUp() {
 			}
 		}
 	}
+	for _, t := range w.view.Tables() {
+		for _, x := range t.Indexes {
+			if x.Definition.Shards != x.CreatedShards {
+				w.stats.Shadows++
+			}
+		}
+	}
 	for _, op := range w.history.Ops {
+		if op.Table == richName {
+			w.stats.Rich.count(op)
+			continue
+		}
 		if op.Table == randomName {
 			w.stats.Random.count(op)
 			continue

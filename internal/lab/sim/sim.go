@@ -18,7 +18,7 @@
 //   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
 //   - the clients' history breaks a promise (package checker); or
 //   - after the faults end, the cluster does not settle: every shard led and
-//     replicated, every build ended, no intent left, each index equal to its table.
+//     replicated, every build and reshard ended, no intent left, each index equal to its table.
 package sim
 
 import (
@@ -33,6 +33,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/checker"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/lab/randgen"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
@@ -69,8 +70,12 @@ type Stats struct {
 	Drops, Upgrades, TooOld                         int
 	Leased, ReadsChecked, LastCopies                int
 	Demotions, DemotedMajorities, RebootsBesideLost int
+	Shadows                                         int
 	GiveUps                                         GiveUps
 	Random                                          RandomStats
+	Rich                                            RichStats
+	Reshards                                        ReshardStats
+	Feeds                                           FeedStats
 }
 
 // Add sums up two runs.
@@ -83,8 +88,8 @@ func (s *Stats) Add(t Stats) {
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
-		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.GiveUps.plus(t.GiveUps),
-		s.Random.plus(t.Random),
+		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows, s.GiveUps.plus(t.GiveUps),
+		s.Random.plus(t.Random), s.Rich.plus(t.Rich), s.Reshards.plus(t.Reshards), s.Feeds.plus(t.Feeds),
 	}
 }
 
@@ -122,6 +127,9 @@ type world struct {
 	altering int
 	altered  uint64
 	history  history.History
+	// expiry is that of the history's rich table, or nil. jumped holds the machines whose wall clocks have jumped.
+	expiry *history.Expiry
+	jumped []*machine
 
 	undos  []func()
 	healed bool
@@ -174,6 +182,11 @@ type world struct {
 	// spared, unless 0, is a shard that must lose nothing in a disaster.
 	spared api.ShardID
 
+	resharding *resharding
+	// readers follow the change feeds. Once those are drained, the history is complete.
+	readers      []*feedReader
+	feedsDrained bool
+
 	stats Stats
 	err   error
 }
@@ -220,10 +233,12 @@ type settings struct {
 	deposing bool
 	// A dropping schedule does nothing but reuse names.
 	dropping bool
+	// A schedule that reshards often aims all its faults at that.
+	reshardsOften bool
+	// One that reshards into a loss goes straight to its disaster.
+	reshardsIntoLoss bool
 	// aim is nil unless the losses are chosen for a rare coincidence.
 	aim *aim
-	// forgetting, unless nil, is the disaster that the schedule ends with.
-	forgetting func(*world)
 	// An upgrading cluster gets the next release, node by node.
 	upgrading bool
 	// With a short interval consistency checks meet the faults, and with small spans they take many steps.
@@ -232,12 +247,24 @@ type settings struct {
 	retention time.Duration
 	// twinBuilds follows a build with another of the same table, which may join its scan.
 	twinBuilds bool
+	// forgetting, unless nil, is the disaster that the schedule ends with.
+	forgetting func(*world)
+	// rich adds a table with conditions, actions, local indexes and expiry. It goes by the seed, so that the other schedules draw nothing for it.
+	rich bool
+	// feeding gives the shop change feeds. It goes by the seed, so that the other schedules draw nothing for it.
+	feeding bool
+	// stamping has the tries of some writes differ in the times of their ids.
+	stamping bool
+	// shadowing has indexes resharded.
+	shadowing bool
+	// hiding also has a close stay hidden while a shadow gets ready.
+	hiding bool
 }
 
-// Run plays the schedule of a seed.
-func Run(seed uint64, trace Trace) (result Result) {
+// newWorld draws the settings of a seed.
+func newWorld(seed uint64, trace Trace) *world {
 	s := newSchedule(seed, trace)
-	w := &world{schedule: s, homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
+	return &world{schedule: s, homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, settings: settings{
 		networkDelay:       oneOf[time.Duration](s, 1, 5, 30) * time.Millisecond,
 		diskDelay:          oneOf[time.Duration](s, 1, 10, 50) * time.Millisecond,
 		awayAfter:          oneOf[time.Duration](s, 2, 5) * time.Second,
@@ -264,13 +291,24 @@ func Run(seed uint64, trace Trace) (result Result) {
 		drifting:           s.chance(40),
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
+		reshardsOften:      seed%25 == 23,
 		twinBuilds:         seed%5 == 2,
-		aim:                aimOf(seed),
+		rich:               seed%6 == 2,
+		feeding:            seed%7 == 5,
+		stamping:           seed%13 == 4,
+		shadowing:          seed%4 == 1,
+		hiding:             seed%100 == 45,
 		forgetting:         forgettingOf(seed),
+		aim:                aimOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
 		grown:              s.chance(15),
 	}}
+}
+
+// Run plays the schedule of a seed.
+func Run(seed uint64, trace Trace) (result Result) {
+	w := newWorld(seed, trace)
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail("panic: %v\n%s", cause, debug.Stack())
@@ -278,7 +316,10 @@ func Run(seed uint64, trace Trace) (result Result) {
 		w.stats.Time = w.now
 		result = Result{w.err, w.digest.Sum64(), w.stats}
 	}()
-	w.play(calmPlots[seed%100])
+	w.drawResharding(seed)
+	if w.play(calmPlots[seed%100]); w.err != nil {
+		w.tellState()
+	}
 	return result
 }
 
@@ -304,22 +345,32 @@ func (w *world) play(calm func(*workload)) {
 	}
 
 	w.calm = calm != nil
+	load.startFeeds()
 	switch {
 	case w.calm:
 		calm(load)
 		w.recovers(load)
 	case w.dropping:
 		load.dropOften()
+	case w.reshardsOften:
+		load.reshardOften()
+	case w.reshardsIntoLoss:
+		load.start(time.Second)
+		w.sleep(time.Second)
+		w.recovers(load)
 	case w.deposing:
 		load.deposeOften()
 	default:
 		w.playActs(load)
 	}
 	if w.err == nil {
-		w.awaitAway()
+		if w.awaitAway(); w.expiry != nil {
+			w.sleep(randgen.ExpiryTime - healthyLag)
+		}
 		w.rest()
 		load.audit()
 		w.await("the audit", func() bool { return load.running == 0 })
+		w.drainFeeds()
 		w.compareReplicas(func(*truth) bool { return true })
 		if w.chance(25) {
 			w.verifyIndexes()
@@ -327,7 +378,7 @@ func (w *world) play(calm func(*workload)) {
 	}
 	w.sumUp()
 	for _, id := range slices.Sorted(maps.Keys(w.truths)) {
-		w.err = errors.Join(w.truths[id].check(id), w.err)
+		w.err = errors.Join(w.truths[id].check(id, w.truths), w.err)
 	}
 	// A broken promise is the better explanation of a cluster that is stuck.
 	if err := checker.History(&w.history, checker.Options{Audited: w.err == nil, WholePages: w.maxChecked == 0}).Err(); err != nil {

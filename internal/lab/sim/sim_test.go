@@ -6,9 +6,11 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -17,6 +19,7 @@ var (
 	first     = flag.Uint64("first", 1, "the first seed")
 	schedules = flag.Uint64("schedules", 20, "how many seeds to play")
 	stride    = flag.Uint64("stride", 1, "play only every so many seeds, as the kind of some schedules goes by their seed")
+	kind      = flag.String("kind", "", "play only the seeds that are of all these kinds, such as 'deposing drifting' or the remainder '19%200'")
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
 	only      = flag.String("only", "", "count only the failures that match this regular expression")
 	// -print-trace shows how a seed fails. The gain was not measured. It is off since it is long, and plays one seed only. Turn it on for
@@ -54,7 +57,7 @@ func TestSchedules(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for n := taken.Add(1); n <= *schedules; n = taken.Add(1) {
-				if seed := *first + (n-1)**stride; report(seed, Run(seed, Trace{})) {
+				if seed := *first + (n-1)**stride; isOf(seed, *kind) && report(seed, Run(seed, Trace{})) {
 					return
 				}
 			}
@@ -69,6 +72,12 @@ func TestSchedules(t *testing.T) {
 	if r := total.Random; failed == 0 && played >= 200 && min(r.Ready, r.Unindexable, r.Duplicates, r.Refused, r.Rows) == 0 {
 		t.Errorf("something never happened to a random table: %+v", r)
 	}
+	if r := total.Rich; failed == 0 && played >= 200 && *stride == 1 && *kind == "" && min(r.Actions, r.Repeated, r.Failed, r.LocalRows, r.Expiries) == 0 {
+		t.Errorf("something never happened to a rich table: %+v", r)
+	}
+	if f := total.Feeds; failed == 0 && played >= 200 && *stride == 1 && *kind == "" && min(f.Changes, f.Cuts, f.Divided, f.Expired) == 0 {
+		t.Errorf("something never happened to a change feed: %+v", f)
+	}
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {
 		t.Error("no client had a try forwarded")
 	}
@@ -81,6 +90,27 @@ func TestSchedules(t *testing.T) {
 	if failed == 0 && played >= 10 && total.CallerChecked == 0 {
 		t.Error("no read was checked by its caller")
 	}
+}
+
+func isOf(seed uint64, kinds string) bool {
+	w := newWorld(seed, Trace{})
+	is := map[string]bool{
+		"deposing": w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
+		"shadowing": w.shadowing, "twins": w.twinBuilds, "expiring": w.retention > 0, "grown": w.grown, "checking": w.checks.SpanBytes > 0,
+		"demoting": 0 < w.absentAfter && w.absentAfter < time.Second, "upgrading": w.upgrading, "sharing": w.hotReads > 0,
+	}
+	for kind := range strings.FieldsSeq(kinds) {
+		var remainder, modulus uint64
+		if _, err := fmt.Sscanf(kind, "%d%%%d", &remainder, &modulus); err == nil {
+			is[kind] = seed%modulus == remainder
+		}
+		if matches, known := is[kind]; !known {
+			panic("no kind of schedule is called " + kind)
+		} else if !matches {
+			return false
+		}
+	}
+	return true
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

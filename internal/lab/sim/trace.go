@@ -103,3 +103,16 @@ func (w *world) tellReplicas(reports []*wire.Report) {
 	}
 	w.tellf("reports: %v", slices.DeleteFunc(slices.Clone(reports), func(r *wire.Report) bool { return r.Shard != id }))
 }
+
+// tellState ends the trace of a schedule that has failed with what the catalog and the shards say.
+func (w *world) tellState() {
+	if w.trace.To == nil {
+		return
+	}
+	for _, t := range w.view.Tables() {
+		w.tell(fmt.Sprint("table ", t))
+	}
+	for _, r := range w.reports() {
+		w.tell(fmt.Sprint("report ", r, " of ", w.view.Shard(r.Shard)))
+	}
+}

@@ -52,6 +52,9 @@ type truth struct {
 	// forked says that a majority was given up while it ran, so that for a moment the shard has two logs.
 	forked bool
 	table  *api.Table // as a base shard last logged it
+	// finals are the definitions in the last answers that a child has had. Once it serves, it has ancestors.
+	finals    []*api.Table
+	ancestors []api.ShardID
 	leases
 }
 
@@ -104,7 +107,11 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	case api.Shard_CATALOG:
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node})
 	case api.Shard_BASE:
-		w.Machine = base.Open(id, space, state, base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes})
+		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
+		if r := p.resharding; r != nil {
+			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
+		}
+		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:
 		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked, SpanSources: p.spanSources})
 	}
@@ -221,11 +228,19 @@ func (w *watched) Apply(command []byte) any {
 	result := w.apply(plain)
 	if first && result == nil && w.kind == api.Shard_BASE {
 		w.noteDefinition(plain)
+	} else if first && w.kind == api.Shard_INDEX && w.process.resharding != nil {
+		w.noteCutover(plain)
 	}
 	if commit, ok := result.(*wire.Commit); ok && first {
 		w.noteCommit(commit)
+		if commit.Op == wire.Commit_DELETE && len(commit.Request) == 0 {
+			w.process.stats.Rich.Expiries++
+		}
 		for _, m := range commit.Mutations {
 			t.reached = max(t.reached, m.Version)
+		}
+		for _, id := range t.ancestors { // Whatever they say of the present is stale now.
+			w.process.truths[id].reached = max(w.process.truths[id].reached, t.reached)
 		}
 		t.noteWrite(commit)
 	}
@@ -271,6 +286,10 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
+func (w *watched) Heirs(view *topology.View) []api.ShardID {
+	return w.Machine.(shard.Parent).Heirs(view)
+}
+
 func (w *watched) Read(env shard.Replica) shard.Reader {
 	return w.Machine.Read(watchedEnv{env, w})
 }
@@ -303,6 +322,10 @@ type watchedEnv struct {
 func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	if held := e.process.fetchesHeldUntil - e.process.now; held > 0 && (req.GetFetch() != nil || req.GetAggregate() != nil) {
 		e.After(held, func() { e.Call(to, req, timeout, done) })
+		return
+	}
+	if r := e.process.resharding; r != nil && req.GetPull() != nil && e.process.now < r.pullsHeldUntil {
+		e.After(r.pullsHeldUntil-e.process.now, func() { e.Call(to, req, timeout, done) })
 		return
 	}
 	if intent := req.GetIntent(); intent != nil && intent.Committed == 0 {

@@ -24,7 +24,7 @@ const (
 
 type fields = history.Record
 
-var cheapOrders = []*api.Condition{{Field: "amount", Op: api.Condition_LT, Value: history.EncodeValue(int64(60))}}
+var cheapOrders = history.Compare("amount", api.Condition_LT, int64(60)).Conjuncts()
 
 // shopIndex is one of the workload's indexes.
 type shopIndex struct {
@@ -98,7 +98,7 @@ func (l *workload) createTables() {
 	l.setReplicas("", l.drawReplicas())
 	for _, x := range []*shopIndex{l.byEmail, l.open} {
 		l.history.Tables = append(l.history.Tables, history.Table{Name: x.Table, Key: []string{"id"}})
-		table := &api.CreateTable{Name: x.Table, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3)), Replicas: l.drawReplicas()}
+		table := &api.CreateTable{Name: x.Table, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3)), Replicas: l.drawReplicas(), Changes: l.retentionOfShop()}
 		l.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, func() { l.createIndex(x) })
 	}
 }
@@ -153,6 +153,8 @@ func (l *workload) start(within time.Duration) {
 	maybe(30, func() { l.spread(l.byCustomer) })
 	maybe(10, func() { l.dropIndex(oneOf(l.schedule, l.byCustomer, l.byHandle)) })
 	l.maybeReuseNames()
+	l.planIndexReshards(within)
+	l.planReshards(within)
 	for range oneOf(l.schedule, 0, 0, 1, 2) {
 		l.inject(between(l.schedule, 0, within), l.deposeUnderLease)
 	}
@@ -223,6 +225,7 @@ func (l *workload) key(table string) fields {
 func (l *workload) newWrite(op api.WriteRequest_Op, table string, key, set fields) *api.WriteRequest {
 	l.stamps++
 	req := &api.WriteRequest{Table: table, Op: op, RequestId: l.requestID(), ReturnRecord: op != api.WriteRequest_DELETE}
+	l.maybeStamp(req)
 	switch op {
 	case api.WriteRequest_PUT:
 		set["id"], set["stamp"] = key["id"], l.stamps
@@ -369,9 +372,15 @@ func (l *workload) audit() {
 		if x.Online {
 			l.stats.Builds++
 		}
-		for n := range x.values {
+		read := func(n int) {
 			l.running++
 			c.walk(&api.QueryRequest{Table: x.Table, Index: x.Name, Match: x.value(n).Encode(), Limit: 5}, 0, finish)
+		}
+		for n := range x.values {
+			read(n)
+		}
+		if l.resharding != nil && x.definition == l.open.definition {
+			read(wanderersMerchant)
 		}
 	}
 }

@@ -3,6 +3,9 @@
 // A base shard refuses a request id that is far ahead of its time, and a node draws ids for the callers that
 // give none. By its own wall clock, one node that is set wrongly would fail those writes. So the catalog takes the median
 // of the clocks in the heartbeats, and tells it to every node. No answer depends on it: it only steers new ids (package idtime).
+//
+// Records expire by a more careful time, since a wrong one would delete them: one that most of all the
+// cluster's clocks have reached, and not only most of those that are up. A node never supplies that from its own.
 package clustertime
 
 import (
@@ -20,16 +23,25 @@ const tolerance = 5 * time.Second
 type Clock struct {
 	// origin is the cluster's time, in nanoseconds since 1970, at which the monotonic clock read 0.
 	origin, dispute atomic.Int64
+	// agreed is in milliseconds since 1970. It stands still between tellings.
+	agreed atomic.Int64
 }
 
 // Set says what the cluster's time is at a reading of the monotonic clock, and how far clocks that may be right are ahead of it.
-func (c *Clock) Set(told time.Time, dispute, now time.Duration) {
+// It also gives the agreed time, unless the catalog knew none.
+func (c *Clock) Set(told time.Time, dispute time.Duration, agreed time.Time, now time.Duration) {
+	if agreed.UnixMilli() > 0 {
+		c.agreed.Store(agreed.UnixMilli())
+	}
 	c.origin.Store(told.Add(-now).UnixNano())
 	c.dispute.Store(int64(dispute))
 }
 
 // Dispute returns how far clocks that may be right are ahead of the cluster's time.
 func (c *Clock) Dispute() time.Duration { return time.Duration(c.dispute.Load()) }
+
+// Agreed returns the last time that most clocks were said to have reached, or the start of 1970.
+func (c *Clock) Agreed() time.Time { return time.UnixMilli(c.agreed.Load()) }
 
 // Read returns the cluster's time.
 func (c *Clock) Read(own sched.Clock) time.Time {
@@ -59,4 +71,14 @@ const Header = "Ledgerline-Time"
 func Median(times []time.Time) time.Time {
 	slices.SortFunc(times, time.Time.Compare)
 	return times[len(times)/2]
+}
+
+// Agreed returns the latest time that most of so many clocks have reached, or the zero time if too few of them are given. It sorts those.
+func Agreed(times []time.Time, clocks int) time.Time {
+	most := clocks/2 + 1
+	if len(times) < most {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)-most]
 }

@@ -9,7 +9,7 @@
 //	0x20 - 0x60  numbers (see number.go)
 //	0x70 0x71    text, bytes: the content, with 00 as 01 01 and 01 as 01 02, then 00
 //
-// Null, lists and maps cannot be part of a key.
+// Null, lists, maps and sets cannot be part of a key.
 package keys
 
 import (
@@ -59,6 +59,33 @@ func appendString(dst []byte, tag byte, s []byte) []byte {
 		}
 	}
 	return append(append(dst, s[start:]...), terminator)
+}
+
+// Unterminated returns what a key has in common with all whose last value, which must be text or bytes, begins with its own.
+func Unterminated(key []byte) []byte { return key[: len(key)-1 : len(key)-1] }
+
+// Prefix returns the first n values of a key, or all of a key that has fewer or is damaged.
+func Prefix(key []byte, n int) []byte {
+	end := 0
+	for ; n > 0 && end < len(key); n-- {
+		end += firstLength(key[end:])
+	}
+	return key[:end]
+}
+
+// firstLength returns the length of a key's first value, which is at least 1 and at most the key's.
+func firstLength(key []byte) int {
+	switch key[0] {
+	case tagFalse, tagTrue, tagZero:
+		return 1
+	case tagText, tagBytes:
+		if end := bytes.IndexByte(key, terminator); end >= 0 {
+			return end + 1
+		}
+		return len(key)
+	default:
+		return numberLength(key)
+	}
 }
 
 // Decode returns the values of a key, with numbers in their plainest spelling.

@@ -73,6 +73,17 @@ func TestKeysSortAsTheirValuesDo(t *testing.T) {
 	})
 }
 
+func TestAPrefixEndsWhereItsLastValueDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tuple := rapid.SliceOfN(values, 1, 4).Draw(t, "tuple")
+		for n := range len(tuple) + 2 {
+			if got, want := keys.Prefix(encode(t, tuple...), n), encode(t, tuple[:min(n, len(tuple))]...); !bytes.Equal(got, want) {
+				t.Fatalf("the first %d of %s: got %x, want %x", n, tuple, got, want)
+			}
+		}
+	})
+}
+
 func TestIntegersAndDecimalsAreOneKind(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		n := rapid.Int64().Draw(t, "n")
@@ -100,6 +111,7 @@ func TestTheEncodingNeverChanges(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(f, record.Int(-42), record.Text("a\x00"), record.Number("1.5e-200"), record.Bytes([]byte{1}), record.Bool(true)))
 	f.Fuzz(func(t *testing.T, key []byte) {
+		keys.Prefix(key, 3)
 		decoded, err := keys.Decode(key)
 		if err != nil {
 			return

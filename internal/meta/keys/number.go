@@ -88,6 +88,22 @@ func negate(number []byte) {
 	}
 }
 
+// numberLength finds the last pair, which is the only even one, or in a negative number the only odd one.
+func numberLength(key []byte) int {
+	tag, last := key[0], byte(0)
+	if tag < tagZero {
+		tag, last = 2*tagZero-tag, 1
+	}
+	at := 1
+	if tag == tagSmall || tag == tagLarge {
+		at += 2
+	}
+	for at < len(key) && key[at]&1 != last {
+		at++
+	}
+	return min(at+1, len(key))
+}
+
 func decodeNumber(key []byte) record.Value {
 	var b [3 + decimal.MaxDigits/2 + 1]byte // the longest number
 	copy(b[:], key)

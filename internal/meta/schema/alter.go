@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -21,6 +22,14 @@ func CheckAlter(req *api.AlterRequest) (err error) {
 		return CheckTable(c.CreateTable)
 	case *api.AlterRequest_CreateIndex:
 		return first(checkLengths(c.CreateIndex.GetName().GetTable()), CheckIndex(nil, c.CreateIndex))
+	case *api.AlterRequest_SetExpiry:
+		return first(checkLengths(c.SetExpiry.GetTable()), CheckExpiry(nil, c.SetExpiry.GetField()))
+	case *api.AlterRequest_SetLabels:
+		return checkSetLabels(c.SetLabels)
+	case *api.AlterRequest_SetChanges:
+		return first(checkLengths(c.SetChanges.GetTable()), CheckRetention(c.SetChanges.GetRetention()))
+	case *api.AlterRequest_Reshard:
+		return first(checkLengths(c.Reshard.GetTable(), c.Reshard.GetIndex()), CheckReshard(c.Reshard))
 	}
 	for _, x := range []*api.IndexName{req.GetDropIndex(), req.GetPauseBuild(), req.GetResumeBuild(), req.GetSpread().GetName()} {
 		if err := checkLengths(x.GetTable(), x.GetIndex()); err != nil {
@@ -28,7 +37,15 @@ func CheckAlter(req *api.AlterRequest) (err error) {
 		}
 	}
 	return checkLengths(req.GetDropTable(), req.GetSetReplicas().GetTable(), req.GetDrainNode(), req.GetUndrainNode(),
-		req.GetCreateApiKey().GetName(), req.GetRevokeApiKey())
+		req.GetCreateApiKey().GetName(), req.GetRevokeApiKey(), req.GetFinishRestore().GetTable())
+}
+
+func checkSetLabels(change *api.SetLabels) error {
+	tooLong := func(name string) bool { return len(name) > maxLabelBytes }
+	if names := change.GetRemove(); len(names) > maxLabels || slices.ContainsFunc(names, tooLong) {
+		return invalid("remove: a table has at most %d labels, of %d bytes each", maxLabels, maxLabelBytes)
+	}
+	return first(checkLengths(change.GetTable()), CheckLabels(change.GetSet()))
 }
 
 func checkLengths(names ...string) error {
@@ -47,8 +64,8 @@ func SameIndex(a, b *api.IndexDefinition) bool { return canonical(a).EqualVT(can
 func canonical(def *api.IndexDefinition) *api.IndexDefinition {
 	var terms []string
 	for name, v := range record.Doc(def.Where).All() {
-		c, _ := newCondition(string(name), api.Condition_EQ, v)
-		terms = append(terms, fmt.Sprintf("%q=%q", c.field, c.key))
+		key, _ := keys.Append(nil, v) // Null has no key, which sets it apart from every other value.
+		terms = append(terms, fmt.Sprintf("%q=%q", name, key))
 	}
 	slices.Sort(terms)
 	def = def.CloneVT()

@@ -24,13 +24,65 @@ func Fingerprint(w *api.WriteRequest) uint64 {
 	if w.IfAbsent || w.IfVersion != nil {
 		sum = chain(chain(sum, 1), uint64(w.GetIfVersion()))
 	}
+	if w.Condition != nil {
+		sum = chain(chain(sum, 2), hashCondition(w.Condition))
+	}
+	if len(w.Actions) > 0 {
+		var actions uint64 // Added, since their order makes no difference.
+		for _, a := range w.Actions {
+			actions += chain(chain(uint64(a.Op), hashPath(a.Path)), hashOperand(a.Operand))
+		}
+		sum = chain(chain(sum, 3), actions)
+	}
+	if w.Upsert {
+		sum = chain(sum, 4)
+	}
 	return sum
 }
 
-// AlterFingerprint is Fingerprint for a change to the catalog.
+func hashCondition(c *api.Condition) uint64 {
+	sum := chain(uint64(c.Op), uint64(len(c.Terms)))
+	sum = chain(chain(sum, xxhash.Sum64String(c.Field)), hashValue(c.Value))
+	for _, term := range c.Terms {
+		sum = chain(sum, hashCondition(term))
+	}
+	for _, o := range c.Operands {
+		sum = chain(sum, hashOperand(o))
+	}
+	return sum
+}
+
+func hashOperand(o *api.Operand) uint64 {
+	sum := chain(chain(uint64(o.GetOp()), hashValue(o.GetValue())), hashPath(o.GetPath()))
+	for _, inner := range o.GetOperands() {
+		sum = chain(sum, hashOperand(inner))
+	}
+	return sum
+}
+
+func hashPath(p *api.Path) uint64 {
+	sum := xxhash.Sum64String(p.GetDotted())
+	for _, s := range p.GetSteps() {
+		if sum = chain(sum, xxhash.Sum64String(s.Name)); s.Index != nil {
+			sum = chain(sum, uint64(*s.Index))
+		}
+	}
+	return sum
+}
+
+// CreatedLabel holds the time at which a table was made through DynamoDB's protocol.
+const CreatedLabel = "aws:created_ms"
+
+// AlterFingerprint is Fingerprint for a change to the catalog. It leaves out the times, which differ between the tries of an SDK for DynamoDB.
 func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req = req.CloneVT()
 	req.SeenVersion = 0
+	req.RequestMs = 0
+	for _, label := range req.GetCreateTable().GetLabels() {
+		if label.GetName() == CreatedLabel {
+			label.Value = ""
+		}
+	}
 	var where uint64
 	if definition := req.GetCreateIndex().GetDefinition(); definition != nil {
 		where, definition.Where = hashFields(definition.Where), nil
@@ -58,7 +110,7 @@ func hashValue(v record.Value) uint64 {
 	case record.KindMap:
 		doc, _ := v.Map()
 		return chain(sum, hashFields(doc))
-	default: // A list, or null, which has no items.
+	default: // A list, a set, or null, which has no items.
 		for item := range v.Items() {
 			sum = chain(sum, hashValue(item))
 		}

@@ -1,7 +1,10 @@
 package schema
 
 import (
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
@@ -45,6 +48,48 @@ func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Were a field forgotten, a write that differs only in it would be acknowledged with the other's result.
+func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
+	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "return_record", "return_old", "return_on_failure"}
+	w := &api.WriteRequest{}
+	var vary func(m protoreflect.Message, depth int)
+	vary = func(m protoreflect.Message, depth int) {
+		for i := range m.Descriptor().Fields().Len() {
+			field, before := m.Descriptor().Fields().Get(i), Fingerprint(w)
+			var v protoreflect.Value
+			switch field.Kind() {
+			case protoreflect.MessageKind:
+				if depth > 0 && field.IsList() {
+					vary(m.Mutable(field).List().AppendMutable().Message(), depth-1)
+				} else if depth > 0 {
+					vary(m.Mutable(field).Message(), depth-1)
+				}
+				m.Clear(field)
+				continue
+			case protoreflect.BytesKind:
+				if v = protoreflect.ValueOf([]byte(record.Int(1))); field.Name() != "value" {
+					v = protoreflect.ValueOf([]byte(record.Doc{}.With("a", record.Int(1))))
+				}
+			default:
+				v = protoreflect.ValueOf(map[protoreflect.Kind]any{
+					protoreflect.BoolKind: true, protoreflect.StringKind: "a", protoreflect.EnumKind: protoreflect.EnumNumber(1),
+					protoreflect.Uint32Kind: uint32(0), protoreflect.Uint64Kind: uint64(1),
+				}[field.Kind()])
+			}
+			if field.IsList() {
+				m.Mutable(field).List().Append(v)
+			} else {
+				m.Set(field, v)
+			}
+			if covered := Fingerprint(w) != before; covered == slices.Contains(without, field.Name()) {
+				t.Errorf("%s: covered is %t", field.FullName(), covered)
+			}
+			m.Clear(field)
+		}
+	}
+	vary(w.ProtoReflect(), 5)
 }
 
 func BenchmarkFingerprint(b *testing.B) {

@@ -26,11 +26,15 @@ type Index struct {
 	where   []whereTerm
 	// identity ties a cursor to this order of this table, in whichever build.
 	identity uint64
+	// recordKey names the fields that follow the indexed ones in an entry's key. It is empty for the table's own order.
+	recordKey   []string
+	maxKeyBytes int
 }
 
+// whereTerm asks for a value. An absent field counts as null.
 type whereTerm struct {
-	condition
-	at int
+	value record.Value
+	at    int
 }
 
 // Entry is what an index holds for one record.
@@ -42,12 +46,14 @@ type Entry struct {
 	SortAt, RecordAt int
 	// Fields has the key, indexed, where and included fields. Unless some are nested,
 	// their order does not depend on the record's. In a unique index it is the whole record, or nil.
+	// With include_all it is the whole record.
 	Fields record.Doc
 }
 
 // NewIndex prepares a definition that has passed CheckIndex.
 func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	x := &Index{def: def, identity: Hash(fmt.Appendf(nil, "%d %q %q", table.Id, def.Partition, def.Sort))}
+	x.recordKey, x.maxKeyBytes = table.Key, roomFor(roomFor(MaxEntryKeyBytes, table.Types), def.Types)
 	for _, name := range table.Key {
 		x.position(name)
 	}
@@ -55,8 +61,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 		x.indexed = append(x.indexed, x.position(name))
 	}
 	for name, v := range record.Doc(def.Where).All() {
-		c, _ := newCondition(string(name), api.Condition_EQ, v)
-		x.where = append(x.where, whereTerm{c, x.position(c.field)})
+		x.where = append(x.where, whereTerm{v, x.position(string(name))})
 	}
 	for _, name := range def.Include {
 		x.position(name)
@@ -100,7 +105,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 			return Entry{}, false, err
 		}
 	}
-	if !x.covers(values) {
+	if !x.covers(values) || checkTyped(x.def.Types, doc) != nil {
 		return Entry{}, false, nil
 	}
 
@@ -109,17 +114,17 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 		return Entry{}, false, err
 	}
 	keySize := len(key) + len(recordKey)
-	if keySize > MaxEntryKeyBytes {
+	if keySize > x.maxKeyBytes {
 		return Entry{}, false, invalid("the indexed fields %q are too large: with the key, their size may be at most %d bytes",
-			slices.Concat(x.def.Partition, x.def.Sort), MaxEntryKeyBytes)
+			slices.Concat(x.def.Partition, x.def.Sort), x.maxKeyBytes)
 	}
-	if x.def.Unique || x.nested {
+	carries := x.Carries(whole)
+	if x.def.Unique || x.nested || carries {
 		values = nil
 	}
 	size := keySize
-	carries := x.Carries(whole)
 	if carries {
-		size += len(doc)
+		size += len(whole)
 	}
 	for i, v := range values {
 		if v != nil {
@@ -130,7 +135,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 	e := Entry{Key: slices.Clip(memory), SortAt: sortAt, RecordAt: len(key)}
 	switch {
 	case carries:
-		e.Fields = append(memory[keySize:], doc...)
+		e.Fields = append(memory[keySize:], whole...)
 	case x.def.Unique:
 	case x.nested:
 		e.Fields = project(doc, x.names)
@@ -147,7 +152,10 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 
 // Carries reports whether a record's entry, if it has one, holds all of the record.
 func (x *Index) Carries(doc record.Doc) bool {
-	return x.def.Unique && !x.def.CheckOnRead && len(doc) <= MaxCarriedBytes
+	if !x.def.Unique {
+		return x.def.IncludeAll
+	}
+	return !x.def.CheckOnRead && len(doc) <= MaxCarriedBytes
 }
 
 // Uses reports whether an entry that does not carry its record can depend on a top-level field.
@@ -183,7 +191,7 @@ func (x *Index) covers(values []record.Value) bool {
 		}
 	}
 	for i := range x.where {
-		if term := &x.where[i]; !term.holds(values[term.at]) {
+		if term := &x.where[i]; !record.Equal(values[term.at], term.value) {
 			return false
 		}
 	}
@@ -216,8 +224,8 @@ func (x *Index) Value(match record.Doc) (_ []byte, err error) {
 	if err != nil {
 		return nil, within("match", err)
 	}
-	if len(value) > MaxEntryKeyBytes {
-		return nil, invalid("match is too large: its size may be at most %d bytes", MaxEntryKeyBytes)
+	if len(value) > x.maxKeyBytes {
+		return nil, invalid("match is too large: its size may be at most %d bytes", x.maxKeyBytes)
 	}
 	return slices.Clip(value), nil
 }

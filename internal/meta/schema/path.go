@@ -4,46 +4,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// A value's path is the names that lead to it, joined by dots. So "profile.email"
-// is the email in {"profile": {"email": …}}, and equally the field of
-// {"profile.email": …}. There is no escape for a dot, and so no spelling of a
-// record that an index on that path overlooks. The price is that one record can
-// have two values at one path, which whoever needs a single value must refuse.
-//
-// A path does not enter a list. It stops there and has the whole list as its value,
-// so that an index refuses the record instead of leaving it out.
+// Indexes name fields by dotted paths, which package expr defines.
 
 // isNested reports whether a path can lead anywhere but to a top-level field.
 func isNested(path string) bool { return strings.Contains(path, ".") }
 
-// below returns what is left of a path once it has entered the named field.
-func below(path string, name []byte) (rest string, ok bool) {
-	if len(path) <= len(name) || path[len(name)] != '.' || path[:len(name)] != string(name) {
-		return "", false
-	}
-	return path[len(name)+1:], true
-}
-
-// appendValuesAt appends every value that a document has at a path.
-func appendValuesAt(dst []record.Value, doc record.Doc, path string) []record.Value {
-	for name, v := range doc.All() {
-		rest, enters := below(path, name)
-		switch {
-		case path == string(name), enters && v.Kind() == record.KindList:
-			dst = append(dst, v)
-		case enters && v.Kind() == record.KindMap:
-			dst = appendValuesAt(dst, v.Raw(), rest)
-		}
-	}
-	return dst
-}
-
 // valueAt returns the one value at a path, or nil if there is none.
 func valueAt(doc record.Doc, path string) (record.Value, error) {
-	switch values := appendValuesAt(make([]record.Value, 0, 2), doc, path); len(values) {
+	switch values, _ := expr.AppendValues(make([]record.Value, 0, 2), doc, path); len(values) {
 	case 0:
 		return nil, nil
 	case 1:
@@ -55,7 +27,7 @@ func valueAt(doc record.Doc, path string) (record.Value, error) {
 // follow reports whether some path ends at a field, and returns what is left of those that enter it.
 func follow(paths []string, name []byte) (ends bool, inner []string) {
 	for _, path := range paths {
-		if rest, enters := below(path, name); enters {
+		if rest, enters := expr.Below(path, name); enters {
 			inner = append(inner, rest)
 		}
 		ends = ends || path == string(name)
@@ -125,33 +97,4 @@ func flatten(doc record.Doc, paths []string) (record.Doc, error) {
 		}
 	}
 	return flat, nil
-}
-
-// CheckUpdateOf refuses an update that names a path into one of its record's maps or lists.
-// An update changes only top-level fields, so it would leave the value that was meant as it is.
-func CheckUpdateOf(doc, set record.Doc, remove []string) error {
-	paths := slices.DeleteFunc(slices.Clone(remove), func(name string) bool { return !isNested(name) })
-	for name := range set.All() {
-		if slices.Contains(name, '.') {
-			paths = append(paths, string(name))
-		}
-	}
-	if len(paths) == 0 {
-		return nil
-	}
-	kinds := map[string]record.Kind{}
-	for name, v := range doc.All() {
-		kinds[string(name)] = v.Kind()
-	}
-	for _, path := range paths {
-		if _, topLevel := kinds[path]; topLevel {
-			continue
-		}
-		for end := range min(len(path), maxFieldNameBytes) {
-			if outer := path[:end]; path[end] == '.' && (kinds[outer] == record.KindMap || kinds[outer] == record.KindList) {
-				return invalid("an update changes only top-level fields, and %.64q lies inside %.64q: set all of that", path, outer)
-			}
-		}
-	}
-	return nil
 }

@@ -50,18 +50,18 @@ func TestAPathWithoutOnePlainValueIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnUpdateThatNamesAPathIsRefused(t *testing.T) {
-	stored := doc(`{"to":{"city":1},"a.b":{"c":2},"x":3}`)
-	wantInvalid(t, CheckUpdateOf(stored, doc(`{"to.zip":2}`), nil), "top-level")
-	wantInvalid(t, CheckUpdateOf(stored, nil, []string{"a.b.c"}), "top-level")
-	if err := CheckUpdateOf(stored, doc(`{"to":1,"a.b":2,"x.y":3}`), []string{"y.z"}); err != nil {
-		t.Error(err)
-	}
-}
-
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
 	}
 	return v
+}
+
+func TestAQueryOfAPartitionIsRoutedByEitherFormOfItsMatch(t *testing.T) {
+	table := &api.Table{Key: []string{"k.1", "id"}, PartitionFields: 1}
+	for _, match := range []string{`{"k.1":7}`, `{"k":{"1":7}}`} {
+		if got, err := Partition(table, doc(match)); err != nil || string(got) != string(must(Primary(table).Value(doc(match)))) {
+			t.Errorf("%s is routed by %x (%v)", match, got, err)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
@@ -19,8 +20,8 @@ const (
 	DefaultLimit = 100
 	// MaxLimit bounds a page. A request for more gets this many, and a cursor.
 	MaxLimit = 1000
-
-	maxConditions = 32
+	// MaxPageBytes is the size past which a page takes no further row.
+	MaxPageBytes = 2 << 20
 )
 
 // PageLimit returns the number of rows that a request for limit rows gets.
@@ -39,11 +40,18 @@ type Plan struct {
 	Lo, Hi     []byte
 	Descending bool
 	Limit      int
+	// A page ends with the row that brings it to MaxBytes.
+	MaxBytes int
 	// Whole asks for whole, current records instead of the entries' fields.
 	Whole bool
 
+	count   bool
+	project []string
+	// span is only for a scan, which has no Value.
+	span   *api.HashSpan
 	index  *Index
-	filter []condition
+	filter *api.Condition
+	work   int
 }
 
 // Plan checks a query, but for its tokens.
@@ -55,8 +63,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	}
 	p := &Plan{
 		Value: value, Lo: value, Hi: keys.PrefixEnd(value),
-		Descending: q.Descending, Limit: PageLimit(q.Limit), Whole: q.Full || x.def.Unique,
-		index: x,
+		Descending: q.Descending, index: x,
 	}
 	if q.Lower != nil {
 		p.Lo, err = p.edge(q.Lower.Fields, q.Lower.Exclusive)
@@ -70,7 +77,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 			return nil, within("the range's upper end", err)
 		}
 	}
-	if err := first(p.resume(q.Cursor), p.setFilter(q.Filter)); err != nil {
+	if err := first(p.setPrefix(q.Prefix), p.resume(q.Cursor), p.setAfter(q.After), p.setRows(q, q.Where())); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(p.Lo, p.Hi) > 0 {
@@ -97,39 +104,23 @@ func (p *Plan) edge(fields record.Doc, after bool) ([]byte, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case len(key) > MaxEntryKeyBytes:
-		return nil, invalid("too large: its size may be at most %d bytes", MaxEntryKeyBytes)
+	case len(key) > p.index.maxKeyBytes:
+		return nil, invalid("too large: its size may be at most %d bytes", p.index.maxKeyBytes)
 	case after:
 		return keys.PrefixEnd(key), nil
 	}
 	return key, nil
 }
 
-func (p *Plan) setFilter(filter []*api.Condition) error {
-	if len(filter) > maxConditions {
-		return invalid("filter may have at most %d conditions", maxConditions)
-	}
-	for _, term := range filter {
-		c, err := newCondition(term.GetField(), term.GetOp(), term.GetValue())
-		if err != nil {
-			return within("filter", err)
-		}
-		p.filter = append(p.filter, c)
-	}
-	return nil
-}
-
 // Filtered reports whether Accepts can refuse a record.
-func (p *Plan) Filtered() bool { return len(p.filter) > 0 }
+func (p *Plan) Filtered() bool { return p.filter != nil }
 
-// Accepts reports whether a whole record passes the filter.
-func (p *Plan) Accepts(doc record.Doc) bool {
-	for i := range p.filter {
-		if !p.filter[i].holdsIn(doc) {
-			return false
-		}
-	}
-	return true
+// Accepts reports whether a whole record passes the filter. It fails if that is too much work.
+func (p *Plan) Accepts(doc record.Doc) (bool, error) {
+	var e expr.Evaluator
+	holds, err := e.Holds(p.filter, doc)
+	p.work += e.Work
+	return holds, err
 }
 
 // A cursor is unpadded URL-safe base64 of:
@@ -170,15 +161,19 @@ func (p *Plan) resume(cursor string) error {
 	}
 	b, err := cursorEncoding.DecodeString(cursor)
 	end := len(b) - checksumSize
-	if err != nil || end < 1 || end > MaxEntryKeyBytes || b[0] != cursorFormat || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+	if err != nil || end < 1 || end > p.index.maxKeyBytes || b[0] != cursorFormat || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
 		return invalid("the cursor is damaged, or belongs to a query with another index, match or order: pass it on exactly as the last page returned it")
 	}
-	last := slices.Concat(p.Value, b[1:end])
+	p.skipThrough(slices.Concat(p.Value, b[1:end]))
+	return nil
+}
+
+// skipThrough narrows the plan to what follows a key.
+func (p *Plan) skipThrough(last []byte) {
 	if p.Descending && bytes.Compare(last, p.Hi) < 0 {
 		p.Hi = last
 	}
 	if !p.Descending && bytes.Compare(last, p.Lo) >= 0 {
 		p.Lo = append(last, 0)
 	}
-	return nil
 }

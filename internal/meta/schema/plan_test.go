@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -100,12 +101,16 @@ func TestBadQueriesAreNamed(t *testing.T) {
 		"cursor is damaged":        {Match: match, Cursor: cursor[:len(cursor)-1]},
 		"another index, match":     {Match: doc(`{"merchant":43}`), Cursor: cursor},
 		"or order":                 {Match: match, Cursor: cursor, Descending: true},
-		"null has no order":        {Match: match, Filter: []*api.Condition{{Op: api.Condition_LT, Value: record.Null()}}},
-		"malformed":                {Match: match, Filter: []*api.Condition{nil}},
+		"null has no order":        {Match: match, Filter: compare("total", api.Condition_LT, record.Null()).Conjuncts()},
+		"malformed":                {Match: match, Filter: expr.Not(nil).Conjuncts()},
 	} {
 		_, err := openOrders.Plan(q)
 		wantInvalid(t, err, mention)
 	}
+}
+
+func compare(field string, op api.Condition_Op, v record.Value) *api.Condition {
+	return expr.Compare(op, expr.At(expr.ParsePath(field)), expr.Value(v))
 }
 
 func TestFilter(t *testing.T) {
@@ -120,8 +125,8 @@ func TestFilter(t *testing.T) {
 		v, _ := record.ValueFromJSON([]byte(c.value))
 		var holds []api.Condition_Op
 		for op := range api.Condition_GE + 1 {
-			p, err := openOrders.Plan(&api.QueryRequest{Match: doc(`{"merchant":42}`), Filter: []*api.Condition{{Field: c.field, Op: op, Value: v}}})
-			if err == nil && p.Accepts(order) {
+			p, err := openOrders.Plan(&api.QueryRequest{Match: doc(`{"merchant":42}`), Filter: compare(c.field, op, v).Conjuncts()})
+			if err == nil && must(p.Accepts(order)) {
 				holds = append(holds, op)
 			}
 		}
@@ -135,7 +140,7 @@ func TestFilter(t *testing.T) {
 func FuzzQuery(f *testing.F) {
 	seed, _ := (&api.QueryRequest{
 		Match: doc(`{"merchant":42}`), Lower: &api.Bound{Fields: doc(`{"at":-1.5}`)}, Upper: &api.Bound{Fields: doc(`{"at":"z"}`)},
-		Filter: []*api.Condition{{Field: "total", Value: record.Int(1)}}, Cursor: "\x01\x42\x02",
+		Filter: compare("total", api.Condition_EQ, record.Int(1)).Conjuncts(), Cursor: "\x01\x42\x02",
 	}).MarshalVT()
 	f.Add(seed, true)
 	f.Fuzz(func(t *testing.T, data []byte, forge bool) {
@@ -163,6 +168,10 @@ func FuzzWrite(f *testing.F) {
 	for _, w := range []*api.WriteRequest{
 		{Fields: order},
 		{Op: api.WriteRequest_UPDATE, Key: doc(`{"id":1}`), Fields: doc(`{"at":1.5,"email":"É"}`), Remove: []string{"note"}},
+		{Op: api.WriteRequest_UPDATE, Key: doc(`{"id":1}`), Condition: compare("items[0]", api.Condition_NE, record.Null()), Actions: []*api.Action{
+			{Op: api.Action_ADD, Path: expr.ParsePath("to.tags"), Operand: expr.Value(record.Set(record.Text("a")))},
+			{Path: expr.ParsePath("items[7]"), Operand: expr.Call(api.Operand_MINUS, expr.At(expr.ParsePath("total")), expr.Value(record.Int(1)))},
+		}},
 	} {
 		seed, _ := w.MarshalVT()
 		f.Add(seed)
@@ -176,10 +185,16 @@ func FuzzWrite(f *testing.F) {
 		if err != nil {
 			return
 		}
-		after := record.Update(order, w.Fields, w.Remove)
+		var e expr.Evaluator
+		e.Holds(w.Condition, order)
+		Fingerprint(w)
+		after, err := e.Update(order, w)
+		if err != nil {
+			return
+		}
 		_, _, _ = byEmail.Entry(after, key)
-		e, _, _ := openOrders.Entry(after, key)
-		if err := first(record.Check(after), record.Check(e.Fields)); err != nil {
+		entry, _, _ := openOrders.Entry(after, key)
+		if err := first(record.Check(after), record.Check(entry.Fields)); err != nil {
 			t.Fatal(err)
 		}
 	})

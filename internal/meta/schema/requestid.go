@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -29,6 +30,21 @@ func NewRequestID(now time.Time, random uint64) (id RequestID) {
 	binary.BigEndian.PutUint64(id[:], uint64(now.UnixMilli())<<16|version|fraction)
 	binary.BigEndian.PutUint64(id[8:], variant|random&(1<<62-1))
 	return id
+}
+
+// DefaultRequestRetention is how long a shard keeps a write's result, unless it is told otherwise.
+const DefaultRequestRetention = 10 * time.Minute
+
+// StampSpread is how far apart the stamps of one write's tries may be, where results are kept for so long, or for 0, the default.
+// It must be less than that time, or the ids that have expired would cover the present.
+func StampSpread(retention time.Duration) time.Duration {
+	return cmp.Or(retention, DefaultRequestRetention) / 5 * 4
+}
+
+// StampRequestID makes an id for one try of a write whose tries have nothing in common but a random UUID, as those of
+// AWS's SDKs do. Only the time in it differs between them. The try must be marked as Stamped.
+func StampRequestID(now time.Time, shared uuid.UUID) RequestID {
+	return NewRequestID(now.Truncate(time.Millisecond).Add(time.Duration(Hash(shared[:8])%1e6)), Hash(shared[:]))
 }
 
 // ParseRequestID takes a UUID's 16 bytes, or its text.

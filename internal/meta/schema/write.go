@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/record"
@@ -25,8 +26,11 @@ func Key(table *api.Table, doc record.Doc) ([]byte, error) {
 	if err != nil {
 		return nil, within("key", err)
 	}
-	if len(key) > MaxKeyBytes {
-		return nil, invalid("the key is too large: its size may be at most %d bytes", MaxKeyBytes)
+	if err := checkTyped(table.Types, doc); err != nil {
+		return nil, within("key", err)
+	}
+	if most := roomFor(MaxKeyBytes, table.Types); len(key) > most {
+		return nil, invalid("the key is too large: its size may be at most %d bytes", most)
 	}
 	return append(make([]byte, 0, len(key)), key...), nil
 }
@@ -104,6 +108,11 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		return invalid("retry needs the request_id of the earlier try")
 	case w.IfAbsent && w.IfVersion != nil:
 		return invalid("if_absent and if_version cannot both hold: give one")
+	case w.Op != api.WriteRequest_UPDATE && (w.Upsert || len(w.Actions) > 0):
+		return invalid("only an update takes actions or upsert")
+	}
+	if err := expr.CheckCondition(w.Condition); err != nil {
+		return within("condition", err)
 	}
 	if len(w.RequestId) > 0 {
 		if _, err := ParseRequestID(w.RequestId); err != nil {
@@ -135,14 +144,24 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 func checkKeyStays(table *api.Table, w *api.WriteRequest) error {
 	for _, name := range table.Key {
 		was, _ := record.Doc(w.Key).Get(name)
-		if v, ok := record.Doc(w.Fields).Get(name); ok && !sameKey(v, was) || slices.Contains(w.Remove, name) {
-			return invalid("an update cannot change or remove the key field %q: put a new record and delete this one", name)
+		if v, ok := record.Doc(w.Fields).Get(name); ok && !sameKey(v, was) || slices.Contains(w.Remove, name) || actsOn(w.Actions, name) {
+			return api.Errorf(api.Error_INVALID, "an update cannot change or remove the key field %q: put a new record and delete this one", name).Because(api.Error_CHANGES_KEY)
 		}
 	}
 	return nil
 }
 
+// actsOn reports whether an action's path is a key field. One that goes on inside it can only fail, for that is no map or list.
+func actsOn(actions []*api.Action, field string) bool {
+	return slices.ContainsFunc(actions, func(a *api.Action) bool {
+		return a.Path.Dotted == field || a.Path.Dotted == "" && a.Path.Steps[0].Name == field
+	})
+}
+
 func checkUpdate(w *api.WriteRequest) error {
+	if err := expr.CheckActions(w.Actions); err != nil {
+		return within("actions", err)
+	}
 	set := record.Doc(w.Fields)
 	if err := record.Check(set); err != nil {
 		return within("set", err)

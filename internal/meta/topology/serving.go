@@ -13,6 +13,8 @@ func (v *View) ServingTable(name string) (*api.Table, *api.Error) {
 		return nil, v.NoTable(name)
 	case t.Dropping:
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "table %q is being dropped; `ledgerline status` says if that has to wait", name)
+	case t.Restoring:
+		return nil, BeingRestored(t)
 	default:
 		return t, nil
 	}
@@ -22,10 +24,15 @@ func (v *View) ServingTable(name string) (*api.Table, *api.Error) {
 func ServingIndex(t *api.Table, name string) (*api.Index, *api.Error) {
 	switch x := IndexNamed(t, name); {
 	case x == nil:
-		return nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", t.Name, name)
+		return nil, api.Errorf(api.Error_NOT_FOUND, "table %q has no index %q", t.Name, name).Because(api.Error_NO_INDEX)
 	case Dropping(x):
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "index %q is being dropped; `ledgerline status` says if that has to wait", name)
 	default:
 		return x, nil
 	}
+}
+
+// BeingRestored refuses a request to a table that does not have all its records yet.
+func BeingRestored(t *api.Table) *api.Error {
+	return api.Errorf(api.Error_UNAVAILABLE, "table %q is being restored; if that was interrupted, run `ledgerline restore` again, or drop the table", t.Name)
 }

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -26,6 +27,12 @@ const secretPrefix = "llk_"
 
 // NewSecret draws an API key's secret.
 func NewSecret() string { return secretPrefix + rand.Text() }
+
+// IsSecret reports whether text has the form of a secret.
+func IsSecret(text string) bool {
+	random, prefixed := strings.CutPrefix(text, secretPrefix)
+	return prefixed && random != "" && strings.Trim(random, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+}
 
 // Hash is what the catalog keeps of a secret. Secrets are random and long, so a
 // slow hash would add nothing.
@@ -76,7 +83,14 @@ func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Er
 		return err
 	}
 	needed := api.Grant_READ
-	if req.Write != nil {
+	switch {
+	case req.Changes.GetBackup(): // It sets commit times, which the next backup spreads to all tables.
+		if err := rights.Check(AllTables, api.Grant_ADMIN); err != nil {
+			return err
+		}
+	case req.Load != nil:
+		needed = api.Grant_ADMIN
+	case req.Write != nil:
 		needed = api.Grant_WRITE
 	}
 	switch table := view.Table(view.Shard(req.Shard).GetTable()); {
@@ -134,8 +148,20 @@ func Altered(req *api.AlterRequest) string {
 		return c.PauseBuild.GetTable()
 	case *api.AlterRequest_ResumeBuild:
 		return c.ResumeBuild.GetTable()
+	case *api.AlterRequest_Reshard:
+		return c.Reshard.GetTable()
+	case *api.AlterRequest_SetChanges:
+		if c.SetChanges.GetBackup() == 0 {
+			return c.SetChanges.GetTable()
+		}
+	case *api.AlterRequest_FinishRestore:
+		return c.FinishRestore.GetTable()
+	case *api.AlterRequest_SetExpiry:
+		return c.SetExpiry.GetTable()
 	case *api.AlterRequest_SetReplicas:
 		return cmp.Or(c.SetReplicas.GetTable(), AllTables)
+	case *api.AlterRequest_SetLabels:
+		return c.SetLabels.GetTable()
 	case *api.AlterRequest_Spread:
 		return c.Spread.GetName().GetTable()
 	}

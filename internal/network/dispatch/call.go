@@ -165,7 +165,7 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Write != nil, Retry: retry,
+		Write: k.request.Write != nil, Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {
@@ -214,23 +214,22 @@ func (k *call) giveUp(ctx context.Context) (done bool) {
 	return true
 }
 
-// relocate follows a change in the copy of the catalog. A table or an index that was made again has other shards.
+// relocate follows a change in the copy of the catalog. A table or an index that was resharded, or made again, has other shards.
 func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
+	before := k.view
 	found, refusal := k.locate(ctx, locate)
 	k.stripe.lock(k)
 	k.request.CatalogVersion = k.view.Version
-	moved := refusal == nil && found != k.target && !k.done
-	again := moved && !k.routed.InDoubt()
-	if moved {
-		refusal = api.Errorf(api.Error_UNAVAILABLE, "the table was dropped and created again")
-	}
+	var again, retry bool
 	if refusal != nil {
 		k.stripe.router.Abort(&k.routed, refusal)
+	} else if found != k.target {
+		again, retry = k.stripe.router.Relocate(&k.routed, before, k.view.Shard(found.shard))
 	}
 	done = k.done
 	k.stripe.unlock()
 	if again {
-		return k.start(ctx, found, false)
+		return k.start(ctx, found, retry)
 	}
 	return done
 }

@@ -190,11 +190,17 @@ func tableNamed(view *topology.View, name string) (*api.Table, error) {
 	return table, nil
 }
 
+// errAtBase says that a name is that of a local index, or is empty and so means the table itself.
+var errAtBase = errors.New("the base shards hold this index")
+
 // readyIndex returns an index that answers queries, and its compiled definition.
 func (d *Dispatcher) readyIndex(view *topology.View, tableName, name string) (*api.Index, *schema.Index, error) {
 	table, err := tableNamed(view, tableName)
 	if err != nil {
 		return nil, nil, err
+	}
+	if name == "" || topology.LocalIndexNamed(table, name) != nil {
+		return nil, nil, errAtBase
 	}
 	switch index, refusal := topology.ServingIndex(table, name); {
 	case refusal != nil:
@@ -217,8 +223,10 @@ func (d *Dispatcher) compiled(table *api.Table, index *api.Index) *schema.Index 
 // ExpectReady brings the copy up to an index that is known to be ready, or it would call that unready if the catalog went down.
 func (d *Dispatcher) ExpectReady(ctx context.Context, name *api.IndexName) {
 	_ = d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) error {
-		_, _, err := d.readyIndex(view, name.Table, name.Index)
-		return err
+		if _, _, err := d.readyIndex(view, name.Table, name.Index); !errors.Is(err, errAtBase) {
+			return err
+		}
+		return nil
 	})
 }
 

@@ -5,6 +5,9 @@
 // protocol to each node. Where and when to send is left to package router, which it drives.
 //
 //	records.go, scan.go  the calls, and the shard of each
+//	changes.go           reading a change feed from all of a table's shards
+//	consumers.go         telling the catalog how far its readers are
+//	load.go              filling a table that is being restored
 //	catalog.go           the copy of the catalog
 //	unfinished.go        queries to an index that is being built
 //	call.go              one call, on its caller's goroutine
@@ -50,6 +53,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
 	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
+	// NoteProgress tells the catalog how far a consumer of a change feed is.
+	NoteProgress func(context.Context, *api.Progress) error
 	// Local, unless nil, is the node that this process runs. The dispatcher is then a gateway, whose calls are on others' accounts.
 	Local Local
 	// Hold, unless nil, charges a call for so many more bytes that it keeps while it waits, or refuses it.
@@ -68,6 +73,7 @@ type Dispatcher struct {
 	indexes registry[api.BuildID, *schema.Index]
 	// unfinished has when each build's queries last read the catalog.
 	unfinished registry[api.BuildID, *atomic.Int64]
+	consumers  consumers
 	relays     relays
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64

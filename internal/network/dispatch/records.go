@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -28,14 +29,8 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 }
 
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
-	// The call sets Retry, so it needs a request of its own.
-	own := &api.WriteRequest{
-		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove,
-		RequestId: id, Retry: req.Retry,
-		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, ReturnRecord: req.ReturnRecord,
-	}
 	k := d.newCall()
-	k.request.Write = own
+	k.request.Write = withID(req, id)
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		table, err := tableNamed(view, req.Table)
 		if err != nil {
@@ -49,6 +44,16 @@ func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte
 		return recordShard(table, key), err
 	})
 	return reply.GetWrite(), err
+}
+
+// withID returns a shallow copy of a write. A call sets Retry, so it needs a request of its own.
+func withID(req *api.WriteRequest, id []byte) *api.WriteRequest {
+	return &api.WriteRequest{
+		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
+		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
+		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition,
+		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
+	}
 }
 
 // Get reads a record by its key. It reflects every write acknowledged before it.
@@ -66,13 +71,19 @@ func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetRepl
 	return reply.GetGet(), err
 }
 
-// Query reads one page from an index.
+// Query reads one page from an index, or from a partition of the table.
 func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	if req.Count && req.Limit == 0 {
+		return d.count(ctx, req)
+	}
 	k := d.newCall()
 	k.request.Query = req
 	var id uint64 // of the value in its index
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
+		if errors.Is(err, errAtBase) {
+			return partitionShard(view.TableNamed(req.Table), req)
+		}
 		if err != nil {
 			return target{}, d.withWitness(view, req, err)
 		}
@@ -94,6 +105,30 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 		d.relays.note(id, reply.GetQuery().GetRelays())
 	}
 	return reply.GetQuery(), err
+}
+
+// count adds up pages for as long as it may.
+func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	ctx, enough, cancel := d.budget(ctx)
+	defer cancel()
+	req = req.CloneVT()
+	req.Limit = schema.MaxLimit
+	total := &api.QueryReply{LagMs: new(uint32)}
+	for {
+		page, err := d.Query(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		total.Count, total.Cursor, total.LagMs = total.Count+page.Count, page.Cursor, greaterLag(total.LagMs, page.LagMs)
+		if req.Cursor = page.Cursor; page.Cursor == "" || enough() {
+			return total, nil
+		}
+	}
+}
+
+func partitionShard(table *api.Table, req *api.QueryRequest) (target, error) {
+	partition, err := schema.Partition(table, req.Match)
+	return recordShard(table, partition), err
 }
 
 func recordShard(table *api.Table, key []byte) target {

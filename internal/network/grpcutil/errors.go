@@ -16,6 +16,7 @@ var statusCodes = map[api.Error_Code]codes.Code{
 	api.Error_NOT_FOUND:        codes.NotFound,
 	api.Error_DUPLICATE:        codes.AlreadyExists,
 	api.Error_CONDITION_FAILED: codes.FailedPrecondition,
+	api.Error_CURSOR_EXPIRED:   codes.OutOfRange,
 	api.Error_OVERLOADED:       codes.ResourceExhausted,
 	// Not Unavailable, which generic clients take as safe to send again.
 	api.Error_OUTCOME_UNKNOWN: codes.DeadlineExceeded,

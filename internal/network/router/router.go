@@ -18,6 +18,7 @@
 //	call.go     what one call does next
 //	answer.go   what the end of a try means, writes in doubt included
 //	search.go   the leader cache, and the calls that wait for a leader
+//	relocate.go calls whose shard has been split, merged or dropped
 //	forward.go  tries that go by way of another node
 package router
 

@@ -43,12 +43,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		respond(&wire.Reply{Error: err})
 		return
 	}
-	w.accounts.AddOpen(req.Account, 1)
-	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), func(reply *wire.Reply) {
-		w.accounts.AddOpen(req.Account, -1)
-		w.admission.Done()
-		respond(reply)
-	})
+	r := shard.NewRequest(req, shard.Address{}, h.deadline(req), w.countOpen(req, respond))
 	r.Cancelled, r.Memory = cancelled, h.cfg.Memory
 	serve := func() {
 		w.lane.Foreground(req.Account)
@@ -65,6 +60,21 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 	}
 }
 
+// countOpen counts an admitted request as open until it is answered through the function that is returned.
+// A bulk request is not counted, since it may wait for long without loading the lane.
+func (w *worker) countOpen(req *wire.Request, respond func(*wire.Reply)) func(*wire.Reply) {
+	if req.Bulk() {
+		w.admission.Done()
+		return respond
+	}
+	w.accounts.AddOpen(req.Account, 1)
+	return func(reply *wire.Reply) {
+		w.accounts.AddOpen(req.Account, -1)
+		w.admission.Done()
+		respond(reply)
+	}
+}
+
 // hangs reports whether a lane is waiting for a stuck disk, and so cannot even send its callers elsewhere.
 func (w *worker) hangs() bool {
 	h := w.host
@@ -74,7 +84,10 @@ func (w *worker) hangs() bool {
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
 	w.accounts.Arrived(req.Account)
-	arrival := admission.Arrival{Write: req.GetWrite() != nil, Backlog: w.lane.Backlog(), Light: func() bool { return w.light(req.Account) }}
+	arrival := admission.Arrival{
+		Write: req.GetWrite() != nil || req.Bulk(), Backlog: w.lane.Backlog(),
+		Light: func() bool { return w.light(req.Account) },
+	}
 	if arrival.Write {
 		arrival.LogBacklog, arrival.EngineBehind = int(cfg.Logs.Backlog()), cfg.Behind()
 	}

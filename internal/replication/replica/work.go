@@ -31,3 +31,28 @@ func (l *load) perSecond(now time.Duration) *uint32 {
 	}
 	return l.last
 }
+
+// sizeInterval is short beside the time that a shard takes to grow, and long beside that of a look at the engine's tables.
+const sizeInterval = 20 * time.Second
+
+// size is how much disk a leader's replica takes, by which the catalog reshards.
+type size struct {
+	bytes uint64
+	due   time.Duration
+}
+
+// measureSize does so off the lane. Each shard has its own phase, so that a node's do not all come at once.
+func (t *term) measureSize(now time.Duration) {
+	if now < t.size.due {
+		return
+	}
+	first := t.size.due == 0
+	t.size.due = now + sizeInterval
+	if first {
+		t.size.due = now + loadWindow + time.Duration(t.r.shard%64)*loadWindow/64
+		return
+	}
+	var bytes uint64
+	space := t.r.meta.Space
+	t.r.set.Lane.Offload(func() { bytes = t.r.set.Engine.Bytes(space) }, func() { t.size.bytes = max(bytes, 1) })
+}

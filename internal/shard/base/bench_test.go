@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,8 @@ var mixes = []mix{
 	{"update hot", 1000, 300, 1, "n", 2 * time.Millisecond},
 	{"update 2 KB", 100_000, 2000, 1, "n", 2 * time.Millisecond},
 	{"update hot 10 KB", 1000, 10_000, 1, "n", 2 * time.Millisecond},
+	{"create with a feed", 0, 300, 1, "", 2 * time.Millisecond},
+	{"update with a feed", 400_000, 300, 1, "n", 2 * time.Millisecond},
 	{"no index of 1", 10_000, 300, 1, "n", 2 * time.Millisecond},
 	{"no index of 4", 10_000, 300, 4, "n", 2 * time.Millisecond},
 	{"no index of 16", 10_000, 300, 16, "n", 2 * time.Millisecond},
@@ -123,6 +126,9 @@ func newBenchShard(b *testing.B, engine kv.Engine, m mix) *benchShard {
 		s.filler[i] = 'a' + byte(s.rng.IntN(16))
 	}
 	table := &api.Table{Id: 1, Name: "t", Key: []string{"id"}, Version: 1, Ranges: []*api.Range{{Shard: 2}}}
+	if strings.HasSuffix(m.name, "with a feed") {
+		table.Changes = &api.ChangeRetention{KeepS: 3600}
+	}
 	for i := range m.indexes {
 		table.Indexes = append(table.Indexes, &api.Index{
 			Build: api.BuildID(1 + i), State: api.Index_READY, Ranges: []*api.Range{{Shard: api.ShardID(3 + i)}},
@@ -153,6 +159,10 @@ func (s *benchShard) ClusterTime() time.Time      { return time.Unix(1e9, 0).Add
 func (s *benchShard) Rand() *rand.Rand            { return s.rng }
 func (s *benchShard) View() *topology.View        { return s.view }
 func (s *benchShard) Number() api.Term            { return 1 }
+func (s *benchShard) AgreedTime() time.Time       { return s.ClusterTime() }
+
+func (s *benchShard) WatchCopies() func() []api.ReplicaID { return nil }
+
 func (s *benchShard) FullDisk() *wire.FullDisk    { return nil }
 func (s *benchShard) After(time.Duration, func()) {}
 

@@ -53,7 +53,7 @@ func (w *write) memory(refusal *api.Error) int {
 	if refusal != nil {
 		return 0
 	}
-	return min(commitCopies*max(w.commit.SizeVT()-len(w.Fields), 0)+len(w.returned), maxCharge)
+	return min(commitCopies*max(w.commit.SizeVT()-len(w.Fields), 0)+len(w.returned)+len(w.returnedOld), maxCharge)
 }
 
 // sweep sees to it that nothing is kept for a caller who is not charged for it. A request that has ended is forgotten wherever it
@@ -62,7 +62,7 @@ func (l *leader) sweep() {
 	l.early = slices.DeleteFunc(l.early, (*shard.Request).Answered)
 	for _, h := range l.hidden {
 		h.waiting = slices.DeleteFunc(h.waiting, func(a hiddenAnswer) bool { return a.req != nil && a.req.Answered() })
-		if len(h.commit.GetRecord())+len(h.returned) >= wire.LargeBytes {
+		if len(h.commit.GetRecord())+len(h.returned)+len(h.returnedOld) >= wire.LargeBytes {
 			l.chargeLingering(h.write)
 		}
 	}
@@ -76,6 +76,6 @@ func (l *leader) sweep() {
 
 func (l *leader) chargeLingering(w *write) {
 	if w.lingering == nil {
-		w.lingering = w.req.ChargeBeyond(l.term, attemptBytes+w.SizeVT()+w.commit.SizeVT()+len(w.returned))
+		w.lingering = w.req.ChargeBeyond(l.term, attemptBytes+w.SizeVT()+w.commit.SizeVT()+len(w.returned)+len(w.returnedOld))
 	}
 }

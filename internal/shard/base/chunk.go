@@ -179,8 +179,8 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 			return
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
-		lsn := l.state.Lsn
-		l.sendParts(d, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn} }, done, func() {
+		lsn, latest := l.state.Lsn, l.latestCaptured()
+		l.sendParts(d, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest} }, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -153,7 +154,11 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	} else if f.behindSince == 0 {
 		f.behindSince = now
 	}
-	if !reply.More && !reply.Trimmed {
+	switch {
+	case reply.More || reply.Trimmed:
+	case l.fenced: // Its children may have committed anything since, so it proves and promises nothing.
+		reply.Fence = topology.ParentIn(l.table, l.id)
+	default:
 		f.subscriber = from
 		f.pushed = 0
 		if afterBarrier {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -17,6 +18,9 @@ import (
 // Until that is acknowledged, or the lease has run out, the index shard may still trust the old entry. So the change is
 // hidden: it keeps its key's latch, and no answer that shows it is sent. It takes effect, for all who can tell, when that
 // index shard first has it. A write that changes two cannot do this, for one might show it while the other did not.
+//
+// A shadow that is being built does not count. It gets no clients until it has a lease from this shard, and
+// no lease until the changes that were hidden meanwhile have been revealed (see mayLeaseShadow).
 //
 // model/invalidate.pml checks this, and journal/invalidation.md compares it with marking first.
 
@@ -33,16 +37,28 @@ type hiddenAnswer struct {
 }
 
 // preferInvalidation puts an attempt's mark after its commit, if it may be.
-func (w *write) preferInvalidation() {
+func (l *leader) preferInvalidation(w *write) {
 	if len(w.leaves) != 1 {
 		return
 	}
 	leave := w.leaves[0].mutation
-	if !slices.ContainsFunc(w.commit.Mutations, func(m *wire.Mutation) bool { return m.Shard != leave.Shard }) {
+	showsElsewhere := func(m *wire.Mutation) bool { return m.Shard != leave.Shard && !l.showsNothingYet(m.Shard) }
+	if !slices.ContainsFunc(w.commit.Mutations, showsElsewhere) {
 		leave.Invalidates = true
 		w.invalidation, w.leaves = w.leaves[0], nil
 	}
 }
+
+// showsNothingYet reports whether an index shard is of a shadow that is being built, and will get no clients without a lease.
+// A unique one could show a change by refusing a claim. A new index answers as soon as it is ready, whatever is hidden then.
+func (l *leader) showsNothingYet(id api.ShardID) bool {
+	return slices.ContainsFunc(l.builds, func(b *build) bool {
+		return b.Replaces != 0 && b.State == api.Index_BUILDING && !b.Definition.Unique && !b.Definition.CheckOnRead && topology.Has(b.Ranges, id)
+	})
+}
+
+// mayLeaseShadow reports whether every change from before the present definition has been revealed.
+func (l *leader) mayLeaseShadow() bool { return l.revealed() >= l.definedAt }
 
 // hide takes over a write that holds its latch, and whose change has been applied. It calls answer once that may be seen.
 func (l *leader) hide(w *write, answer func()) {
@@ -79,6 +95,7 @@ func (l *leader) reveal(h *hidden) {
 		answer.send()
 	}
 	l.unlatch(h.write)
+	l.releasePulls()
 }
 
 // revealed returns the LSN up to which no change is hidden.

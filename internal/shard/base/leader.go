@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -33,6 +34,8 @@ type leader struct {
 	hidden []*hidden
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
+	// No change after definedAt was made under an earlier definition.
+	definedAt api.LSN
 
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
@@ -44,8 +47,19 @@ type leader struct {
 	indexDisksFullUntil time.Duration
 
 	purging                   purging
+	expiry                    *expiry // nil unless the table's records expire
 	scanners                  []*scanner
 	defining, trimming, aging bool
+	putOff                    putOff
+	// fencing says that the fence has been proposed, or logged. pulls holds those that wait for it.
+	fencing bool
+	pulls   []*shard.Request
+	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
+	filled func() []api.ReplicaID
+	// watchers wait for the next change. Open requests bound them.
+	watchers        []*watcher
+	waking, tending bool
+	tendAt          time.Duration
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration
@@ -66,11 +80,20 @@ type leader struct {
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
+	// After a restart the view may be older than the replica, and then cannot tell whether this is a child.
+	if listed := term.View().Shard(m.id); m.table == nil && (listed == nil || listed.Child) {
+		return newChild(m, term)
+	}
+	return newLeader(m, term)
+}
+
+func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
 		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
-		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1,
+		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
+		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
 	if m.state.Unreconciled {
 		l.beginReconciling()
@@ -88,17 +111,25 @@ func (l *leader) Serve(req *shard.Request) {
 	case l.table == nil:
 		l.early = append(l.early, req)
 		return
-	case l.table.Dropping:
-		req.Fail(l.dropped())
+	case l.table.Dropping, l.fencing && !outlastsFence(req):
+		req.Fail(l.gone())
+		return
+	case l.table.Restoring && isClients(req):
+		req.Fail(topology.BeingRestored(l.table))
 		return
 	case l.reconciling.holds(req):
 		l.early = append(l.early, req)
 		return
 	}
 	switch op := req.Op.(type) {
+	case *wire.Request_Pull:
+		l.pull(req, op.Pull)
 	case *wire.Request_Write:
 		l.write(req, op.Write)
 	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+		l.serveRead(req)
+	case *wire.Request_Query:
+		req.NoLeaderLease = true // It reads records, so it leans on no clock.
 		l.serveRead(req)
 	case *wire.Request_Fetch:
 		l.fetch(req, op.Fetch)
@@ -114,6 +145,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.repair(req, op.Repair)
 	case *wire.Request_Sample:
 		l.sample(req, op.Sample)
+	case *wire.Request_Changes:
+		l.term.Barrier(req, func() { l.watch(req, op.Changes) })
+	case *wire.Request_Load:
+		l.serveLoad(req, op.Load)
 	default:
 		req.Fail(api.Errorf(api.Error_INVALID, "shard %d is a base shard, and does not take this request", l.id))
 	}
@@ -135,10 +170,18 @@ func (l *leader) Tick() {
 	l.logRevealed(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
+	l.expireRecords()
+	l.tendChanges(now)
 }
 
 func (l *leader) Report(r *wire.Report) {
 	r.Base = &wire.BaseReport{TableVersion: l.table.GetVersion(), Rows: l.state.Rows, LogBytes: l.logBytes(), IdempotencyRecords: l.idempotencyRecords()}
+	r.Base.Fenced = l.fenced
+	if topology.ChildIn(l.term.View().Table(l.table.GetId()), l.id) != nil {
+		r.Base.Filled = l.filled()
+	}
+	r.Base.CapturedBytes = l.state.Captured.GetBytes()
+	r.Base.DirtyLogFull = l.state.Dirty == nil && topology.ParentIn(l.table, l.id) != nil
 	if l.table.GetDropping() {
 		taken := l.takenIDs()
 		r.Base.TakenIds, r.Base.EarlyIds = taken.Spans, taken.EarlyIds
@@ -153,6 +196,9 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 	if c.Commit != nil && l.timelineOf(l.state.Lsn) != l.timeline {
 		c.Commit.Timeline = l.timeline
 	}
+	if capture := c.Commit.GetCapture(); capture != nil {
+		capture.Timeline = l.newTimeline()
+	}
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
 	l.command = wire.Emptied(l.command)
@@ -162,15 +208,22 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 func (l *leader) followCatalog() {
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
-	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) {
+	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.forgetsFence(table) || l.putsOff(table) {
 		return
 	}
-	l.defining = true
+	l.defining, l.putOff = true, putOff{}
+	l.fencing = !topology.Has(table.Ranges, l.id)
+	wasFenced := l.fenced
 	table = table.CloneVT()
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
 	l.propose(&wire.BaseCommand{Define: table, Vouch: l.firstEra(table)}, func(any) {
-		l.defining = false
+		l.defining, l.definedAt = false, l.state.Lsn
+		if l.fenced && !wasFenced {
+			l.announceFence()
+		}
 		l.forgetRemovedBuilds()
+		l.followExpiry()
+		l.wakeWatchers()
 		l.serveEarly()
 	})
 }

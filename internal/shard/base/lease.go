@@ -90,6 +90,9 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 	if !l.reconciling.allowsLease(b) {
 		return false
 	}
+	if b.Replaces != 0 && !l.mayLeaseShadow() {
+		return false
+	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
 	return f.holder.marked == f.removals

@@ -20,8 +20,9 @@
 //	eras.go      keeping the versions and tokens of lost changes from passing for others
 //	reconcile.go  holding answers back while an index may still have lost changes
 //	checksum.go  the form in which replicas compare it
-//	spans.go     the times of the request ids that it has forgotten
-//	reader.go    reads
+//	reader.go    reads by key
+//	page.go      scans, and queries of a partition
+//	local.go     the entries of local indexes
 //	standstill.go  reads while nothing can commit
 //	leader.go    requests, and upkeep
 //	records.go   how records are stored, and which the leader keeps in memory
@@ -38,12 +39,21 @@
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
 //	large.go     telling that, and taking turns, where its entries are large
+//	expiry.go    deleting the records whose time has passed
 //	trim.go      dropping the changes that every index has
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
 //	rescan.go    scanning again once unindexable records are mended
 //	sample.go    finding the values that a new index should spread
 //	verify.go    what an index should hold, and repairing it
+//	parent.go    being split or merged: the dirty log, the fence, and answering children's pulls
+//	rows.go      which rows go to a child, and in what form
+//	child.go     filling a new shard from its parents, until it can serve
+//	earlyreads.go  answering reads while a merge waits for some other parent
+//	salvage.go   going on with an unfinished copy, by an operator's word
+//	capture.go   keeping whole changes, with commit times, for a change feed or a backup
+//	watch.go     reading those, and the snapshot that may come first
+//	load.go      filling a table that is being restored
 package base
 
 import (
@@ -54,7 +64,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -67,12 +79,15 @@ import (
 const (
 	changePrefix      = 'c' // + the last LSN of a batch → its changes
 	tablePrefix       = 'd' // → api.Table
+	capturedPrefix    = 'f' // + commit time + the record's hash → wire.StoredChange
+	dirtyPrefix       = 'h' // + LSN → the keys of the rows that the commit touched
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
 	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
+	localPrefix       = 'x' // + a local index's position (1 byte) + entry key → 1
 )
 
 // Options may be left zero.
@@ -93,6 +108,12 @@ type Options struct {
 	PatchBytes int
 	// Retention is how long a result is kept at least.
 	Retention time.Duration
+	// PullRows is about how many rows a child gets in one pull from one parent, unless it is behind.
+	PullRows int
+	// MinDirtyCommits is how many commits a dirty log may hold however small its shard is.
+	MinDirtyCommits int
+	// Timers is how many of the records that expire next a leader keeps in mind at least.
+	Timers int
 }
 
 type machine struct {
@@ -101,6 +122,9 @@ type machine struct {
 	space     kv.Space
 	state     *wire.BaseState
 	table     *api.Table // nil until defined
+	primary   *schema.Index
+	locals    []*schema.Index
+	fenced    bool // the definition gives this shard's records to its children
 	builds    []*build
 	timelines wire.Timelines
 
@@ -136,7 +160,9 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	options.MaxLogBytes = cmp.Or(options.MaxLogBytes, 256<<20)
 	options.ChunkRows = cmp.Or(options.ChunkRows, 8192)
 	options.PatchBytes = cmp.Or(options.PatchBytes, defaultPatchBytes)
-	options.Retention = cmp.Or(options.Retention, defaultRetention)
+	options.Retention = cmp.Or(options.Retention, schema.DefaultRequestRetention)
+	options.PullRows = cmp.Or(options.PullRows, defaultPullRows)
+	options.MinDirtyCommits = cmp.Or(options.MinDirtyCommits, defaultMinDirtyCommits)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
@@ -166,9 +192,9 @@ func (m *machine) dropScratch() {
 func (m *machine) Rows() uint64 { return m.state.Rows }
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.
-// After a give-up it also skips the LSNs that lost entries may have used.
+// After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
-	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
+	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) && !m.fenced {
 		m.beginEraOfGiveUp()
 		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}
@@ -213,6 +239,12 @@ func (m *machine) Apply(data []byte) any {
 		m.ageIdempotencyRecords()
 	case len(c.Purge) > 0:
 		m.purge(c.Purge)
+	case len(c.Fill) > 0:
+		m.fill(c.Fill)
+	case c.Advance != nil:
+		m.advance(c.Advance)
+	case c.Load != nil:
+		return m.loadRecords(c.Load)
 	default:
 		panic(fmt.Errorf("a command of base shard %d is %w", m.id, wire.ErrUnknown))
 	}
@@ -236,6 +268,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	m.skipForTerm(resolved.Term)
 	m.state.Lsn++
+	if m.state.Dirty != nil {
+		defer m.logDirtyRows()()
+	}
 	switch c.Op {
 	case wire.Commit_CREATE:
 		m.state.Rows++
@@ -258,8 +293,12 @@ func (m *machine) commit(c *wire.Commit) bool {
 		m.state.Tombstones++
 	}
 	m.storeRows(c, m.space.Set, m.space.Delete)
+	m.storeLocalRows(c)
 	if c.Undo != nil {
 		m.keepUndo(c)
+	}
+	if c.Capture != nil {
+		m.capture(c)
 	}
 	m.appendChange(c)
 	if len(c.Request) > 0 {
@@ -277,12 +316,23 @@ func (m *machine) define(table *api.Table) {
 	}
 	m.set([]byte{tablePrefix}, table)
 	m.adopt(table)
+	if len(m.state.Copies) > 0 && !table.Dropping {
+		m.salvage()
+	}
+	m.skipOldVersions()
+	m.keepDirtyLog(topology.ParentIn(table, m.id) != nil)
+	m.keepChanges(changefeed.Retention(table) != nil)
 }
 
 // adopt starts each new build's stream at the present LSN, and forgets the builds that are gone.
 func (m *machine) adopt(table *api.Table) {
 	old := m.state.Scans
 	m.table = table
+	m.primary, m.locals = schema.Primary(table), nil
+	for _, x := range table.LocalIndexes {
+		m.locals = append(m.locals, schema.NewIndex(table, x.Definition))
+	}
+	m.fenced = !topology.Has(table.Ranges, m.id)
 	m.builds = nil
 	m.state.Scans = nil
 	for _, x := range table.Indexes {

@@ -14,6 +14,9 @@ import (
 // addAllMutations works out entries only for the indexes that have a field which the write changes.
 func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
 	c := w.commit
+	if err := l.addLocalRows(c, old.Record); err != nil {
+		return err
+	}
 	replaces := c.Op == wire.Commit_REPLACE && len(l.builds) > 0
 	changed := make([][]byte, 0, 8)
 	if replaces {
@@ -48,6 +51,9 @@ func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
 // addMutations adds what a write does to one index, and notes the intents that this needs.
 func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	c := w.commit
+	if err := b.schema.CheckTypes(old.Record, c.Record); err != nil {
+		return shard.AsError(err)
+	}
 	// No write makes a record unindexable, so a scan meets every one that stays so. One from
 	// before the build has no entry. It may be mended or deleted, and an index that
 	// promises nothing yet is no reason to refuse its other writes.

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -35,8 +34,8 @@ func (l *leader) answerRead(req *shard.Request) {
 	if req.Answered() {
 		return
 	}
-	if l.table.Dropping {
-		req.Fail(l.dropped())
+	if l.table.Dropping || l.fencing {
+		req.Fail(l.gone())
 		return
 	}
 	switch op := req.Op.(type) {
@@ -45,12 +44,18 @@ func (l *leader) answerRead(req *shard.Request) {
 	case *wire.Request_Read:
 		l.readMany(req, op.Read)
 	case *wire.Request_Scan:
-		l.page(req, op.Scan)
+		l.scan(req, op.Scan)
+	case *wire.Request_Query:
+		l.query(req)
 	}
 }
 
-func (m *machine) dropped() *api.Error {
-	return api.Errorf(api.Error_SHARD_GONE, "table %q has been dropped", m.table.Name)
+// gone is the refusal of a shard that has logged a fence. It has the caller read the catalog again.
+func (m *machine) gone() *api.Error {
+	if m.table.Dropping {
+		return api.Errorf(api.Error_SHARD_GONE, "table %q has been dropped", m.table.Name)
+	}
+	return api.Errorf(api.Error_SHARD_GONE, "shard %d of table %q has been split or merged; try again", m.id, m.table.Name)
 }
 
 // owns refuses a key that a client has routed wrongly.
@@ -74,17 +79,18 @@ func (l *leader) get(req *shard.Request, get *api.GetRequest) {
 		req.Fail(err)
 		return
 	}
-	reply := &wire.Reply{}
-	if stored := l.read(key); stored.Version == 0 {
-		reply.Error = l.notFound()
-	} else {
-		reply.Result = &wire.Reply_Get{Get: &api.GetReply{Record: stored.Record, Version: stored.Version}}
-	}
-	l.replyOnceRevealed(req, reply, func(changed []byte) bool { return bytes.Equal(changed, key) })
+	l.replyOnceRevealed(req, replyToGet(l.table, l.read(key)), func(changed []byte) bool { return bytes.Equal(changed, key) })
 }
 
-func (l *leader) notFound() *api.Error {
-	return api.Errorf(api.Error_NOT_FOUND, "table %q has no record with this key", l.table.Name)
+func replyToGet(table *api.Table, stored *wire.Stored) *wire.Reply {
+	if stored.Version == 0 {
+		return &wire.Reply{Error: notFound(table)}
+	}
+	return &wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: stored.Record, Version: stored.Version}}}
+}
+
+func notFound(table *api.Table) *api.Error {
+	return api.Errorf(api.Error_NOT_FOUND, "table %q has no record with this key", table.Name)
 }
 
 // vouchesFor reports whether every base shard still enforces a build. None stops
@@ -109,74 +115,32 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 		req.Fail(err)
 		return
 	}
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: l.readKeys(read)}}, func(changed []byte) bool {
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: readKeys(read, l.state.Lsn, l.read, &l.oversize)}}, func(changed []byte) bool {
 		return slices.ContainsFunc(read.Keys, func(key []byte) bool { return bytes.Equal(changed, key) })
 	})
 }
 
 // readKeys returns the records, or only how much room each needs if the read has too little.
-func (l *leader) readKeys(read *wire.Read) *wire.ReadReply {
-	if l.oversize.overflows(read) {
-		return &wire.ReadReply{Lsn: l.state.Lsn, RecordBytes: uint32(l.oversize.bytes)}
+func readKeys(read *wire.Read, lsn api.LSN, record func(key []byte) *wire.Stored, large *oversize) *wire.ReadReply {
+	if large.overflows(read) {
+		return &wire.ReadReply{Lsn: lsn, RecordBytes: uint32(large.bytes)}
 	}
-	reply, size, largest, room := &wire.ReadReply{Lsn: l.state.Lsn}, 0, 0, roomOf(read)
+	reply, size, largest, room := &wire.ReadReply{Lsn: lsn}, 0, 0, roomOf(read)
 	for _, key := range read.Keys {
-		stored := l.read(key)
+		stored := record(key)
 		reply.Records = append(reply.Records, stored.Record)
 		reply.Versions = append(reply.Versions, stored.Version)
 		size += len(stored.Record)
 		largest = max(largest, len(stored.Record))
 		if room > 0 && size > room {
 			if len(stored.Record) > room {
-				l.oversize.note(key, len(stored.Record))
+				large.note(key, len(stored.Record))
 			}
-			return &wire.ReadReply{Lsn: l.state.Lsn, RecordBytes: uint32(largest)}
+			return &wire.ReadReply{Lsn: lsn, RecordBytes: uint32(largest)}
 		}
 		if size > maxReplyBytes {
 			break
 		}
 	}
 	return reply
-}
-
-// prefetchPage returns the engine's reads for a page of the table, but for those of patches.
-func prefetchPage(scan *api.ScanRequest) func(kv.Reader) {
-	from, rows, size := append([]byte{recordPrefix}, scan.Cursor...), schema.PageLimit(scan.Limit), 0
-	return func(r kv.Reader) {
-		r.Scan(from, []byte{recordPrefix + 1}, false, func(_, row []byte) bool {
-			rows, size = rows-1, size+len(row)
-			return rows >= 0 && size <= maxReplyBytes
-		})
-	}
-}
-
-func (l *leader) page(req *shard.Request, scan *api.ScanRequest) {
-	var from, last []byte
-	var withheld *api.Error
-	if len(scan.Cursor) > 0 {
-		from = append(bytes.Clone(scan.Cursor), 0)
-	}
-	reply, size, limit := &api.ScanReply{}, 0, schema.PageLimit(scan.Limit)
-	l.scanRecords(from, func(key []byte, stored *wire.Stored) bool {
-		if len(reply.Records) == limit || size > maxReplyBytes {
-			reply.Cursor = last
-			return false
-		}
-		if last = append(last[:0], key...); stored.Version == 0 {
-			size += hiddenRowBytes
-			return true
-		}
-		reply.Records = append(reply.Records, bytes.Clone(stored.Record))
-		reply.Versions = append(reply.Versions, stored.Version)
-		size += len(stored.Record)
-		withheld = l.withheld(key, stored.Record)
-		return withheld == nil
-	})
-	if withheld != nil {
-		req.Fail(withheld)
-		return
-	}
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
-		return bytes.Compare(changed, from) >= 0 && (reply.Cursor == nil || bytes.Compare(changed, reply.Cursor) <= 0)
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
@@ -20,7 +21,7 @@ func TestRecentMissesNoRequestAndSparesNearlyAllReadsDespiteAFastClock(t *testin
 		if n%10 == 0 {
 			drawn = drawn.Add(schema.MaxClockLead)
 		}
-		request := requestOf(schema.NewRequestID(drawn, rng.Uint64()).Bytes(), nil)
+		request := requestOf(nil, &api.WriteRequest{RequestId: schema.NewRequestID(drawn, rng.Uint64()).Bytes()}, nil)
 		if r.mayHold(request) {
 			reads++
 		}

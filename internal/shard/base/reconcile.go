@@ -98,7 +98,8 @@ func (l *leader) agrees(index *wire.ReconcileReply) bool {
 // holds reports whether a request must wait. Those of index shards that bring them up to date never do.
 func (r *reconciliation) holds(req *shard.Request) bool {
 	switch req.Op.(type) {
-	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan, *wire.Request_Query,
+		*wire.Request_Changes:
 		return r != nil && r.holding
 	}
 	return false

@@ -87,13 +87,16 @@ func (l *leader) load(rowKey []byte) []byte {
 // chooseRows decides how a commit that has its whole new record, or deletes one, is to be stored.
 func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) {
 	c.HadPatch, c.Patchable = unpatched != nil, len(c.Record) >= l.options.PatchBytes
-	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old)
+	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old) || c.ReturnedOld != 0 && len(c.Request) > 0
 	switch {
 	case c.Op == wire.Commit_CREATE && l.hasTombstone(c.Key, l.load):
 		l.replaceTombstone(c)
 		return
 	case c.Op == wire.Commit_DELETE && needsUndo && l.fullDisk != nil:
 		c.Tombstone, c.HadPatch = &wire.Tombstone{UndoBeforeEpoch: old.UndoBeforeEpoch, HasPatch: c.HadPatch}, false
+		if c.ReturnedOld != 0 { // The delete's own result needs the record, and may land in the next epoch.
+			c.Tombstone.UndoBeforeEpoch = l.oldestEpoch() + epochsKept + 1
+		}
 		return
 	}
 	var change patch.Patch
@@ -219,9 +222,12 @@ func (c *rowCursor) find(key []byte) []byte {
 	return nil
 }
 
-// decode makes a record of a row that a scan has found.
+// decode makes a record of a row that a scan has found. One that a tombstone hides gets version 0.
 func (r recordReader) decode(stored *wire.Stored, key, row []byte) {
 	*stored = wire.Stored{}
+	if r.tombstones && r.space.Get(append([]byte{tombstonePrefix}, key...)) != nil {
+		return
+	}
 	wire.MustReread(stored, row)
 	if stored.Patchable && r.patched {
 		applyPatch(stored, r.space.Get(append([]byte{patchPrefix}, key...)))
@@ -256,8 +262,8 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	}
 	switch {
 	case l.table == nil, l.oversize.overflows(req.GetRead()):
-	case req.GetScan() != nil:
-		return prefetchPage(req.GetScan())
+	case req.GetScan() != nil, req.GetQuery() != nil:
+		return l.prefetchPage(req)
 	case req.GetWrite() != nil:
 		want(schema.WriteKey(l.table, req.GetWrite()))
 	case req.GetGet() != nil:

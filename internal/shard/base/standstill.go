@@ -23,7 +23,10 @@ type standstill struct {
 
 // ReadBeside makes a base shard a shard.Standstill. An era that is due or unreconciled needs commits before any answer.
 func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
-	if m.table == nil || m.table.Dropping || m.state.Unreconciled || shard.Era(term.Number()) > shard.Era(m.state.Resolved.GetTerm()) {
+	if m.table == nil || m.table.Dropping || m.table.Restoring || m.fenced {
+		return nil
+	}
+	if m.state.Unreconciled || shard.Era(term.Number()) > shard.Era(m.state.Resolved.GetTerm()) {
 		return nil
 	}
 	s := &standstill{through: m.state.Lsn + termLSNs*api.LSN(term.Number()-m.state.WrittenIn) + api.LSN(len(undecided))}
@@ -32,7 +35,8 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		switch wire.MustDecode(&c, command); {
 		case c.Commit.GetOp() != wire.Commit_ABORT:
 			s.undecided = append(s.undecided, bytes.Clone(c.Commit.Key))
-		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0:
+		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0,
+			c.Advance != nil:
 			// These change no answer.
 		default:
 			return nil
@@ -49,7 +53,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 
 func (s *standstill) Takes(req *shard.Request) bool {
 	switch req.Op.(type) {
-	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
+	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan, *wire.Request_Query:
 		return !s.term.MayHaveForgotten(s.state.Vouched)
 	}
 	return false

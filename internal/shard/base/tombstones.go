@@ -46,7 +46,8 @@ func (l *leader) replaceTombstone(c *wire.Commit) {
 // purgeTombstones holds each key's latch until its purge is applied, as a write does, so the two never cross.
 func (l *leader) purgeTombstones(now time.Duration) {
 	p := &l.purging
-	if l.state.Tombstones == 0 || p.proposed || now < p.dueAt {
+	// A purge has no LSN, so a parent could not note it in its dirty log. The children purge instead.
+	if l.state.Tombstones == 0 || l.state.Dirty != nil || p.proposed || now < p.dueAt {
 		return
 	}
 	var (
@@ -90,6 +91,9 @@ func (l *leader) purgeTombstones(now time.Duration) {
 
 // purge never touches a record that has no tombstone.
 func (m *machine) purge(keys [][]byte) {
+	if m.state.Dirty != nil {
+		return
+	}
 	for _, key := range keys {
 		row := m.space.Get(m.rowKey(tombstonePrefix, key))
 		if row == nil {

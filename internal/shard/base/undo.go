@@ -15,6 +15,7 @@ import (
 // An update answers with the new record, and so must its retry. Few are retried, so the record is not kept with
 // the result. It is in the table until the next write to it, and that write leaves an undo record: the way back to
 // the version that it replaces. Undo records expire with the results of their epoch, and so outlast all that need them.
+// A write that answers with the old record leaves one for its own sake.
 //
 // One is usually a patch. Once a run of patches has cost as much as the record, the next holds it whole,
 // which bounds the way back.

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,7 +26,7 @@ func (r *roll) readClock(c *contact, heartbeat *wire.Heartbeat) {
 }
 
 // agreeOnTime takes the median of the clocks of the nodes that are up.
-func (r *roll) agreeOnTime() {
+func (r *roll) agreeOnTime(view *topology.View) {
 	now := r.env.Now()
 	var origins, told []time.Time
 	for node := range r.heard {
@@ -35,6 +37,7 @@ func (r *roll) agreeOnTime() {
 			}
 		}
 	}
+	r.agreedOrigin = clustertime.Agreed(origins, r.clocksWithASay(view))
 	if !r.complete || len(origins) == 0 || len(origins) < len(r.heard) && now-r.started < clockCall {
 		return
 	}
@@ -66,10 +69,22 @@ func (r *roll) castingVote(origins, told []time.Time) time.Time {
 	return slices.MinFunc(origins, time.Time.Compare)
 }
 
-// clusterMillis returns the median of the nodes' wall clocks, or 0 if it is not yet known.
-func (r *roll) clusterMillis() int64 {
-	if r.origin.IsZero() {
+// clocksWithASay counts the clocks of which most must have reached the agreed time.
+// Nodes that are long gone have no say, but one node is never most of a cluster that has had three.
+func (r *roll) clocksWithASay(view *topology.View) int {
+	present := 0
+	for _, n := range view.Nodes() {
+		if n.State == api.Node_ACTIVE || r.heard.up(n.Id) {
+			present++
+		}
+	}
+	return max(present, min(view.Size(), api.DefaultReplicas))
+}
+
+// millis returns the time now by a clock with this origin, or 0 if the origin is not yet known.
+func (r *roll) millis(origin time.Time) int64 {
+	if origin.IsZero() {
 		return 0
 	}
-	return r.origin.Add(r.env.Now()).UnixMilli()
+	return origin.Add(r.env.Now()).UnixMilli()
 }

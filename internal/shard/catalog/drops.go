@@ -23,7 +23,7 @@ import (
 func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*wire.Report) bool) (shards []api.ShardID) {
 	for _, r := range ranges {
 		s := view.Shard(r.Shard)
-		if _, report := c.leader(s); !logged(report) && !abandoned(s) {
+		if _, report := c.leader(s); !logged(report) && !topology.Abandoned(s) {
 			shards = append(shards, r.Shard)
 		}
 	}
@@ -34,7 +34,7 @@ func (c census) unfenced(view *topology.View, ranges []*api.Range, logged func(*
 // definition, and so may keep a build that it no longer has, or take writes
 // though it is being dropped.
 func (c census) behind(view *topology.View, t *api.Table) []api.ShardID {
-	return c.unfenced(view, t.Ranges, func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= t.Version })
+	return c.unfenced(view, topology.MayServe(t), func(r *wire.Report) bool { return r.GetBase().GetTableVersion() >= t.Version })
 }
 
 // unretired returns the shards of some builds that may still answer queries.
@@ -113,7 +113,7 @@ func (c census) dropProblems(view *topology.View) (all []string) {
 			}
 			if topology.Dropping(x) && len(c.buildDropAwaits(view, t, x)) > 0 {
 				all = append(all, "The "+c.pendingIndexDrop(view, t, x)+"."+advice)
-			} else if old := c.unretired(view, topology.Replaced(t, x)...); len(old) > 0 {
+			} else if old := c.unretired(view, slices.DeleteFunc(topology.Replaced(t, x), (*api.Index).GetSuperseded)...); len(old) > 0 {
 				all = append(all, fmt.Sprintf("Index %s/%s has been built anew, and shard %d of its former build has yet to confirm that it has stopped.%s", t.Name, x.Name, old[0], advice))
 			}
 		}
@@ -123,6 +123,7 @@ func (c census) dropProblems(view *topology.View) (all []string) {
 
 // nameInUse refuses for now a change that names a table or an index which is
 // being dropped. What that change means is known only once the drop has ended.
+// Nor may anyone but its restore give a table an index before it serves, since that marks the table as loaded.
 func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	var table, index string
 	switch c := req.GetChange().(type) {
@@ -130,6 +131,11 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 		table = c.CreateTable.GetName()
 	case *api.AlterRequest_CreateIndex:
 		table, index = c.CreateIndex.GetName().GetTable(), c.CreateIndex.GetName().GetIndex()
+	case *api.AlterRequest_Reshard:
+		table, index = c.Reshard.GetTable(), c.Reshard.GetIndex()
+		if t := l.ahead.TableNamed(table); !t.GetDropping() && !topology.Dropping(topology.IndexNamed(t, index)) {
+			return nil
+		}
 	default:
 		return nil
 	}
@@ -137,6 +143,8 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	switch x := topology.IndexNamed(t, index); {
 	case t.GetDropping():
 		return notYet("the %s", l.roll.heard.pendingTableDrop(l.ahead, t))
+	case t.GetRestoring() && req.GetCreateIndex() != nil && req.GetCreateIndex().RestoredFrom != t.Origin.From:
+		return notYet("%s", topology.BeingRestored(t).Message)
 	// The next table inherits from a drop that has been applied.
 	case t == nil && l.machine.view.TableNamed(table) != nil:
 		return notYet("the %s", pendingDrop(fmt.Sprintf("table %q", table), nil))
@@ -171,6 +179,9 @@ func (l *leader) tendDroppedTable(e *edit, t *api.Table) {
 	e.dropped = l.dropped(t)
 	e.tables[t.Id] = nil
 	e.removeShards(t.Ranges)
+	for _, step := range t.Steps {
+		e.removeShards(slices.Concat(step.Parents, step.Children))
+	}
 	for _, x := range t.Indexes {
 		e.removeShards(x.Ranges)
 		delete(l.samples, x.Build)

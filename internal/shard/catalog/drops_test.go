@@ -67,6 +67,19 @@ func TestATableKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
 	}
 }
 
+func TestAChangeOfExpiryIsAnsweredOnlyOnceEveryShardHasIt(t *testing.T) {
+	w := worldWithIndex(t, false)
+	expireBy := func(field string) *wire.CatalogRequest {
+		return w.request(&api.AlterRequest{Change: &api.AlterRequest_SetExpiry{SetExpiry: &api.SetExpiry{Table: "orders", Field: field}}})
+	}
+	w.do(expireBy("until"))
+	w.holdBase()
+	end := expireBy("")
+	w.pending(end, "shard 2 ")
+	w.release()
+	w.do(end)
+}
+
 func TestAnIndexKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
 	w := worldWithIndex(t, true)
 	drop, create := w.dropIndex(), w.createIndex(false)
@@ -250,7 +263,7 @@ func TestAnIndexCanBeDroppedThoughAShardOfItsTableHasNoCopyLeft(t *testing.T) {
 	giveUp(lost.Nodes[:1])
 	giveUp(lost.Nodes)
 	w.do(drop)
-	if s := w.view().Shard(2); abandoned(s) {
+	if s := w.view().Shard(2); topology.Abandoned(s) {
 		t.Errorf("its last copies are no longer kept: %v", s)
 	}
 }

@@ -5,7 +5,11 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
+
+// hasFormat4 reports whether the catalog may log what a program of data format 3 cannot read.
+func (l *leader) hasFormat4() bool { return l.ahead.Format >= version.Known.Newest }
 
 // raiseFormat takes the cluster to the newest data format that every node knows.
 // They must all be up, since one that is down may be on its way back to an older

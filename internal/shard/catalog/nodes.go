@@ -11,7 +11,10 @@ import (
 )
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
-	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.clusterMillis(), ClockDisputeMs: l.roll.dispute.Milliseconds()}
+	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.millis(l.roll.origin), ClockDisputeMs: l.roll.dispute.Milliseconds()}
+	if l.hasFormat4() {
+		reply.AgreedTimeMs = l.roll.millis(l.roll.agreedOrigin)
+	}
 	// A store that has been forgotten is not listened to, but does get the news.
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool
@@ -49,7 +52,7 @@ func relocate(e *edit, n, to *api.Node) {
 	if !topology.SameSettings(n, to) {
 		n = e.node(n.Id)
 		n.Address, n.HttpAddress, n.Zone, n.Founder = to.Address, to.HttpAddress, to.Zone, to.Founder
-		n.OldestFormat, n.NewestFormat = to.OldestFormat, to.NewestFormat
+		n.OldestFormat, n.NewestFormat, n.IndexNode = to.OldestFormat, to.NewestFormat, to.IndexNode
 	}
 }
 
@@ -96,7 +99,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 	e.last.Node++
 	id := e.last.Node
 	e.nodes[id] = &api.Node{Id: id, Name: n.Name, Store: n.Store, Address: n.Address, HttpAddress: n.HttpAddress, Zone: n.Zone, Founder: n.Founder, Version: e.version}
-	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat = n.OldestFormat, n.NewestFormat
+	e.nodes[id].OldestFormat, e.nodes[id].NewestFormat, e.nodes[id].IndexNode = n.OldestFormat, n.NewestFormat, n.IndexNode
 	e.nodes[id].Incarnation = join.Run
 	l.roll.admit(id, join.Run)
 	return id, nil
@@ -132,7 +135,7 @@ func (l *leader) mayAwait(n *api.Node) *api.Shard {
 }
 
 func hasHeld(n *api.Node, s *api.Shard) bool {
-	return slices.ContainsFunc(s.Removals, func(r *api.Removal) bool { return r.Node == n.Id }) && !abandoned(s)
+	return slices.ContainsFunc(s.Removals, func(r *api.Removal) bool { return r.Node == n.Id }) && !topology.Abandoned(s)
 }
 
 // leadersOutlive reports whether the shards that a store has held have each been heard to have a leader since a run first asked to do without it.

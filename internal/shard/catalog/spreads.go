@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -22,6 +23,8 @@ const (
 	minFrozenEntries = 100_000
 	// A build's frozen spreads are kept like its definition. They may have between so many bytes, as the cluster has room.
 	minFrozenBytes, maxFrozenBytes = 256, 8 << 10
+	// maxDeclared bounds the declared spreads that are recorded, since every copy of the catalog has them.
+	maxDeclared = 64
 )
 
 // sample estimates the entries that some base shards will give a new index.
@@ -66,53 +69,54 @@ func (s *sample) add(reply *wire.SampleReply) {
 // spreads picks the values that would fill two index shards or more, and makes
 // each wide enough that a bucket is half of a shard's fair share.
 func (s *sample) spreads(baseShards int, indexShards uint32) []*api.Spread {
-	widths := map[string]uint32{}
+	var large []*api.Spread
 	for value, entries := range s.byValue {
 		shardsFilled := entries / s.entries * float64(indexShards)
 		if shardsFilled >= 2 && entries*float64(baseShards)/float64(s.answered) >= minFrozenEntries {
-			widths[value] = min(uint32(math.Ceil(2*shardsFilled)), indexShards)
+			large = append(large, &api.Spread{Value: []byte(value), Width: uint32(math.Ceil(2 * shardsFilled))})
 		}
 	}
-	return byValue(widths)
+	return widest(indexShards, large)
 }
 
 // spreads returns each spread value of a build at its widest.
 func spreads(x *api.Index, reports []*wire.Report) []*api.Spread {
-	widths := map[string]uint32{}
-	widen := func(spreads []*api.Spread) {
-		for _, s := range spreads {
-			widths[string(s.Value)] = max(widths[string(s.Value)], s.Width)
-		}
-	}
-	widen(x.Frozen)
+	lists := [][]*api.Spread{x.Frozen}
 	for _, r := range reports {
-		widen(r.GetIndex().GetSpreads())
+		lists = append(lists, r.GetIndex().GetSpreads())
 	}
-	return byValue(widths)
+	return widest(x.Definition.Shards, lists...)
 }
 
 // freeze gives a new build of a table the widest of some spreads. Any of the others that is still hot is found again.
 func (l *leader) freeze(t *api.Table, x *api.Index, spreads []*api.Spread) {
 	slices.SortStableFunc(spreads, func(a, b *api.Spread) int { return cmp.Compare(b.Width, a.Width) })
 	for room := maxFrozenBytes; room >= minFrozenBytes; room /= 2 {
-		widths, left := map[string]uint32{}, room
+		kept, left := []*api.Spread(nil), room
 		for _, s := range spreads {
 			if size := s.SizeVT(); size <= left {
-				widths[string(s.Value)] = s.Width
+				kept = append(kept, s)
 				left -= size
 			}
 		}
-		if x.Frozen = byValue(widths); l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
+		if x.Frozen = widest(x.Definition.Shards, kept); l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
 			return
 		}
 	}
 }
 
-func byValue(widths map[string]uint32) (spreads []*api.Spread) {
-	for _, value := range slices.Sorted(maps.Keys(widths)) {
-		spreads = append(spreads, &api.Spread{Value: []byte(value), Width: widths[value]})
+// widest merges lists of spreads for an index of so many shards. The result is in order of value.
+func widest(shards uint32, lists ...[]*api.Spread) (merged []*api.Spread) {
+	widths := map[string]uint32{}
+	for _, s := range slices.Concat(lists...) {
+		widths[string(s.Value)] = min(max(widths[string(s.Value)], s.Width), shards)
 	}
-	return spreads
+	for _, value := range slices.Sorted(maps.Keys(widths)) {
+		if widths[value] > 1 {
+			merged = append(merged, &api.Spread{Value: []byte(value), Width: widths[value]})
+		}
+	}
+	return merged
 }
 
 // declareSpread passes an operator's spread to the value's first bucket, which
@@ -128,7 +132,9 @@ func (l *leader) declareSpread(r *shard.Request, declared *api.DeclareSpread) {
 	l.term.Call(schema.BucketShard(x.Ranges, spread.Value, 0), request, r.Deadline-l.term.Now(), func(reply *wire.Reply) {
 		switch code := reply.Error.GetCode(); {
 		case reply.Error == nil:
-			answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}})
+			e := l.edit()
+			l.recordSpread(e, declared.Name, x, spread)
+			l.commit(e, func() { answer(r, &wire.CatalogReply{Alter: &api.AlterReply{Version: l.machine.view.Version}}) })
 		case code == api.Error_SHARD_GONE || code == api.Error_NOT_LEADER:
 			// The caller would take these to be about the catalog.
 			r.Fail(api.Errorf(api.Error_UNAVAILABLE, "index %q is changing; try again", x.Name))
@@ -137,6 +143,31 @@ func (l *leader) declareSpread(r *shard.Request, declared *api.DeclareSpread) {
 		}
 	})
 }
+
+// recordSpread has every later build of an index keep a spread that one build has taken.
+// A build that has its shards already is told directly. That may fail, and costs only speed until the next build.
+func (l *leader) recordSpread(e *edit, name *api.IndexName, taker *api.Index, spread *api.Spread) {
+	t, x, _ := findIndex(l.ahead, name)
+	if x == nil || t.Dropping || !sameIndex(x.Definition, taker.Definition) {
+		return
+	}
+	declared := widest(schema.MaxShards, x.Declared, []*api.Spread{spread})
+	for _, other := range []*api.Index{x, topology.Shadow(t, x)} {
+		if other == nil {
+			continue
+		}
+		if len(declared) <= maxDeclared && !slices.EqualFunc(declared, other.Declared, (*api.Spread).EqualVT) {
+			e.index(t.Id, other.Build).Declared = declared
+		}
+		if other.Build != taker.Build && active(other) {
+			request := &wire.Request{Op: &wire.Request_Spread{Spread: spread}}
+			l.term.Call(schema.BucketShard(other.Ranges, spread.Value, 0), request, sampleTimeout, func(*wire.Reply) {})
+		}
+	}
+}
+
+// sameIndex reports whether two definitions differ at most in their number of shards.
+func sameIndex(a, b *api.IndexDefinition) bool { return withShards(a, b.Shards).EqualVT(b) }
 
 func (l *leader) checkSpread(declared *api.DeclareSpread) (*api.Index, *api.Spread, *api.Error) {
 	t, x, refusal := findIndex(l.machine.view, declared.Name)

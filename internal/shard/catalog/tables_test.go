@@ -30,7 +30,7 @@ func (w *world) dropTable(name string) *wire.CatalogRequest {
 }
 
 func (w *world) createIndex(unique bool) *wire.CatalogRequest {
-	definition := &api.IndexDefinition{Partition: []string{"status"}, Unique: unique}
+	definition := &api.IndexDefinition{Partition: []string{"status"}, Unique: unique, Shards: 8}
 	return w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: &api.CreateIndex{Name: byStatus, Definition: definition}}})
 }
 
@@ -108,10 +108,10 @@ func TestCreateTableReturnsOnceItServes(t *testing.T) {
 	if took := w.until("a reply", func() bool { return *reply != nil }); took > 3*shard.TickInterval {
 		t.Errorf("the report waited %v for a heartbeat", took)
 	}
-	if ranges := w.orders().Ranges; len(ranges) != 16 || ranges[0].Start != 0 || ranges[8].Start != 1<<63 {
+	if ranges := w.orders().Ranges; len(ranges) != 4 || ranges[0].Start != 0 || ranges[2].Start != 1<<63 {
 		t.Errorf("ranges: %v", ranges)
 	}
-	w.do(w.createTable("orders", 16))
+	w.do(w.createTable("orders", 4))
 	w.do(w.createTable("orders", 0))
 	w.refused(w.ask(w.createTable("orders", 17)).Error, api.Error_INVALID)
 	w.refused(w.ask(w.createTable("", 1)).Error, api.Error_INVALID)

@@ -109,7 +109,9 @@ func doc(fields string, args ...any) record.Doc {
 
 func keyOf(id string) record.Doc { return doc(`"id":%q`, id) }
 
-func (s *scenario) hash(id string) uint64 { return schema.Hash(must(schema.Key(s.table, keyOf(id)))) }
+func (s *scenario) hash(id string) uint64 {
+	return schema.RecordHash(s.table, must(schema.Key(s.table, keyOf(id))))
+}
 
 // home returns the base shard that holds a record.
 func (s *scenario) home(id string) *shardtest.Shard {

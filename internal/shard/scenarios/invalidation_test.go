@@ -26,7 +26,8 @@ func hiddenClose(t *testing.T) (s *scenario, orders build, closing *call, cut *s
 // readsOfAnn are the calls that would show her close.
 func (s *scenario) readsOfAnn() []*call {
 	scan := &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{}}}
-	return []*call{s.get("ann"), s.submit(s.home("ann"), scan), s.write("ann", &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: keyOf("ann")})}
+	query := &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: keyOf("ann")}}}
+	return []*call{s.get("ann"), s.submit(s.home("ann"), scan), s.submit(s.home("ann"), query), s.write("ann", &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: keyOf("ann")})}
 }
 
 func TestNobodySeesACloseWhileAPageMayStillListItsOrder(t *testing.T) {
@@ -106,4 +107,33 @@ func TestANewLeaderDoesNotHideAnIdleShardsLastCloseAgain(t *testing.T) {
 	s.Run(2 * time.Second)
 	s.home("ann").FailOver()
 	s.get("ann").succeedsAtOnce()
+}
+
+func TestAShadowLetsACloseCommitFirstAndIsNotWarmUntilThatIsRevealed(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	for name, meanwhile := range map[string]func(*scenario){
+		"at its own leader": func(*scenario) {},
+		"at the next":       func(s *scenario) { s.home("ann").FailOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, orders := twoOrders(t, openOrders())
+			shadow := s.define(openOrders())
+			shadow.Replaces = orders.Build
+			s.RunUntil(shadow.becomes(api.Index_BUILDING).covered)
+			cut := s.Hold(of(s.home("ann"), of(orders.shard(), func(step *shardtest.Step) bool { return changes(step) || sent(intent)(step) })))
+			s.closeOrder("ann").waits(moment)
+			s.get("ann").waits(moment) // So it has committed.
+
+			shadow.becomes(api.Index_READY)
+			s.Run(2 * tick)
+			meanwhile(s)
+			warm := func() bool { return shadow.shard().Report().Index.Warm }
+			s.Run(wire.SourceLeaseTime * 3 / 4)
+			s.expect(!warm(), "the shadow could take over, and show the hidden close")
+			cut.Release()
+			s.RunUntil(warm)
+		})
+	}
 }

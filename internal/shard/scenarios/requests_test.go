@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -89,6 +91,43 @@ func TestNoTryTakesEffectAfterItsResultHasExpired(t *testing.T) {
 			s.get("ann").gets(api.Error_NOT_FOUND)
 			s.write("ann", under(s.newID(0), putOf("ann", `"n":2`), true)).succeeds()
 		})
+	}
+}
+
+// stamped returns a try of one write, stamped now.
+func (s *scenario) stamped(call byte, retry bool) *api.WriteRequest {
+	w := under(schema.StampRequestID(s.Wall(), uuid.UUID{call}).Bytes(), putOf("ann", `"n":1`), retry)
+	w.Stamped = true
+	return w
+}
+
+func TestStampedTriesTakeEffectOnceWhicheverIsLate(t *testing.T) {
+	for name, order := range map[string][2]int{"the retry": {0, 1}, "the first try": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.Run(time.Second)
+			tries := []*api.WriteRequest{s.stamped(1, false)}
+			s.Run(schema.StampSpread(0))
+			tries = append(tries, s.stamped(1, true))
+			answered, late := s.write("ann", tries[order[0]]).version(), tries[order[1]]
+			s.delete("ann").succeeds()
+			s.home("ann").FailOver()
+			for s.Run(tick); s.home("ann").Stored('i') > 0; s.Run(4 * time.Minute) {
+				s.expect(s.write("ann", late.CloneVT()).version() == answered, "the late try got another answer")
+			}
+			s.isUntimely(s.write("ann", late), "too old")
+			s.get("ann").gets(api.Error_NOT_FOUND)
+			s.write("ann", s.stamped(2, true)).succeeds()
+		})
+	}
+}
+
+func TestExpiryRefusesNoFreshStamp(t *testing.T) {
+	s := begin(t)
+	for minute := range byte(25) {
+		s.Run(time.Minute)
+		s.write("ann", under(s.newID(schema.MaxClockLead), putOf("ann", `"n":1`), false)).succeeds()
+		s.write("ann", s.stamped(minute, false)).succeeds()
 	}
 }
 

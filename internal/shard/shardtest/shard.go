@@ -20,6 +20,9 @@ import (
 
 // Shard is a log, its leader, and a follower that is never behind.
 type Shard struct {
+	// ByChecksum has its replicas compared by their checksums, since they need not hold the very same bytes.
+	ByChecksum bool
+
 	ID api.ShardID
 	// View, if set, is what the shard sees instead of the newest catalog.
 	View *topology.View
@@ -205,9 +208,21 @@ func (sh *Shard) abandonProposals() {
 
 // compare fails the test if leading has changed a replica's state.
 func (sh *Shard) compare(a, b *replica) {
-	if !bytes.Equal(a.State(), b.State()) || !slices.Equal(dump(a.space, nil), dump(b.space, nil)) {
+	alike := bytes.Equal(a.State(), b.State()) && slices.Equal(dump(a.space, nil), dump(b.space, nil))
+	if !alike && (!sh.ByChecksum || checksummed(a) != checksummed(b)) {
 		sh.stage.t.Errorf("shard %d: the leader's state is not what its log makes", sh.ID)
 	}
+}
+
+// checksummed returns all that a replica would add to its checksum.
+func checksummed(r *replica) string {
+	var all bytes.Buffer
+	add := r.Checksum(&all)
+	r.space.Scan(nil, nil, false, func(key, value []byte) bool {
+		add(key, value)
+		return true
+	})
+	return all.String()
 }
 
 func dump(space kv.Space, prefix []byte) (pairs []string) {
@@ -437,11 +452,15 @@ func (t *term) queueIfLeading(step *Step) {
 }
 
 func (t *term) Background(job func(finish func())) {
-	t.After(0, func() {
+	t.After(t.Rest, func() {
 		began := t.Now()
 		job(func() { t.InBackground += t.Now() - began })
 	})
 }
+
+func (t *term) AgreedTime() time.Time { return t.ClusterTime() }
+
+func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
 func (t *term) Spare() float64 { return 1 }
 

@@ -88,10 +88,23 @@ func (s *Stage) Publish(table *api.Table) {
 	delta := &api.Delta{Cluster: 1, Since: s.view.Version, Version: table.Version, Tables: []*api.Table{table}}
 	list := func(kind api.Shard_Kind, build api.BuildID, ranges []*api.Range) {
 		for _, r := range ranges {
-			delta.Shards = append(delta.Shards, &api.Shard{Id: r.Shard, Kind: kind, Table: table.Id, Build: build})
+			delta.Shards = append(delta.Shards, &api.Shard{Id: r.Shard, Kind: kind, Table: table.Id, Build: build, Members: []*api.Member{{}}})
 		}
 	}
 	list(api.Shard_BASE, 0, table.Ranges)
+	for _, step := range table.Steps {
+		list(api.Shard_BASE, 0, step.Children)
+	}
+	for _, listed := range delta.Shards {
+		listed.Child = topology.ChildIn(table, listed.Id) != nil || s.view.Shard(listed.Id).GetChild()
+	}
+	for _, step := range s.view.Table(table.Id).GetSteps() {
+		for _, r := range slices.Concat(step.Parents, step.Children) {
+			if !topology.Has(table.Ranges, r.Shard) && topology.ParentIn(table, r.Shard) == nil && topology.ChildIn(table, r.Shard) == nil {
+				delta.RemovedShards = append(delta.RemovedShards, r.Shard)
+			}
+		}
+	}
 	for _, x := range table.Indexes {
 		list(api.Shard_INDEX, x.Build, x.Ranges)
 	}
@@ -109,6 +122,13 @@ func (s *Stage) BeginCatalogEra() {
 	era := &api.Era{Id: s.rand.Uint64() | 1, After: s.view.Version, First: s.view.Version + 1}
 	catalog := &api.Shard{Id: api.CatalogShard, Kind: api.Shard_CATALOG, Eras: []*api.Era{era}}
 	s.view = s.view.Apply(&api.Delta{Cluster: 1, Since: era.After, Version: era.First, Shards: []*api.Shard{catalog}})
+}
+
+// Change makes a new version of the catalog, with one shard changed.
+func (s *Stage) Change(id api.ShardID, change func(*api.Shard)) {
+	listed := s.view.Shard(id).CloneVT()
+	change(listed)
+	s.view = s.view.Apply(&api.Delta{Cluster: 1, Since: s.view.Version, Version: s.view.Version + 1, Shards: []*api.Shard{listed}})
 }
 
 // View returns the catalog as last published.

@@ -48,10 +48,14 @@ func Step(ctx context.Context, host Host, req *api.VerifyRequest) (*api.VerifyRe
 	switch {
 	case s.index == nil:
 		err = api.Errorf(api.Error_UNAVAILABLE, "this node knows of no such index of table %q: it has been dropped, or the node is behind", req.Table)
+	case s.index.Superseded:
+		err = api.Errorf(api.Error_NOT_FOUND, "index %q has been resharded meanwhile; verify it again", s.index.Name)
+	case req.Span != nil:
+		err = s.checkSpan(ctx)
 	case slices.ContainsFunc(s.index.Ranges, isOurs):
 		err = s.checkEntries(ctx)
 	case slices.ContainsFunc(s.table.Ranges, isOurs):
-		err = s.checkRecords(ctx)
+		err = s.checkRecords(ctx, req.Shard, schema.Segment(0, 1))
 	default:
 		err = api.Errorf(api.Error_INVALID, "shard %d belongs to neither the table nor the index", req.Shard)
 	}
@@ -81,12 +85,28 @@ func (s *step) checkEntries(ctx context.Context) error {
 	})
 }
 
+// checkSpan can use a cursor from any shard, since all keep their records in the order of the keys.
+func (s *step) checkSpan(ctx context.Context) error {
+	if s.Span.First > s.Span.Last {
+		return api.Errorf(api.Error_INVALID, "the span ends before it begins")
+	}
+	if shard, whole := schema.SpanShard(s.table, s.Span); whole {
+		return s.checkRecords(ctx, shard, s.Span)
+	}
+	s.reply.Parts = schema.SplitSpan(s.table, s.Span)
+	return nil
+}
+
 // checkRecords looks for entries that are missing or wrong.
-func (s *step) checkRecords(ctx context.Context) error {
-	read, err := s.expect(ctx, s.Shard, &wire.Expect{From: s.Cursor})
+func (s *step) checkRecords(ctx context.Context, source api.ShardID, span *api.HashSpan) error {
+	read, err := s.expect(ctx, source, &wire.Expect{From: s.Cursor})
 	if err != nil {
 		return err
 	}
+	read.Records = slices.DeleteFunc(read.Records, func(record *wire.Expected) bool {
+		hash := schema.RecordHash(s.table, record.Key)
+		return hash < span.First || hash > span.Last
+	})
 	s.reply.Checked, s.reply.Cursor = uint32(len(read.Records)), read.Next
 	var entries []*wire.Digest
 	for _, record := range read.Records {
@@ -99,7 +119,7 @@ func (s *step) checkRecords(ctx context.Context) error {
 			s.reply.Drift = append(s.reply.Drift, &api.Drift{Kind: api.Drift_UNINDEXABLE, Key: key, Refusal: record.Unindexable})
 		}
 	}
-	return s.judge(ctx, s.Shard, entries, newReading(read), func(kind api.Drift_Kind) bool { return kind != api.Drift_EXTRA })
+	return s.judge(ctx, source, entries, newReading(read), func(kind api.Drift_Kind) bool { return kind != api.Drift_EXTRA })
 }
 
 // report notes drift, after repairing it if that was asked for.
@@ -155,6 +175,9 @@ func (s *step) call(ctx context.Context, shard api.ShardID, req *wire.Request) (
 		case api.Error_OVERLOADED, api.Error_OUTCOME_UNKNOWN:
 			return nil, api.Errorf(api.Error_UNAVAILABLE, "%s", err.Message)
 		case api.Error_SHARD_GONE:
+			if t := s.host.View().Table(s.table.Id); t != nil && !t.Dropping && !topology.Has(s.index.Ranges, shard) {
+				return nil, api.Errorf(api.Error_UNAVAILABLE, "%s", err.Message) // It has been split or merged.
+			}
 			return nil, api.Errorf(api.Error_NOT_FOUND, "%s", err.Message)
 		default:
 			return reply, err

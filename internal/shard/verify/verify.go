@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 const (
@@ -67,9 +68,16 @@ type Totals struct {
 // unique index would refuse the repair of the record that really has the value.
 func (j Job) Run(ctx context.Context) (Totals, error) {
 	w := walk{Job: j}
-	err := w.shards(ctx, j.Index.Ranges, &w.totals.Entries)
+	var entries, records []*api.VerifyRequest
+	for _, r := range j.Index.Ranges {
+		entries = append(entries, &api.VerifyRequest{Shard: r.Shard})
+	}
+	for _, span := range schema.SplitSpan(j.Table, schema.Segment(0, 1)) {
+		records = append(records, &api.VerifyRequest{Span: span})
+	}
+	err := w.all(ctx, entries, &w.totals.Entries)
 	if err == nil {
-		err = w.shards(ctx, j.Table.Ranges, &w.totals.Records)
+		err = w.all(ctx, records, &w.totals.Records)
 	}
 	return w.totals, err
 }
@@ -80,28 +88,37 @@ type walk struct {
 	totals Totals
 }
 
-func (w *walk) shards(ctx context.Context, ranges []*api.Range, checked *int64) error {
+func (w *walk) all(ctx context.Context, starts []*api.VerifyRequest, checked *int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(walkers)
-	for _, r := range ranges {
-		group.Go(func() error {
-			req := &api.VerifyRequest{Table: w.Table.Name, Build: w.Index.Build, Shard: r.Shard, Repair: w.Repair}
-			for {
-				ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-				reply, err := w.Step(ctx, req)
-				cancel()
-				if err != nil {
-					return err
-				}
-				w.count(reply, checked)
-				req.Cursor = reply.Cursor
-				if len(req.Cursor) == 0 {
-					return nil
-				}
-			}
-		})
+	for _, req := range starts {
+		req.Table, req.Build, req.Repair = w.Table.Name, w.Index.Build, w.Repair
+		group.Go(func() error { return w.from(ctx, req, checked) })
 	}
 	return group.Wait()
+}
+
+// from walks to the end of an index shard, or of a span of the table.
+func (w *walk) from(ctx context.Context, req *api.VerifyRequest, checked *int64) error {
+	for {
+		step, cancel := context.WithTimeout(ctx, stepTimeout)
+		reply, err := w.Step(step, req)
+		cancel()
+		if err != nil {
+			return err
+		}
+		w.count(reply, checked)
+		for _, part := range reply.Parts {
+			rest := req.CloneVT()
+			rest.Span = part
+			if err := w.from(ctx, rest, checked); err != nil {
+				return err
+			}
+		}
+		if req.Cursor = reply.Cursor; len(req.Cursor) == 0 {
+			return nil
+		}
+	}
 }
 
 func (w *walk) count(reply *api.VerifyReply, checked *int64) {

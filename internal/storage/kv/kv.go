@@ -18,6 +18,8 @@ type Engine interface {
 	Spaces() []uint64
 	// Snapshot returns a space, open or not, as of its latest commit. It may have to wait for the disk.
 	Snapshot(id uint64) Snapshot
+	// Bytes returns about how much disk a space takes, open or not. It may have to wait for the disk.
+	Bytes(id uint64) uint64
 	// Fill begins to fill a space that is not open, and has only ever been filled. It keeps what that holds.
 	Fill(id uint64) Filler
 	// Drop deletes a space that is not open.

@@ -6,6 +6,8 @@
 const maxCards = 36; // More nodes than this are drawn as squares.
 const historyLength = 40;
 const healthyLagMs = 2000;
+const staleBackupMs = 26 * 3600e3; // As in the alerts.
+const slowConsumerMs = 300e3;
 
 const $ = id => document.getElementById(id);
 const link = new URLSearchParams(location.hash.slice(1));
@@ -84,6 +86,7 @@ function draw() {
   drawTiles();
   drawNodes();
   drawGroups();
+  drawProgress();
   drawIndexChoice();
 }
 
@@ -163,14 +166,14 @@ function drawGroups() {
   });
   const shards = Map.groupBy(cluster.shards, s => `${s.kind}/${s.table ?? ''}/${s.index ?? ''}`);
   const squares = key => el('div', { className: 'shards' }, (shards.get(key) ?? []).map(square));
-  const row = (name, key, rows) => el('div', { className: 'group' }, el('b', {}, name),
-    el('small', {}, count(shards.get(key).length, 'shard'), rows && ` · ${short(rows)} records`), squares(key));
+  const row = (name, key, rows, table) => el('div', { className: 'group' }, el('b', {}, name),
+    table?.resharding ? resharding(table) : el('small', {}, count(shards.get(key).length, 'shard'), rows && ` · ${short(rows)} records`), squares(key));
 
   const tables = [...new Set(cluster.shards.filter(s => s.kind === 'base' && s.table).map(s => s.table))].sort();
   show('groups', [
     ...tables.flatMap(table => {
       const indexes = cluster.indexes.filter(x => x.table === table);
-      return [row(table, `base/${table}/`, indexes[0]?.rows_total), ...indexes.map(x =>
+      return [row(table, `base/${table}/`, indexes[0]?.rows_total, cluster.tables?.find(t => t.name === table)), ...indexes.map(x =>
         el('div', { className: 'group index' }, indexName(x), indexState(x), squares(`index/${table}/${x.name}`), hotValues(x)))];
     }),
     row(el('span', { className: 'faint' }, 'The catalog'), 'catalog//'),
@@ -192,8 +195,12 @@ function offenders(x) {
   ].map(line => el('small', { className: 'offender', title: line }, line));
 }
 
+const state = (tone, label, note, ...more) => el('div', {}, el('span', { className: `pill ${tone}` }, label), el('small', {}, note), more);
+
+// resharding shows a table or an index that is on its way to other shards.
+const resharding = x => state('blue', x.paused ? 'paused' : 'resharding', `to ${count(x.wanted_shards, 'shard')}`, el('progress', { value: x.reshard_progress ?? 0 }));
+
 function indexState(x) {
-  const state = (tone, label, note, ...more) => el('div', {}, el('span', { className: `pill ${tone}` }, label), el('small', {}, note), more);
   if (x.state === 'failed') return state('bad', 'failed', x.failure, ...offenders(x));
   if (x.state === 'dropping') return state('warn', 'dropping', 'waits for its shards');
   if (offenders(x).length) return state('bad', 'building', 'waits for these records to be mended', ...offenders(x));
@@ -201,6 +208,7 @@ function indexState(x) {
     return state('blue', x.paused ? 'paused' : 'building', `${Math.floor(100 * x.progress)}% of ${short(x.rows_total)}`, el('progress', { value: x.progress }));
   }
   if (x.lag_ms === null) return state('warn', 'ready', 'lag unknown');
+  if (x.resharding && x.lag_ms <= healthyLagMs) return resharding(x);
   return state(x.lag_ms > healthyLagMs ? 'warn' : 'good', 'ready', `lag ${duration(x.lag_ms)}`);
 }
 
@@ -209,6 +217,17 @@ function hotValues(x) {
   const others = x.spreads.length - widest.length;
   return widest.length && el('div', { className: 'hot faint' }, 'Hot values',
     widest.map(s => el('span', { className: 'pill blue' }, `${pairs(s.match)} over ${s.width} shards`)), others && ` and ${others} more`);
+}
+
+const age = ms => (ms < 120e3 ? duration(ms) : ms < 7200e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`);
+
+function drawProgress() {
+  const row = (name, note, pill) => el('div', { className: 'group' }, el('div', {}, name, el('small', {}, note)), pill);
+  const backups = (cluster.backups ?? []).toSorted((a, b) => a.age_ms - b.age_ms).map(b =>
+    row('Backup', b.to, state(b.age_ms > staleBackupMs ? 'warn' : 'good', `${age(b.age_ms)} old`, `reaches ${b.through}`)));
+  const consumers = (cluster.consumers ?? []).map(c =>
+    row(c.name, `reads ${c.table}`, state(c.lag_ms > slowConsumerMs ? 'warn' : 'good', `lag ${age(c.lag_ms)}`)));
+  show('progress', [...(backups.length ? backups : [el('p', { className: 'faint' }, 'No backup is known. ', el('code', {}, 'ledgerline backup'), ' makes one.')]), ...consumers]);
 }
 
 const indexPath = x => `${x.table}/${x.name}`;

@@ -26,6 +26,7 @@ const (
 	Update
 	Signup
 	ChangeEmail
+	UpdateAccount
 
 	// From a create's acknowledgement to the first page that has the order.
 	Visible
@@ -53,12 +54,12 @@ const (
 // The operations of the mix that read, those that write, and the kinds that are shown second by second.
 var (
 	Lookups = []Kind{Login, List, TokenList}
-	Writes  = []Kind{Create, Close, Update, Signup, ChangeEmail}
+	Writes  = []Kind{Create, Close, Update, Signup, ChangeEmail, UpdateAccount}
 	Main    = []Kind{Login, List, TokenList, Create, Close, Update, Signup, Floor}
 )
 
 var names = [kinds]string{
-	"login", "list", "token_list", "status_list", "create", "close", "update", "signup", "change_email",
+	"login", "list", "token_list", "status_list", "create", "close", "update", "signup", "change_email", "update_account",
 	"visible", "status_visible", "late", "refusal", "token_outcome", "login_apart", "list_apart", "token_list_apart",
 	"first_login", "floor",
 }

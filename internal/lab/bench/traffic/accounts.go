@@ -66,6 +66,12 @@ func (w *worker) changeEmail(due oracle.Time) {
 	w.finish(report.ChangeEmail, due, due, errNothingLeft)
 }
 
+func (w *worker) updateAccount(due oracle.Time) {
+	account := quillmart.Account{ID: w.Oracle.Active(w.rng.Float64()).ID, Profile: w.Data.Filler(w.rng.Uint64())}
+	err := w.client.UpdateAccount(background, account)
+	w.finish(report.UpdateAccount, due, w.now(), err)
+}
+
 // claim lets a write take a new email, sometimes while a sign-up wants the same.
 func (w *worker) claim(due oracle.Time, write func(email string) error) (email string, own, rival oracle.Outcome) {
 	email = quillmart.Email(w.Oracle.NewID(w.now()))

@@ -69,6 +69,8 @@ func (m *memory) ChangeEmail(ctx context.Context, a quillmart.Account, to string
 	return m.PutAccount(ctx, quillmart.Account{ID: a.ID, Email: to})
 }
 
+func (m *memory) UpdateAccount(context.Context, quillmart.Account) error { return nil }
+
 func (m *memory) Login(_ context.Context, email string) (quillmart.Account, error) {
 	m.Lock()
 	defer m.Unlock()

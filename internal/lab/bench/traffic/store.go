@@ -22,6 +22,7 @@ type Store interface {
 	quillmart.Sink
 	SignUp(context.Context, quillmart.Account) error
 	ChangeEmail(ctx context.Context, a quillmart.Account, to string) error
+	UpdateAccount(context.Context, quillmart.Account) error
 	Login(ctx context.Context, email string) (quillmart.Account, error)
 	CloseOrder(context.Context, quillmart.Order) (token string, err error)
 	Annotate(context.Context, quillmart.Order) error

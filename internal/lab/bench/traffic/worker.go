@@ -63,6 +63,8 @@ func (w *worker) do(j job) {
 		w.signUp(j.due)
 	case report.ChangeEmail:
 		w.changeEmail(j.due)
+	case report.UpdateAccount:
+		w.updateAccount(j.due)
 	case report.Visible, report.StatusVisible:
 		w.probe(j.kind)
 	case report.Floor:

@@ -44,7 +44,7 @@ func (w *Workload) settle(ctx context.Context) (indexes []*api.IndexStatusReply,
 		status, err := w.Admin().Status(ctx, &api.StatusRequest{})
 		if err == nil {
 			indexes = slices.DeleteFunc(status.Indexes, func(x *api.IndexStatusReply) bool { return !w.owns(x.Table) })
-			err = cmp.Or(Whole(status), unrest(status, indexes))
+			err = cmp.Or(Whole(status), unrest(status, indexes), w.Resharded(ctx))
 		}
 		for _, s := range status.GetShards() {
 			if s.Shard.Version > version {
@@ -71,6 +71,9 @@ func unrest(status *api.StatusReply, indexes []*api.IndexStatusReply) error {
 	for _, x := range indexes {
 		if x.Index.State != api.Index_READY || x.LagMs == nil || int64(x.GetLagMs()) > healthyLag.Milliseconds() || x.Intents > 0 {
 			return fmt.Errorf("index %s is %v, with %d intents and a lag of %d ms (known: %t)", x.Index.Name, x.Index.State, x.Intents, x.GetLagMs(), x.LagMs != nil)
+		}
+		if x.Index.WantedShards != 0 {
+			return fmt.Errorf("index %s is being resharded, at %.0f%%", x.Index.Name, 100*x.ReshardProgress)
 		}
 	}
 	for _, s := range status.Shards {

@@ -51,28 +51,64 @@ func (c *Caller) Pages(req *api.QueryRequest) {
 
 // Scan reads a whole table, in pages of the given size.
 func (c *Caller) Scan(table string, limit uint32) *history.Op {
-	all := func(_ context.Context, table string) (pages []*api.ScanReply, err error) {
-		for req := (&api.ScanRequest{Table: table, Limit: limit}); ; {
-			ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
-			page, err := c.Store.Scan(ctx, req)
-			cancel()
-			if pages = append(pages, page); err != nil || len(page.Cursor) == 0 {
-				return pages, err
-			}
-			req.Cursor = page.Cursor
-		}
-	}
+	all := func(_ context.Context, table string) ([]*api.ScanReply, error) { return c.scanPages(table, limit) }
 	return recorded(c, all, history.Scan, table)
 }
 
-func recorded[Request, Reply any](c *Caller, send func(context.Context, Request) (Reply, error),
-	describe func(history.Call, Request, Reply, error) *history.Op, req Request,
-) *history.Op {
+func (c *Caller) scanPages(table string, limit uint32) (pages []*api.ScanReply, _ error) {
+	for req := (&api.ScanRequest{Table: table, Limit: limit}); ; {
+		ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
+		page, err := c.Store.Scan(ctx, req)
+		cancel()
+		if pages = append(pages, page); err != nil || len(page.Cursor) == 0 {
+			return pages, err
+		}
+		req.Cursor = page.Cursor
+	}
+}
+
+func (c *Caller) batchWrite(node oneNode, batch *api.BatchWriteRequest) (ops []*history.Op) {
+	call, reply, err := timed(c, node.batchWrite, batch)
+	for i, req := range batch.Writes {
+		result, err := resultAt(reply.GetResults(), i, err)
+		ops = append(ops, history.Write(call, req, result.GetReply(), err))
+		c.Record(ops[i])
+	}
+	return ops
+}
+
+func (c *Caller) batchGet(node oneNode, batch *api.BatchGetRequest) {
+	call, reply, err := timed(c, node.batchGet, batch)
+	for i, req := range batch.Gets {
+		result, err := resultAt(reply.GetResults(), i, err)
+		c.Record(history.Get(call, req, result.GetReply(), err))
+	}
+}
+
+// resultAt returns what became of one call of a batch, which may have failed as a whole.
+func resultAt[Result interface{ GetError() *api.Error }](results []Result, i int, whole error) (result Result, err error) {
+	if whole != nil {
+		return result, whole
+	}
+	if refusal := results[i].GetError(); refusal != nil {
+		return result, refusal
+	}
+	return results[i], nil
+}
+
+func timed[Request, Reply any](c *Caller, send func(context.Context, Request) (Reply, error), req Request) (history.Call, Reply, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 	defer cancel()
 	call := history.Call{Client: c.Name, Audit: c.Audit, Sent: c.Now()}
 	reply, err := send(ctx, req)
 	call.Done = c.Now()
+	return call, reply, err
+}
+
+func recorded[Request, Reply any](c *Caller, send func(context.Context, Request) (Reply, error),
+	describe func(history.Call, Request, Reply, error) *history.Op, req Request,
+) *history.Op {
+	call, reply, err := timed(c, send, req)
 	op := describe(call, req, reply, err)
 	c.Record(op)
 	return op

@@ -48,6 +48,14 @@ func (n oneNode) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 	return plain(n.records.Query(ctx, req))
 }
 
+func (n oneNode) batchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	return plain(n.records.BatchWrite(ctx, req))
+}
+
+func (n oneNode) batchGet(ctx context.Context, req *api.BatchGetRequest) (*api.BatchGetReply, error) {
+	return plain(n.records.BatchGet(ctx, req))
+}
+
 // plain returns the node's own error if the status holds one. Any other is a lost reply.
 func plain[Reply any](reply Reply, err error) (Reply, error) {
 	if refusal := grpcutil.FromStatus(err); refusal != nil {

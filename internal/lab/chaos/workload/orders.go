@@ -187,8 +187,8 @@ func (k *worker) queryNear(order record) *api.QueryRequest {
 		}
 	}
 	if k.chance(15) {
-		op := api.Condition_Op(k.rng.IntN(len(api.Condition_Op_name)))
-		query.Filter = []*api.Condition{{Field: "total", Op: op, Value: history.EncodeValue(1 + k.rng.Int64N(maxTotal-2))}}
+		op := api.Condition_Op(k.rng.IntN(int(api.Condition_GE) + 1))
+		query.Filter = history.Compare("total", op, 1+k.rng.Int64N(maxTotal-2)).Conjuncts()
 	}
 	return query
 }

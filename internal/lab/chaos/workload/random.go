@@ -12,12 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/lab/randgen"
 )
 
 const (
-	randomTables = 2
+	randomTables, richTables = 2, 1
+	// Faults put a node's wall clock up to 5 s ahead, and hurry the monotonic one by which the catalog carries it forward.
+	clockLead = 6 * time.Second
 	// Each has so many clients, on top of those of the shop, which pause about so long between calls.
 	randomClients = 2
 	randomPause   = 30 * time.Millisecond
@@ -39,12 +42,16 @@ type randomTable struct {
 
 // drawRandomTables draws the same ones in every part, so that any can audit them.
 func (w *Workload) drawRandomTables() {
-	for n := range uint64(randomTables) {
+	for n := range uint64(randomTables + richTables) {
 		newWorker := func(i uint64) *worker {
 			return &worker{Workload: w, Caller: w.Caller(fmt.Sprintf("r%d.%d", n, i)), rng: rand.New(rand.NewPCG(w.Seed, 1<<61|n<<8|i))}
 		}
 		t := &randomTable{builder: newWorker(randomClients)}
-		t.Table = randgen.NewTable(t.builder.rng, fmt.Sprintf("random%d_%d", n, w.Seed))
+		draw := randgen.NewTable
+		if n >= randomTables {
+			draw = randgen.NewRichTable
+		}
+		t.Table = draw(t.builder.rng, fmt.Sprintf("random%d_%d", n, w.Seed))
 		for i := range uint64(randomClients) {
 			t.clients = append(t.clients, newWorker(i))
 		}
@@ -62,7 +69,15 @@ func (w *Workload) runRandomTables(ctx context.Context) error {
 
 func (t *randomTable) run(ctx context.Context) error {
 	b := t.builder
-	b.recorder.Table(t.History())
+	described := t.History()
+	if described.Expiry != nil {
+		described.Expiry.Early = clockLead
+	}
+	b.recorder.Table(described)
+	_, born := t.Born()
+	for _, x := range born {
+		b.recorder.Index(x)
+	}
 	if err := b.Alter(context.WithoutCancel(ctx), &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: t.CreateTable}}); err != nil {
 		return fmt.Errorf("create table %s: %w", t.Name, err)
 	}
@@ -100,8 +115,10 @@ func (t *randomTable) load(ctx context.Context, k *worker) {
 			k.Get(t.Name, t.AnyKey(k.rng))
 		case n < 40:
 			t.query(k, like)
+		case n < 50 && t.Rich:
+			t.batch(k)
 		default:
-			written := k.write(t.Write(k.rng, t.AnyKey(k.rng), k.stamp()))
+			written := k.write(t.anyWrite(k))
 			if len(written.Rows) > 0 {
 				like = written.Rows[0].Record
 			}
@@ -112,8 +129,39 @@ func (t *randomTable) load(ctx context.Context, k *worker) {
 	}
 }
 
+func (t *randomTable) anyWrite(k *worker) *api.WriteRequest {
+	wall := time.Now()
+	if t.Rich && k.chance(30) {
+		wall = wall.Add(between(k.rng, 0, 2*clockLead))
+	}
+	return t.AnyWrite(k.rng, t.AnyKey(k.rng), k.stamp(), wall)
+}
+
+// batch has one node take some writes, and then some gets. Each is recorded as a call of its own.
+func (t *randomTable) batch(k *worker) {
+	node := k.nodes[k.rng.IntN(len(k.nodes))]
+	if !node.reachable() {
+		return
+	}
+	writes, gets := &api.BatchWriteRequest{}, &api.BatchGetRequest{}
+	for range 2 + k.rng.IntN(3) {
+		req := t.anyWrite(k)
+		req.RequestId = client.NewRequestID()
+		writes.Writes = append(writes.Writes, req)
+		gets.Gets = append(gets.Gets, &api.GetRequest{Table: t.Name, Key: t.AnyKey(k.rng).Encode()})
+	}
+	for i, op := range k.batchWrite(node, writes) {
+		if req := writes.Writes[i]; op.Failure == history.Unknown || op.Failure == "" && k.chance(10) {
+			req.Retry = true
+			k.doubts = append(k.doubts, doubt{req, op.Sent})
+		}
+	}
+	k.batchGet(node, gets)
+}
+
 func (t *randomTable) query(k *worker, like record, tokens ...string) {
-	if indexes := t.currentIndexes(); len(indexes) > 0 {
+	born, _ := t.Born()
+	if indexes := append(t.currentIndexes(), born...); len(indexes) > 0 {
 		req := t.Query(k.rng, indexes[k.rng.IntN(len(indexes))], like)
 		req.Tokens = tokens
 		k.Pages(req)
@@ -179,8 +227,14 @@ func (t *randomTable) audit(ctx context.Context, auditor *Caller, settled []*api
 		return err
 	}
 	rows := auditor.Scan(t.Name, 5).Rows
+	born, _ := t.Born()
+	for _, x := range born {
+		for _, req := range t.Audit(t.builder.rng, x, rows) {
+			auditor.Pages(req)
+		}
+	}
 	for _, x := range settled {
-		if x.Table != t.Name {
+		if x.Table != t.Name || x.Index.Definition.Local {
 			continue
 		}
 		index, _ := t.Index(x.Index.Name, x.Index.Definition)

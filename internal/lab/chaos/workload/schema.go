@@ -47,6 +47,9 @@ func newSchema(seed uint64, shards int) schema {
 	return s
 }
 
+// FirstIndexes returns the indexes that the run begins with, and never drops.
+func (s schema) FirstIndexes() []*api.CreateIndex { return s.first }
+
 func openByMerchant(checkOnRead bool) *api.IndexDefinition {
 	return &api.IndexDefinition{
 		Partition: []string{"merchant_id"}, Sort: []string{"created_at"}, Where: record{"status": "open"}.Encode(),

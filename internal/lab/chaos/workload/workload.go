@@ -206,7 +206,7 @@ func (w *Workload) Alter(ctx context.Context, req *api.AlterRequest) error {
 		ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 		defer cancel()
 		_, err = w.Admin().Alter(ctx, req)
-		if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) {
+		if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoTable) || errors.Is(err, client.ErrNoIndex) {
 			return nil
 		}
 		return err

@@ -34,3 +34,13 @@ func (h *heavyHitters) add(value []byte, n int) {
 		least.count = n
 	}
 }
+
+// countOf returns 0 for a value that is not among the commonest.
+func (h *heavyHitters) countOf(value []byte) int {
+	for _, c := range h {
+		if c.count > 0 && bytes.Equal(c.value, value) {
+			return c.count
+		}
+	}
+	return 0
+}

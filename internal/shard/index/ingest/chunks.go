@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -49,7 +50,7 @@ func (p *pace) end(now time.Duration, share float64) time.Duration {
 }
 
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
-func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk) {
+func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	if in.pace.bytes >= maxOpenBytes {
 		req.Fail(shard.Overloaded(in.term.Rand(), "the index has yet to log the chunks that it has been sent"))
 		return
@@ -57,10 +58,15 @@ func (in *Ingester) TakeChunk(req *shard.Request, source int, chunk *wire.Chunk)
 	size := chunk.SizeVT()
 	in.pace.bytes += size
 	in.pace.begin(in.term.Now())
-	in.log.Propose(&wire.IndexCommand{Source: uint32(source), Chunk: chunk}, func(any) {
+	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
 		pause := in.pace.end(in.term.Now(), maxShare*min(in.term.Spare(), 1))
+		source, isSource := in.state.Source(req.From.Shard)
+		if !isSource {
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))
+			return
+		}
 		req.Reply(&wire.Reply{Result: &wire.Reply_Chunk{Chunk: &wire.ChunkReply{WaitUs: uint32(pause.Microseconds()), Receipt: in.state.Receipt(source)}}})
 		if chunk.Done {
 			// The source is covered once its changes have arrived up to the chunk's LSN, so ask for them now.

@@ -62,6 +62,11 @@ func (in *Ingester) Lag() freshness.Lag { return in.provenForAll().current.Age(f
 
 func (in *Ingester) usesLeases() bool { return !in.state.Index.Definition.CheckOnRead }
 
+// Warm reports whether the lag is healthy, and no row would be checked for want of a lease.
+func (in *Ingester) Warm() bool {
+	return in.Lag() < freshness.Lag(HealthyLag) && !in.LacksLeases()
+}
+
 // LacksLeases reports whether some source's lease is wanted and does not hold.
 func (in *Ingester) LacksLeases() bool { return in.usesLeases() && !in.leasesNow().all }
 

@@ -28,6 +28,11 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 	default:
 		in.marks.Place(source, mark)
 	}
+	in.Acknowledge(req)
+}
+
+// Acknowledge answers a mark that has been placed, or whose source has been replaced by its children, so that all its changes are visible.
+func (in *Ingester) Acknowledge(req *shard.Request) {
 	in.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
 		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -42,17 +43,23 @@ type early struct {
 	until time.Duration
 }
 
-// divide makes spans of about equal size.
+// divide makes spans of about equal size. After a cutover they keep their times if they can, or every index
+// shard would refresh every source at once. A source that passes to a neighbouring span waits one interval more at most.
 func (in *Ingester) divide() {
 	size, shards := in.options.SpanSources, len(in.state.Index.Ranges)
 	if size == 0 {
 		size = defaultSpanSources
 	}
 	count := (len(in.sources) + size - 1) / size
-	for i := range count {
-		sources := in.sources[i*len(in.sources)/count : (i+1)*len(in.sources)/count]
-		direct := in.options.SpanSources == 0 && len(sources)*shards < 2*(len(sources)+shards)
-		in.spans = append(in.spans, &span{sources: sources, direct: direct})
+	if len(in.spans) != count {
+		in.spans = nil
+		for range count {
+			in.spans = append(in.spans, &span{})
+		}
+	}
+	for i, sp := range in.spans {
+		sp.sources = in.sources[i*len(in.sources)/count : (i+1)*len(in.sources)/count]
+		sp.direct = in.options.SpanSources == 0 && len(sp.sources)*shards < 2*(len(sp.sources)+shards)
 	}
 }
 
@@ -85,7 +92,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 	var fetch wire.Fetch
 	var questions []asked
 	for _, s := range sp.sources {
-		if sp.direct || !s.inStep {
+		if sp.direct || !s.inStep || s.fence != nil {
 			in.refresh(s)
 			continue
 		}
@@ -96,7 +103,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 		all.Shards = append(all.Shards, s.shard)
 		fetches.Add(&fetch)
 	}
-	if len(questions) == 0 {
+	if len(questions) == 0 || failpoint.Skip("index-fetch") {
 		return
 	}
 	all.Fetches, sp.refreshing = fetches.All, true

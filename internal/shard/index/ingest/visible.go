@@ -44,7 +44,9 @@ func (in *Ingester) makeVisible(b *batch) {
 	s.queued--
 	in.listener.Visible(s.position, b.feed.Mutations)
 	in.advance(s, b.feed.Through, b.fetched)
-	if !s.inStep {
+	if s.fence != nil {
+		in.cutOverIfReady(s.fence)
+	} else if !s.inStep {
 		in.fetchIfNeeded(s)
 	}
 }

@@ -66,11 +66,18 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 		}
 		return
 	}
+	if slices.ContainsFunc(positions, in.mayBeAhead) {
+		req.Late = in.notCurrent
+		in.awaitChildren(req, positions, in.term.Now(), func() { in.Await(req, positions, done) })
+		return
+	}
 	w := &wait{req: req, sources: 1, done: func() { in.checkEras(req, positions, done) }}
 	var highest api.LSN
 	for i, at := range positions {
 		if highest = max(highest, at.LSN); i+1 == len(positions) || positions[i+1].Shard != at.Shard {
-			in.awaitLSN(in.sourceAt(at.Shard), highest, w)
+			if s := in.sourceAt(at.Shard); s != nil {
+				in.awaitLSN(s, highest, w)
+			}
 			highest = 0
 		}
 	}
@@ -79,20 +86,31 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 
 // AwaitLSN calls done once the visible entries reflect a source up to an LSN, whatever its era.
 func (in *Ingester) AwaitLSN(req *shard.Request, source api.ShardID, lsn api.LSN, done func()) {
+	if at := (token.Position{Shard: source, LSN: lsn}); source != 0 && in.mayBeAhead(at) {
+		req.Late = in.notCurrent
+		in.awaitChildren(req, []token.Position{at}, in.term.Now(), func() { in.AwaitLSN(req, source, lsn, done) })
+		return
+	}
 	w := &wait{req: req, sources: 1, done: done}
-	in.awaitLSN(in.sourceAt(source), lsn, w)
+	if s := in.sourceAt(source); s != nil {
+		in.awaitLSN(s, lsn, w)
+	}
 	in.start(w)
 }
 
+// sourceAt returns nil if the shard is not a source.
 func (in *Ingester) sourceAt(id api.ShardID) *source {
-	position, _ := in.state.Source(id)
+	position, isSource := in.state.Source(id)
+	if !isSource {
+		return nil
+	}
 	return in.sources[position]
 }
 
 // start lets a request's wait end, once all its sources have been added.
 func (in *Ingester) start(w *wait) {
 	if w.sources > 1 {
-		w.req.Late = func() *api.Error { return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand()) }
+		w.req.Late = in.notCurrent
 	}
 	w.arrive()
 }
@@ -101,7 +119,7 @@ func (in *Ingester) start(w *wait) {
 // lost or this shard's changes are. Only the source knows which, and in the second case it never lets the shard catch up.
 func (in *Ingester) checkEras(req *shard.Request, positions []token.Position, done func()) {
 	for _, at := range positions {
-		if s := in.sourceAt(at.Shard); wire.EraOf(s.eras, at.LSN) != at.Era {
+		if s := in.sourceAt(at.Shard); s != nil && wire.EraOf(s.eras, at.LSN) != at.Era {
 			w := &wait{req: req, sources: 2, done: func() { req.Fail(token.NoSuchWrite(s.shard)) }}
 			in.awaitPresent(s, w)
 			in.start(w)
@@ -109,6 +127,10 @@ func (in *Ingester) checkEras(req *shard.Request, positions []token.Position, do
 		}
 	}
 	done()
+}
+
+func (in *Ingester) notCurrent() *api.Error {
+	return freshness.NotCurrent(in.state.Index.Name, in.Lag(), in.term.Rand())
 }
 
 // awaitLSN adds a source's LSN to a wait, unless it is visible already.

@@ -45,9 +45,9 @@ func (s *Server) askSources(req *shard.Request, positions []token.Position, done
 		done()
 		return
 	}
-	source, _ := s.state.Source(positions[i].Shard)
 	read := &wire.Read{TokenEra: positions[i].Era, TokenLsn: positions[i].LSN}
-	s.readRecords(req, source, read, func(*wire.ReadReply) { s.askSources(req, positions[i+1:], done) })
+	gone := func() { req.Fail(cannotDecide(s.state.ID)) }
+	s.readAt(req, positions[i].Shard, read, gone, func(*wire.ReadReply) { s.askSources(req, positions[i+1:], done) })
 }
 
 func (s *Server) lookUpNow(req *shard.Request, p plan) {
@@ -70,7 +70,7 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 				s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
 				return
 			}
-			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, nil, 0) })
+			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, p, nil, 0) })
 		})
 	}
 	holders := s.state.Holders(p.Value)
@@ -116,10 +116,8 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 	h := holders[0]
 	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must vouch for the build too.
 	// Nor may it have heard that the base shard has lost a token's write.
-	source := s.state.SourceOf(h.RecordKey())
-	named := p.latestOf(s.state.Table.Ranges[source].Shard)
-	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build, TokenEra: named.Era, TokenLsn: named.LSN}
-	s.readRecords(req, source, read, func(reply *wire.ReadReply) {
+	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
+	s.readRecords(req, p, read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
 		now, indexed := s.entryOf(doc, version, h.RecordKey())
 		if indexed && bytes.Equal(now.Key, h.Key) {
@@ -132,18 +130,22 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 
 // replyIfAccepted answers with a value's owner, unless the query's filter refuses it.
 func (s *Server) replyIfAccepted(req *shard.Request, p plan, doc []byte, version api.LSN) {
-	if !p.Accepts(doc) {
+	if accepted, err := p.Accepts(doc); err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	} else if !accepted || p.Empty() {
 		doc, version = nil, 0
 	}
-	s.replyWithOwner(req, doc, version)
+	s.replyWithOwner(req, p, doc, version)
 }
 
 // replyWithOwner answers with one record, or with none if the version is 0.
-func (s *Server) replyWithOwner(req *shard.Request, doc []byte, version api.LSN) {
+func (s *Server) replyWithOwner(req *shard.Request, p plan, doc []byte, version api.LSN) {
 	answer := &api.QueryReply{LagMs: new(uint32)}
 	if version != 0 {
 		answer.Records = [][]byte{doc}
 		answer.Versions = []api.LSN{version}
 	}
+	p.Trim(answer)
 	s.reply(req, answer)
 }

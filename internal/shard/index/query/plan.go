@@ -31,7 +31,7 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}
-	p := plan{Plan: checked, pageBytes: MaxPageBytes, roundBytes: MaxPageBytes}
+	p := plan{Plan: checked, pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes}
 	size := 0
 	for _, text := range q.Tokens {
 		size += len(text)
@@ -45,14 +45,19 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 		if t.Cluster != catalog.Cluster {
 			return plan{}, api.Errorf(api.Error_INVALID, "a token is from another cluster")
 		}
+		replaced := catalog.Table(s.Table.Id).GetOrigin().GetReplaces()
 		for _, at := range t.Positions {
+			if slices.Contains(replaced, at.Table) {
+				return plan{}, api.Errorf(api.Error_INVALID, "a token is from before table %q was restored, and its write may have been undone; begin a new session", s.Table.Name)
+			}
 			if at.Table != s.Table.Id {
 				if catalog.History().SkippedTable(at.Table) { // It may have had this table's name.
 					return plan{}, token.NoSuchWrite(at.Shard)
 				}
 				continue
 			}
-			if _, ok := s.Source(at.Shard); !ok {
+			// A shard that the catalog does not list may have been split or merged, or be newer than this copy.
+			if listed := catalog.Shard(at.Shard); listed != nil && (listed.Kind != api.Shard_BASE || listed.Table != at.Table) {
 				return plan{}, api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", s.Table.Name)
 			}
 			p.positions = append(p.positions, at)

@@ -9,6 +9,7 @@
 //	plan.go      checking a query and its tokens
 //	lookup.go    lookups by a unique value
 //	scan.go      one bucket's rows, and checking them on read
+//	whole.go     this shard's part in a scan of the whole index
 //	large.go     reading pages of large records one at a time, with rests
 //	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
@@ -32,6 +33,9 @@ import (
 
 // catalogPause is how often a query looks whether its node has heard that the index is ready.
 const catalogPause = 20 * time.Millisecond
+
+// relocatePause is how long a read waits when its base shard has been split or merged, since its node may not have heard of that.
+const relocatePause = 2 * time.Millisecond
 
 // Entries is an index shard's content, as its leader can offer it to queries.
 // Its owner must also tell [Server.NoteVisible] of every mutation.
@@ -211,7 +215,7 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 
 // serveBucket answers with this shard's part of a spread value's page.
 func (s *Server) serveBucket(req *shard.Request, p plan) {
-	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), MaxPageBytes)
+	p.pageBytes = min(max(int(req.GetBucket().Bytes), 1), p.pageBytes)
 	p.roundBytes = max(p.pageBytes, sharedRoundBytes)
 	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(part page) {
@@ -226,13 +230,46 @@ func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
 	req.Reply(&wire.Reply{Follower: s.term == nil, Result: &wire.Reply_Query{Query: answer}})
 }
 
-// readRecords reads records at their base shard. If it cannot, the query fails: a row is never left out for being hard to check.
-func (s *Server) readRecords(req *shard.Request, source int, read *wire.Read, done func(*wire.ReadReply)) {
+// readRecords reads the first of some records, and those after it that are at the same base shard, as many as that sends.
+// If it cannot, the query fails: a row is never left out for being hard to check.
+func (s *Server) readRecords(req *shard.Request, p plan, read *wire.Read, done func(*wire.ReadReply)) {
+	s.readRecordsBy(s.state.Table, req, p, read, done)
+}
+
+// readRecordsBy goes by some version of the table's ranges. A shard that has been split or merged refuses, and then the catalog's are tried.
+func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, p plan, read *wire.Read, done func(*wire.ReadReply)) {
+	to, here := schema.RecordShard(table, read.Keys[0]), read
+	if n := slices.IndexFunc(read.Keys, func(key []byte) bool { return schema.RecordShard(table, key) != to }); n > 0 {
+		here = &wire.Read{Keys: read.Keys[:n], Build: read.Build, RecordBytes: read.RecordBytes}
+	}
+	// This shard may have a token's write, and not yet know that its source has lost it.
+	named := p.latestOf(to)
+	here.TokenEra, here.TokenLsn = named.Era, named.LSN
+	relocate := func() {
+		switch listed := s.env.View().Table(table.Id); {
+		case req.Answered():
+		case listed == nil || listed.Dropping: // SHARD_GONE would be taken to be said of this shard.
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "table %q has been dropped", table.Name))
+		case s.env.Now() >= req.Deadline:
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged, and its children have yet to answer; try again", to))
+		default:
+			s.readRecordsBy(listed, req, p, read, done)
+		}
+	}
+	s.readAt(req, to, here, func() { s.env.After(relocatePause, relocate) }, done)
+}
+
+// readAt sends a read to one base shard. It calls gone if that has been split, merged or dropped.
+func (s *Server) readAt(req *shard.Request, to api.ShardID, read *wire.Read, gone func(), done func(*wire.ReadReply)) {
+	if s.env.View().Shard(to) == nil {
+		gone()
+		return
+	}
 	call := &wire.Request{Account: req.Account, Op: &wire.Request_Read{Read: read}}
-	s.env.CallFor(req, s.state.Table.Ranges[source].Shard, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
+	s.env.CallFor(req, to, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
 		switch {
-		case reply.Error.GetCode() == api.Error_SHARD_GONE: // The caller would take that to be said of this shard.
-			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "%s", reply.Error.Message))
+		case reply.Error.GetCode() == api.Error_SHARD_GONE:
+			gone()
 		case reply.Error != nil:
 			req.Fail(reply.Error)
 		case req.Reserve(s.env.Rand(), reply.SizeVT()):

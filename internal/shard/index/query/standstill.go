@@ -28,7 +28,8 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 	for _, command := range undecided {
 		var c wire.IndexCommand
 		wire.MustDecode(&c, command)
-		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.Era) bool { return e.After >= s.Checkpoint(int(c.Source)) })
+		source, _ := s.SourceOfCommand(&c)
+		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.Era) bool { return e.After >= s.Checkpoint(source) })
 		switch {
 		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.Vouched) == 0:
 			return nil

@@ -54,6 +54,7 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	}
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1
+		m.saved.ReleasedUs = max(m.saved.ReleasedUs, chunk.TimeUs)
 		m.dropTombstones(source)
 		delete(m.recent, source)
 	}

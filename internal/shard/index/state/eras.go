@@ -34,9 +34,27 @@ func (s *State) Reflects(positions []token.Position) bool {
 func (m *Machine) noteEras(source int, eras []*wire.Era, checkpoint api.LSN) {
 	for _, e := range eras {
 		if e.After >= checkpoint {
-			key := binary.BigEndian.AppendUint32([]byte{eraPrefix}, uint32(source))
-			m.space.Set(binary.BigEndian.AppendUint64(key, uint64(e.After)), wire.Encode(e))
+			m.space.Set(eraKey(source, e), wire.Encode(e))
 			m.eras[source] = append(m.eras[source], e.CloneVT())
+		}
+	}
+}
+
+func eraKey(source int, e *wire.Era) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{eraPrefix}, uint32(source)), uint64(e.After))
+}
+
+// cutOverEras stores the eras again, since their keys have their sources' positions.
+func (m *Machine) cutOverEras(at int, step *api.ReshardStep) {
+	for i, eras := range m.eras[at:] {
+		for _, e := range eras {
+			m.space.Delete(eraKey(at+i, e))
+		}
+	}
+	m.eras = splice(m.eras, at, step, nil)
+	for i, eras := range m.eras[at:] {
+		for _, e := range eras {
+			m.space.Set(eraKey(at+i, e), wire.Encode(e))
 		}
 	}
 }

@@ -45,6 +45,12 @@ func (s *State) Leaving(catalog *topology.View) bool {
 	return catalog.Shard(s.ID) != nil && (x == nil || x.State != api.Index_BUILDING && x.State != api.Index_READY)
 }
 
+// Redundant reports whether another build of the index enforces all that this one does, whatever becomes of this one.
+func (s *State) Redundant(catalog *topology.View) bool {
+	x := s.Listed(catalog)
+	return x.GetReplaces() != 0 || x.GetSuperseded()
+}
+
 // HoldsUpBuild reports whether the index cannot be ready because of this shard. After a barrier that is so whatever
 // the age of the copy: the catalog waits until the shard has logged that it is validated or, for a later build, retired.
 func (s *State) HoldsUpBuild(catalog *topology.View) bool {

@@ -27,6 +27,8 @@ type Machine struct {
 	*State
 
 	recent map[int]*recentWrites // by source, while it is being scanned
+	// tableUnsaved says that the space lacks the latest cutovers of the definition.
+	tableUnsaved bool
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
@@ -52,8 +54,12 @@ func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *
 	return m
 }
 
-// Save returns the part of the state that is kept in memory.
+// Save returns the part of the state that is kept in memory. The space is only ever committed together with that.
 func (m *Machine) Save() []byte {
+	if m.tableUnsaved {
+		m.tableUnsaved = false
+		m.space.Set([]byte{tablePrefix}, wire.Encode(m.Table))
+	}
 	m.value, m.decoded = wire.Emptied(m.value), wire.IndexCommand{} // The last command may have had megabytes.
 	m.saved.Intents = m.claims.asCommands()
 	encoded := wire.Encode(m.saved)
@@ -67,8 +73,12 @@ func (m *Machine) Apply(command []byte) any {
 	c := &m.decoded
 	*c = wire.IndexCommand{}
 	wire.MustDecode(c, command)
-	source := int(c.Source)
+	source, isSource := m.SourceOfCommand(c)
 	switch {
+	case !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.
+		return Stale
+	case c.Cutover != nil:
+		m.cutOver(c.Cutover.CloneVT())
 	case c.Feed != nil:
 		return m.applyFeed(source, c.Feed)
 	case c.Intent != nil:
@@ -96,6 +106,9 @@ func (m *Machine) Apply(command []byte) any {
 	return nil
 }
 
+// Released returns a commit time after which no value that is free here was let go. It is 0 unless the table's changes have been captured.
+func (s *State) Released() int64 { return s.saved.ReleasedUs }
+
 // MarkIncomplete has the index rebuilt, as if the shard had fallen off a change log.
 func (m *Machine) MarkIncomplete() { m.saved.Lost = true }
 
@@ -120,17 +133,26 @@ func (m *Machine) define(table *api.Table) {
 	}
 }
 
-// adopt takes a definition, which is a table with this build as its only index.
+// Definition returns what an index shard needs to know of its table, with its own build as the only index. It shares their fields.
+func Definition(t *api.Table, build *api.Index) *api.Table {
+	return &api.Table{Id: t.Id, Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, Ranges: t.Ranges, Version: t.Version, Indexes: []*api.Index{build}}
+}
+
 func (m *Machine) adopt(table *api.Table) {
 	m.Table = table
 	m.Index = table.Indexes[0]
 	m.Schema = schema.NewIndex(table, m.Index.Definition)
 	m.claims = NewIntents(len(table.Ranges), m.Unique())
 	m.sources = map[api.ShardID]int{}
-	for i, r := range table.Ranges {
-		m.sources[r.Shard] = i
-	}
+	m.listSources(0)
 	m.loadEras()
+}
+
+// listSources notes the sources' positions, from one on.
+func (m *Machine) listSources(from int) {
+	for i, r := range m.Table.Ranges[from:] {
+		m.sources[r.Shard] = from + i
+	}
 }
 
 // applyFeed skips the changes that the checkpoint has passed. It refuses a feed that begins beyond it.
@@ -157,6 +179,7 @@ func (m *Machine) applyFeed(source int, feed *wire.Feed) (followedOn bool) {
 			m.widen(&api.Spread{Value: change.Key[:change.SortAt], Width: change.Width})
 		}
 		m.claims.End(source, change)
+		m.saved.ReleasedUs = max(m.saved.ReleasedUs, change.TimeUs)
 		m.saved.Changes++
 	}
 	if feed.Through > checkpoint {

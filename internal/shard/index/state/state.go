@@ -23,11 +23,12 @@ import (
 )
 
 // State is the replicated state of one replica, for reading.
-// A source is named by its position among the table's ranges.
+// A source is named by its position among the table's ranges, which holds only until the next cutover.
 type State struct {
 	// ID is the shard's.
 	ID api.ShardID
-	// These are nil until the definition has been applied, and never change afterwards.
+	// These are nil until the definition has been applied. Afterwards only a cutover replaces the Table, by one with other ranges.
+	// Its version is one of the catalog that lists all of those.
 	Table  *api.Table
 	Index  *api.Index
 	Schema *schema.Index
@@ -56,9 +57,17 @@ func (s *State) Source(shard api.ShardID) (source int, ok bool) {
 	return source, ok
 }
 
+// SourceOfCommand returns the source that a command is from. It has none if a cutover has overtaken the command.
+func (s *State) SourceOfCommand(c *wire.IndexCommand) (source int, ok bool) {
+	if c.SourceShard != 0 {
+		return s.Source(c.SourceShard)
+	}
+	return int(c.Source), true
+}
+
 // SourceOf returns the source that holds a record.
 func (s *State) SourceOf(recordKey []byte) int {
-	return topology.Locate(s.Table.Ranges, schema.Hash(recordKey))
+	return topology.Locate(s.Table.Ranges, schema.RecordHash(s.Table, recordKey))
 }
 
 // Checkpoint returns the LSN up to which the stored entries reflect a source. It only rises.
@@ -74,6 +83,9 @@ func (s *State) Changes() uint64 { return s.saved.Changes }
 
 // Scanned reports whether the last chunk of a source's backfill has been applied.
 func (s *State) Scanned(source int) bool { return s.saved.ScanEnds[source] != 0 }
+
+// ScannedAll reports whether that is so of every source.
+func (s *State) ScannedAll() bool { return !slices.Contains(s.saved.ScanEnds, 0) }
 
 // Covers reports whether a source has been scanned, and its checkpoint has reached its last chunk.
 func (s *State) Covers(source int) bool {
@@ -109,16 +121,31 @@ func (s *State) Width(value []byte) int {
 
 // Proposer logs a leader's commands.
 type Proposer struct {
+	state   *State
 	term    shard.Term
 	scratch []byte
+	// shifted says that a cutover has been proposed in this term, so that positions may change before a command applies.
+	shifted bool
 }
 
 // NewProposer makes a Proposer for one term.
-func NewProposer(term shard.Term) *Proposer { return &Proposer{term: term} }
+func NewProposer(s *State, term shard.Term) *Proposer { return &Proposer{state: s, term: term} }
 
 // Propose logs a command. Unless it is nil, done gets the result of [Machine.Apply].
 func (p *Proposer) Propose(c *wire.IndexCommand, done func(result any)) {
+	p.shifted = p.shifted || c.Cutover != nil
 	p.scratch = wire.Append(p.scratch[:0], c)
 	p.term.Propose(p.scratch, done)
 	p.scratch = wire.Emptied(p.scratch)
+}
+
+// ProposeFrom logs a command that a base shard has caused. It names the source by position for as long as that cannot
+// change, since nodes of data format 3 know no other way, and there is no cutover before format 4.
+func (p *Proposer) ProposeFrom(source api.ShardID, c *wire.IndexCommand, done func(result any)) {
+	if position, isSource := p.state.Source(source); isSource && !p.shifted {
+		c.Source = uint32(position)
+	} else {
+		c.SourceShard = source
+	}
+	p.Propose(c, done)
 }

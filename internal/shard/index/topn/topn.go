@@ -96,6 +96,9 @@ func (c *Cache) grow(bytes int) {
 
 // topFor returns the end that a query starts from, or nil. It makes one only if the query starts at the value's very end.
 func (c *Cache) topFor(p *schema.Plan) *top {
+	if len(p.Value) == 0 { // A scan of the whole index.
+		return nil
+	}
 	side := 0
 	if p.Descending {
 		side = 1

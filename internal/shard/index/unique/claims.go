@@ -53,11 +53,16 @@ func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest In
 }
 
 // Place answers a source's claim.
-func (c *Claims) Place(req *shard.Request, source int, claim *wire.Intent) {
+func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 	switch {
 	case req.Answered():
+	case c.state.Retired() && c.state.Redundant(c.env.View()):
+		// It answers no more lookups, so it need not know the holders. Nor could it judge a rival, once that one's source has let the build go.
+		req.Reply(&wire.Reply{})
 	case c.state.Claims() >= state.MaxIntents:
 		req.Fail(c.state.TooManyIntents(c.env.Rand()))
+	case c.refusesAll() && c.state.Redundant(c.env.View()):
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
 	case c.state.InDoubt(c.env):
@@ -66,9 +71,9 @@ func (c *Claims) Place(req *shard.Request, source int, claim *wire.Intent) {
 	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.
 		rivals := c.state.Rivals(claim)
-		c.ingest.CatchUp(req, rivals, func() { c.judge(req, source, claim, rivals) })
+		c.ingest.CatchUp(req, rivals, func() { c.judge(req, claim, rivals) })
 	default:
-		c.propose(req, source, claim)
+		c.propose(req, claim)
 	}
 }
 
@@ -88,16 +93,16 @@ func (c *Claims) refusesAll() bool {
 	return !c.state.Validated() || x.GetState() != api.Index_READY && !retiringAlone
 }
 
-func (c *Claims) propose(req *shard.Request, source int, claim *wire.Intent) {
-	c.log.Propose(&wire.IndexCommand{Source: uint32(source), Intent: claim, Vacant: c.vacant(valueOf(claim))}, func(result any) {
+func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
+	c.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Intent: claim, Vacant: c.vacant(valueOf(claim))}, func(result any) {
 		switch result.(state.Verdict) {
 		case state.Granted:
 			failpoint.Hit("intent-placed")
-			req.Reply(&wire.Reply{})
+			req.Reply(&wire.Reply{ReleasedUs: c.state.Released()})
 		case state.Stale:
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the attempt has already been decided"))
 		case state.Blocked:
-			c.Place(req, source, claim)
+			c.Place(req, claim)
 		}
 	})
 }
@@ -110,7 +115,7 @@ func (c *Claims) vacant(value []byte) bool {
 
 // judge may be called at any time after the shard has caught up with the sources of some
 // holders. From then on, an entry of theirs shows an owner at some instant of the claim's call.
-func (c *Claims) judge(req *shard.Request, source int, claim *wire.Intent, caughtUp []state.Holder) {
+func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.Holder) {
 	if req.Answered() {
 		return
 	}
@@ -122,18 +127,18 @@ func (c *Claims) judge(req *shard.Request, source int, claim *wire.Intent, caugh
 		}
 	}
 	if len(rivals) == 0 {
-		c.Place(req, source, claim)
+		c.Place(req, claim)
 		return
 	}
 
 	// The rival's own claim is undecided. Look again when the value changes, or start anew after a pause.
 	value := string(valueOf(claim))
-	w := &waiter{wake: func() { c.judge(req, source, claim, caughtUp) }}
+	w := &waiter{wake: func() { c.judge(req, claim, caughtUp) }}
 	c.waiting[value] = append(c.waiting[value], w)
 	askAgain := func() {
 		if !w.woken {
 			c.stopWaiting(value, w)
-			c.Place(req, source, claim)
+			c.Place(req, claim)
 		}
 	}
 	c.env.After(undecidedPause, askAgain)

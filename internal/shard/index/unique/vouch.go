@@ -52,19 +52,26 @@ func (w *Witness) Tick() {
 		vouch()
 		return
 	}
-	left := len(w.state.Table.Ranges)
-	for _, source := range w.state.Table.Ranges {
+	table := w.state.Table
+	left := len(table.Ranges)
+	for _, source := range table.Ranges {
 		w.awaitIntents(source.Shard, func() {
-			if left--; left == 0 {
-				w.ingest.CatchUpWithAll(vouch)
+			if left--; left > 0 {
+				return
 			}
+			w.ingest.CatchUpWithAll(func() {
+				// The shard may have been set back to before a cutover, and so have forgotten claims of the children too.
+				if w.busy = w.state.Table == table; w.busy {
+					vouch()
+				}
+			})
 		})
 	}
 }
 
 func (w *Witness) awaitIntents(source api.ShardID, done func()) {
 	w.term.Call(source, &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}, awaitTimeout, func(reply *wire.Reply) {
-		if reply.Error != nil {
+		if _, isSource := w.state.Source(source); reply.Error != nil && isSource {
 			w.term.After(awaitPause, func() { w.awaitIntents(source, done) })
 			return
 		}

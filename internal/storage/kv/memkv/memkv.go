@@ -121,6 +121,15 @@ func (e *Engine) Spaces() []uint64 {
 	return slices.Sorted(maps.Keys(e.committed))
 }
 
+// Bytes returns the size of a space's keys and values.
+func (e *Engine) Bytes(id uint64) (size uint64) {
+	e.Snapshot(id).Scan(nil, nil, false, func(key, value []byte) bool {
+		size += uint64(len(key) + len(value))
+		return true
+	})
+	return size
+}
+
 // Fill begins to fill a space.
 func (e *Engine) Fill(id uint64) kv.Filler {
 	e.mu.Lock()

@@ -48,7 +48,7 @@ func TestADropFreesItsSpaceThoughNoCompactionFitsButSparesItsSnapshots(t *testin
 	}
 	snapshot.Close()
 	if !e.reclaimDropped(t.Context(), e.garbage.takeDropped()) {
-		t.Errorf("%d bytes are left", e.diskBytes(1))
+		t.Errorf("%d bytes are left", e.Bytes(1))
 	}
 	if count(kept) != rounds*keys {
 		t.Errorf("the other space has %d keys left", count(kept))
@@ -101,7 +101,7 @@ func TestADropFreesItsSpaceHoweverDeepTheEngineIs(t *testing.T) {
 	select {
 	case ok := <-gone:
 		if !ok {
-			t.Errorf("%d bytes are left", e.diskBytes(1))
+			t.Errorf("%d bytes are left", e.Bytes(1))
 		}
 		must(t, e.Close())
 	case <-time.After(time.Minute):

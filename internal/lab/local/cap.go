@@ -9,12 +9,13 @@ import (
 	"strconv"
 )
 
-// Cap has Linux hold each node to a size of memory, its page cache included.
+// Cap holds each node to a size of memory, its page cache included. It needs Linux.
 type Cap struct {
-	// Cgroup is the directory of a memory cgroup, of either version, in which each
-	// node gets one of its own. If it is empty, nothing is capped.
+	// Bytes is 0 for no cap.
+	Bytes int64
+	// Cgroup is the directory of a memory cgroup, of either version, in which each node gets one of its own.
+	// Without it no privilege is needed, and the cluster evicts the node's pages itself: see evict_linux.go.
 	Cgroup string
-	Bytes  int64
 }
 
 // confine makes a node's cgroup, and has its argv enter that before anything is read.

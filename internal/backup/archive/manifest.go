@@ -1,0 +1,174 @@
+// Package archive is the format of a backup, and says which moments one can restore.
+//
+//	manifest.json                   the only file that ever changes
+//	TABLE/records-SUM.zst           records, as they were when the table's copy began
+//	TABLE/changes-SUM.zst           changes since, each with its commit time
+//	TABLE/list-SUM.json             a list of older files, which keeps the manifest short
+//
+// A .zst file is one api.ChangesReply, compressed. The manifest has its own checksum, and that of every file and list.
+// A file is stored before the manifest that names it, so a crash at any point leaves a whole backup, and perhaps files that nothing names.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+)
+
+const (
+	manifestName = "manifest.json"
+	format       = 1
+	// A copy's files go into a list once the manifest has so many.
+	listedFiles = 256
+)
+
+// Manifest describes a backup. Its times are commit times, in microseconds since 1970.
+type Manifest struct {
+	Format  int    `json:"format"`
+	ID      uint64 `json:"id,string"`
+	Cluster uint64 `json:"cluster,string"`
+	// ThroughUs is its last cut: the latest moment at which it has every table. It is 0 until the backup is complete.
+	ThroughUs int64 `json:"through_us"`
+	// ReachedUs is a time that no record or change in its files has passed. The next cut is no earlier.
+	ReachedUs int64 `json:"reached_us"`
+	// Copies are in the order in which they began.
+	Copies []*Copy `json:"copies"`
+}
+
+// Copy is one table's records, and an unbroken run of its changes. A backup that has lost its place in those begins another.
+type Copy struct {
+	Table   string      `json:"table"`
+	TableID api.TableID `json:"table_id"`
+	// It can restore the moments from FromUs through ThroughUs. Both are 0 until its first cut.
+	FromUs    int64 `json:"from_us"`
+	ThroughUs int64 `json:"through_us"`
+	// The table did not exist up to SinceUs, nor from GoneUs on, unless that is 0.
+	SinceUs int64 `json:"since_us"`
+	GoneUs  int64 `json:"gone_us"`
+	// Schemas has one for each cut that found the definition changed.
+	Schemas []Schema `json:"schemas"`
+	// Its files are those in the Lists, and then the Files.
+	Lists []File `json:"lists,omitempty"`
+	Files []File `json:"files"`
+	// Records counts what its files of records hold.
+	Records int64 `json:"records"`
+	// Cursors has the place up to which the files have each of the table's segments, for as long as the copy may go on.
+	Cursors []string `json:"cursors,omitempty"`
+}
+
+// Schema is a table's definition from some cut on.
+type Schema struct {
+	FromUs int64      `json:"from_us"`
+	Table  Definition `json:"table"`
+}
+
+// Definition is a table as JSON.
+type Definition struct{ *api.Table }
+
+// MarshalJSON implements json.Marshaler.
+func (d Definition) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(d.Table)
+}
+
+// UnmarshalJSON refuses a setting that this program does not know, and so could not restore.
+func (d *Definition) UnmarshalJSON(text []byte) error {
+	d.Table = &api.Table{}
+	return protojson.Unmarshal(text, d.Table)
+}
+
+// New returns the manifest of an empty backup.
+func New(id, cluster uint64) *Manifest { return &Manifest{Format: format, ID: id, Cluster: cluster} }
+
+// Damage says that a file is not as it was written.
+type Damage struct {
+	Place, Name, Fault string
+	// Missing says that it is not there at all.
+	Missing bool
+}
+
+func (d *Damage) Error() string {
+	return fmt.Sprintf("the backup's file %s/%s %s", d.Place, d.Name, d.Fault)
+}
+
+func damaged(s store.Store, name, fault string) *Damage {
+	return &Damage{Place: s.String(), Name: name, Fault: "is damaged: " + fault}
+}
+
+func get(ctx context.Context, s store.Store, name string) ([]byte, error) {
+	data, err := s.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, &Damage{Place: s.String(), Name: name, Fault: "is missing", Missing: true}
+	}
+	return data, err
+}
+
+const sealHead, sealMiddle, sealTail = `{"sha256": "`, `", "backup": `, "}\n"
+
+// seal wraps a manifest in its checksum. The result is still JSON.
+func seal(body []byte) []byte {
+	return fmt.Append(nil, sealHead, checksum(body), sealMiddle, string(body), sealTail)
+}
+
+// Load reads a backup's manifest.
+func Load(ctx context.Context, s store.Store) (*Manifest, error) {
+	sealed, err := get(ctx, s, manifestName)
+	if err != nil {
+		return nil, err
+	}
+	_, body, _ := bytes.Cut(bytes.TrimSuffix(sealed, []byte(sealTail)), []byte(sealMiddle))
+	if !bytes.Equal(seal(body), sealed) {
+		return nil, damaged(s, manifestName, "its checksum is wrong")
+	}
+	m := &Manifest{}
+	if err := json.Unmarshal(body, m); err != nil || m.Format != format {
+		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
+	}
+	return m, nil
+}
+
+// Save stores the manifest.
+func (m *Manifest) Save(ctx context.Context, s store.Store) error {
+	for _, c := range m.Copies {
+		if len(c.Files) < listedFiles {
+			continue
+		}
+		text, err := json.Marshal(c.Files)
+		if err != nil {
+			return err
+		}
+		list := File{Kind: List}
+		if err := list.put(ctx, s, c.Table, text); err != nil {
+			return err
+		}
+		c.Lists, c.Files = append(c.Lists, list), nil
+	}
+	body, err := json.MarshalIndent(m, "", " ")
+	if err != nil {
+		return err
+	}
+	return s.Put(ctx, manifestName, seal(body))
+}
+
+// AllFiles returns a copy's files of records and of changes.
+func (c *Copy) AllFiles(ctx context.Context, s store.Store) (all []File, _ error) {
+	for _, list := range c.Lists {
+		text, err := list.get(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		var files []File
+		if err := json.Unmarshal(text, &files); err != nil {
+			return nil, damaged(s, list.Name, err.Error())
+		}
+		all = append(all, files...)
+	}
+	return append(all, c.Files...), nil
+}

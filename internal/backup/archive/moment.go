@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+)
+
+// Moment spells a commit time in full, as RFC 3339 does.
+func Moment(us int64) string { return time.UnixMicro(us).UTC().Format("2006-01-02T15:04:05.000000Z") }
+
+func (m *Manifest) complete(s store.Store) error {
+	if m.ThroughUs == 0 {
+		return fmt.Errorf("the backup is incomplete, as %v/%s says; run `ledgerline backup` again to finish it", s, manifestName)
+	}
+	return nil
+}
+
+// Choose returns the copies that restore a moment: of some tables, or of all that existed then. It never leaves one out
+// in silence. With no moment it takes the last that has them all, which for a table that was dropped is its last cut.
+func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, chosen []*Copy, _ error) {
+	if err := m.complete(s); err != nil {
+		return 0, nil, err
+	}
+	latest := m.ThroughUs
+	for _, name := range tables {
+		copies := m.usable(name)
+		if len(copies) == 0 {
+			return 0, nil, fmt.Errorf("the backup has no table %q; `ledgerline backup verify` lists those that it has", name)
+		}
+		latest = min(latest, copies[len(copies)-1].ThroughUs)
+	}
+	if atUs = cmp.Or(atUs, latest); atUs > m.ThroughUs {
+		return 0, nil, fmt.Errorf("the backup ends at %s, before %s", Moment(m.ThroughUs), Moment(atUs))
+	}
+	if len(tables) == 0 {
+		for _, c := range m.Copies {
+			if (c.SinceUs < atUs || c.SinceUs == 0) && (c.GoneUs == 0 || atUs < c.GoneUs) {
+				tables = append(tables, c.Table)
+			}
+		}
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(tables))) {
+		copies := m.usable(name)
+		at := slices.IndexFunc(copies, func(c *Copy) bool { return c.FromUs <= atUs && atUs <= c.ThroughUs })
+		if at < 0 {
+			return 0, nil, fmt.Errorf("the backup does not have table %q at %s%s; choose another moment, or name other tables with --table", name, Moment(atUs), spans(copies))
+		}
+		chosen = append(chosen, copies[at])
+	}
+	return atUs, chosen, nil
+}
+
+func (m *Manifest) usable(table string) []*Copy {
+	return slices.DeleteFunc(slices.Clone(m.Copies), func(c *Copy) bool { return c.Table != table || c.ThroughUs == 0 })
+}
+
+func spans(copies []*Copy) string {
+	const most = 5
+	var text strings.Builder
+	for i, c := range copies[max(len(copies)-most, 0):] {
+		text.WriteString([]string{", but", ", and"}[min(i, 1)])
+		if c.FromUs == c.ThroughUs {
+			fmt.Fprintf(&text, " at %s", Moment(c.FromUs))
+		} else {
+			fmt.Fprintf(&text, " from %s to %s", Moment(c.FromUs), Moment(c.ThroughUs))
+		}
+	}
+	return text.String()
+}
+
+// SchemaAt returns the table's definition as of the last cut up to a moment that the copy has.
+func (c *Copy) SchemaAt(atUs int64) (table *api.Table) {
+	for _, s := range c.Schemas {
+		if s.FromUs <= atUs {
+			table = s.Table.Table
+		}
+	}
+	return table
+}

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+const (
+	// outageTimeout is how long one step waits for the cluster. Whatever has given up can be run again, and goes on.
+	outageTimeout = 2 * time.Minute
+	retryPause    = 100 * time.Millisecond
+)
+
+// persist repeats a step, which must be safe to repeat, through an outage.
+func persist(ctx context.Context, step func() error) error {
+	for began := time.Now(); ; sleep(ctx, retryPause) {
+		err := step()
+		passing := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrOutcomeUnknown)
+		if !passing || ctx.Err() != nil || time.Since(began) > outageTimeout {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+func alter(ctx context.Context, c *client.Client, req *api.AlterRequest) error {
+	req.RequestId, req.RequestMs = rand.Uint64()|1, time.Now().UnixMilli()
+	return persist(ctx, func() error {
+		_, err := c.Alter(ctx, req)
+		return err
+	})
+}
+
+func readCatalog(ctx context.Context, c *client.Client) (view *topology.View, _ error) {
+	err := persist(ctx, func() error {
+		whole, err := c.Catalog(ctx)
+		view = new(topology.View).Apply(whole)
+		return err
+	})
+	return view, err
+}

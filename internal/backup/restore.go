@@ -1,0 +1,248 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// A restore keeps no state but that of its tables, so it can be run again after any crash:
+//
+//	made, and serving nobody → loaded, which may be repeated → given indexes, which ends the loading → serving
+//
+// No table serves until every one has been loaded, and so every file has been checked.
+
+// versionGap is more versions than the table that was backed up can have given out since.
+const versionGap = 1 << 40
+
+// RestoreOptions may be left zero.
+type RestoreOptions struct {
+	// At is the moment. By default it is the last one that the backup has.
+	At time.Time
+	// Tables are the only ones to be restored, unless there are none. As is another name for a single one.
+	Tables []string
+	As     string
+	// Shards is how many each table and index gets, instead of as many as it had.
+	Shards int
+	// Workers is how many files are loaded at a time.
+	Workers int
+	// MemoryBytes bounds the changes that are held at a time. With more, the files are read several times.
+	MemoryBytes int64
+	// Progress is told how many rows a step has gone through. Its calls do not overlap.
+	Progress func(step string, done, total int64)
+}
+
+// Restored says what a restore has done.
+type Restored struct {
+	At     time.Time `json:"at"`
+	Tables []string  `json:"tables"`
+	// Records counts those that this run has loaded.
+	Records int64 `json:"records"`
+}
+
+type restore struct {
+	RestoreOptions
+	client *client.Client
+	store  store.Store
+	atUs   int64
+	// from names the backup and the moment.
+	from   string
+	result Restored
+}
+
+// target is one table to be restored.
+type target struct {
+	name       string
+	definition *api.Table
+	files      []archive.File
+	origin     *api.Origin
+}
+
+// Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but the build of an index has failed.
+func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
+	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	if options.Progress == nil {
+		options.Progress = func(string, int64, int64) {}
+	}
+	r := &restore{RestoreOptions: options, client: c, store: s}
+	targets, err := r.plan(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	for _, t := range targets {
+		if err := r.load(ctx, t); err != nil {
+			return Restored{}, r.abandonIfDamaged(ctx, targets, err)
+		}
+	}
+	for _, t := range targets {
+		if err := r.createIndexes(ctx, t); err != nil {
+			return Restored{}, err
+		}
+	}
+	var failures error
+	for _, t := range targets {
+		for _, x := range t.definition.Indexes {
+			if err := r.awaitIndex(ctx, t, x); ctx.Err() == nil && errors.Is(err, client.ErrIndexNotReady) {
+				failures = errors.Join(failures, fmt.Errorf("table %s serves without one of its indexes: %w", t.name, err))
+			} else if err != nil {
+				return Restored{}, err
+			}
+		}
+	}
+	for _, t := range targets {
+		finish := &api.FinishRestore{Table: t.name, From: r.from, Expires: t.definition.Expires, Changes: t.definition.Changes, MinShards: t.definition.MinShards}
+		if err := alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}}); err != nil {
+			return Restored{}, err
+		}
+	}
+	return r.result, failures
+}
+
+// plan returns the tables that do not serve yet.
+func (r *restore) plan(ctx context.Context) (targets []*target, _ error) {
+	if r.As != "" && len(r.Tables) != 1 {
+		return nil, errors.New("a new name is for a single table; choose that with --table")
+	}
+	m, err := archive.Load(ctx, r.store)
+	if err != nil {
+		return nil, err
+	}
+	view, err := readCatalog(ctx, r.client)
+	if err != nil {
+		return nil, err
+	}
+	backup := fmt.Sprintf("backup %016x at ", m.ID)
+	var copies []*archive.Copy
+	if r.atUs, copies, err = m.Choose(r.store, r.moment(view, backup), r.Tables); err != nil {
+		return nil, err
+	}
+	r.from, r.result.At = backup+archive.Moment(r.atUs), time.UnixMicro(r.atUs).UTC()
+	resuming := slices.ContainsFunc(view.Tables(), func(t *api.Table) bool { return t.Restoring && t.Origin.From == r.from })
+	for _, c := range copies {
+		t := &target{name: cmp.Or(r.As, c.Table), definition: c.SchemaAt(r.atUs)}
+		r.result.Tables = append(r.result.Tables, t.name)
+		switch existing := view.TableNamed(t.name); {
+		case existing == nil:
+		case !resuming || existing.Dropping || existing.Origin.GetFrom() != r.from:
+			return nil, fmt.Errorf("the cluster already has a table %q; drop it first, or restore it under another name with --table and --as", t.name)
+		case !existing.Restoring:
+			continue
+		}
+		if t.files, err = c.AllFiles(ctx, r.store); err != nil {
+			return nil, err
+		}
+		t.files = slices.DeleteFunc(t.files, func(f archive.File) bool { return f.FirstUs > r.atUs })
+		t.origin = r.originOf(t, c, m.Cluster == view.Cluster)
+		targets = append(targets, t)
+	}
+	return targets, nil
+}
+
+// moment returns the one that was asked for, or else that of a restore which was interrupted, since the backup may have gone on.
+func (r *restore) moment(view *topology.View, backup string) int64 {
+	if !r.At.IsZero() {
+		return max(r.At.UnixMicro(), 1)
+	}
+	for _, t := range view.Tables() {
+		wanted := len(r.Tables) == 0 || t.Name == r.As || r.As == "" && slices.Contains(r.Tables, t.Name)
+		if text, ours := strings.CutPrefix(t.Origin.GetFrom(), backup); ours && wanted && t.Restoring {
+			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
+				return at.UnixMicro()
+			}
+		}
+	}
+	return 0
+}
+
+func (r *restore) originOf(t *target, c *archive.Copy, sameCluster bool) *api.Origin {
+	origin := &api.Origin{From: r.from, AfterVersion: versionGap}
+	for _, f := range t.files {
+		origin.AfterVersion = max(origin.AfterVersion, f.MaxVersion+versionGap)
+	}
+	if sameCluster && t.name == c.Table {
+		origin.Replaces = append(slices.Clone(t.definition.Origin.GetReplaces()), c.TableID)
+		origin.Replaces = origin.Replaces[max(len(origin.Replaces)-schema.MaxReplaced, 0):]
+	}
+	return origin
+}
+
+func (r *restore) load(ctx context.Context, t *target) error {
+	view, err := readCatalog(ctx, r.client)
+	if err == nil && view.TableNamed(t.name) == nil {
+		if err = alter(ctx, r.client, r.creation(t, view)); err == nil {
+			view, err = readCatalog(ctx, r.client)
+		}
+	}
+	switch made := view.TableNamed(t.name); {
+	case err != nil:
+		return err
+	case made.GetOrigin().GetFrom() != r.from:
+		return fmt.Errorf("table %q has been dropped or replaced meanwhile", t.name)
+	case len(made.Indexes) > 0: // The catalog lets only a restore make them, which has then loaded the table.
+		return nil
+	default:
+		return r.fill(ctx, t, made)
+	}
+}
+
+// creation gives up five replicas on a cluster that has no room for them.
+func (r *restore) creation(t *target, view *topology.View) *api.AlterRequest {
+	d := t.definition
+	create := &api.CreateTable{
+		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers, Labels: d.Labels,
+		Shards: cmp.Or(uint32(r.Shards), d.CreatedShards), Origin: t.origin,
+	}
+	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
+	if int(d.Replicas) <= len(active) {
+		create.Replicas = d.Replicas
+	}
+	for _, x := range d.LocalIndexes {
+		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition})
+	}
+	return &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}
+}
+
+// abandonIfDamaged drops the tables, since no second run could finish them.
+func (r *restore) abandonIfDamaged(ctx context.Context, targets []*target, cause error) error {
+	if _, damaged := errors.AsType[*archive.Damage](cause); !damaged {
+		return cause
+	}
+	view, err := readCatalog(ctx, r.client)
+	for _, t := range targets {
+		if made := view.TableNamed(t.name); err == nil && made.GetRestoring() && made.Origin.From == r.from {
+			err = alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.name}})
+		}
+	}
+	return errors.Join(fmt.Errorf("nothing was restored: %w", cause), err)
+}
+
+// createIndexes leaves alone those that an earlier run has made.
+func (r *restore) createIndexes(ctx context.Context, t *target) error {
+	view, err := readCatalog(ctx, r.client)
+	for _, x := range t.definition.Indexes {
+		if err != nil || topology.IndexNamed(view.TableNamed(t.name), x.Name) != nil {
+			continue
+		}
+		create := &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: r.from}
+		create.Definition.Shards = cmp.Or(uint32(r.Shards), x.Definition.Shards)
+		err = alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}})
+	}
+	return err
+}
+
+func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error {
+	return r.client.Table(t.name).Index(x.Name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
+		r.Progress("Building "+t.name+"/"+x.Name, int64(status.RowsScanned), int64(status.RowsTotal))
+	})
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+)
+
+func watchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch TABLE",
+		Short: "Print a table's changes as they commit",
+		Long: `Prints each change on a line, in order for each key, until Ctrl-C. The table needs a change
+feed: see "ledgerline table changes". With --cursor-file, a later run goes on where this one
+stopped. After a crash it may print the last few changes again.`,
+		Example: `  ledgerline watch orders
+  ledgerline watch orders --start snapshot --cursor-file orders.cursor --consumer search --json`,
+		Args: argsFrom(1, 1),
+	}
+	req, flags := &api.ChangesRequest{}, cmd.Flags()
+	start := flags.String("start", "now", "where to begin without a cursor: now, oldest, or snapshot for all the records first")
+	cursorFile := flags.String("cursor-file", "", "a file that keeps the place")
+	once := flags.Bool("exit", false, "stop once there is nothing new")
+	flags.Uint32Var(&req.Segments, "segments", 1, "divide the keys into so many parts")
+	flags.Uint32Var(&req.Segment, "segment", 0, "the part to read; the first is 0")
+	flags.StringVar(&req.Consumer, "consumer", "", "a name under which the cluster shows this reader's lag")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		req.Table = args[0]
+		if req.Start, err = changefeed.ParseStart(*start); err != nil {
+			return err
+		}
+		if req.Cursor, err = readCursor(*cursorFile); err != nil {
+			return err
+		}
+		for page, err := range r.Watch(ctx, req) {
+			if errors.Is(err, context.Canceled) {
+				break
+			}
+			if err == nil {
+				err = r.changes(describe.NewChanges(page).Changes)
+			}
+			if err == nil && *cursorFile != "" {
+				err = writeWhole(*cursorFile, func(w io.Writer) error { return writeLine(w, page.Cursor) })
+			}
+			if err != nil || *once && !page.More {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func readCursor(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if path == "" || errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return strings.TrimSpace(string(text)), err
+}
+
+func writeLine(w io.Writer, line string) error {
+	_, err := fmt.Fprintln(w, line)
+	return err
+}
+
+// changes returns an error unless all were written, so that no cursor passes them.
+func (p printer) changes(changes []describe.Change) error {
+	out := bufio.NewWriter(p.out)
+	p.out = out
+	for _, c := range changes {
+		if err := p.show(c, func() { p.change(c) }); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+func (p printer) change(c describe.Change) {
+	at, what, doc := "snapshot", "update", c.Record
+	switch {
+	case c.TimeUS == nil:
+		what = "record"
+	case c.Old == nil:
+		what = "create"
+	case c.Record == nil:
+		what, doc = "delete", c.Old
+	}
+	if c.TimeUS != nil {
+		at = moment(time.UnixMicro(*c.TimeUS))
+	}
+	p.say("%s  %s  %s", at, what, plain(doc.String()))
+}
+
+func moment(t time.Time) string { return archive.Moment(t.UnixMicro()) }
+
+func tableChangesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "changes TABLE",
+		Short:   "Give a table a change feed, or end it",
+		Example: "  ledgerline table changes orders --keep 24h\n  ledgerline table changes orders --off",
+		Args:    argsFrom(1, 1),
+	}
+	age := cmd.Flags().Duration("keep", 24*time.Hour, "how long a change is kept")
+	size := cmd.Flags().String("max-shard-size", "1GiB", "how much each shard keeps at most")
+	off := cmd.Flags().Bool("off", false, "end the feed, and drop its changes")
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		bytes, err := humanize.ParseBytes(*size)
+		if err != nil {
+			return fmt.Errorf("--max-shard-size: %w", err)
+		}
+		keep, result := client.Retention{Age: *age, ShardBytes: bytes}, fmt.Sprintf("keeps its changes for %v, up to %s a shard", *age, humanize.IBytes(bytes))
+		if *off {
+			keep, result = client.Retention{}, "has no change feed"
+		}
+		if err := r.Table(args[0]).KeepChanges(ctx, keep); err != nil {
+			return err
+		}
+		return r.show(struct{}{}, func() { r.say("Table %s %s.", args[0], result) })
+	})
+}

@@ -1,0 +1,205 @@
+// Package dynamo serves DynamoDB's protocol, so that AWS's SDKs and tools work unchanged. docs/dynamodb.md is its guide.
+//
+// It only translates. A request is checked as DynamoDB would check it, and becomes calls of the Backend, which routes and
+// retries. Whatever depends on a stored record is decided by the shard, in the same step as the write. What it
+// cannot do as DynamoDB documents it, it refuses.
+//
+//	dynamo.go    a call, from its body to its reply
+//	errors.go    our errors in DynamoDB's words
+//	request.go   decoding, and the checks that need no table
+//	table.go     a table as DynamoDB sees it, and the checks of keys
+//	items.go     GetItem, PutItem, UpdateItem and DeleteItem
+//	retries.go   how a write that is sent again takes effect once
+//	batches.go   BatchGetItem and BatchWriteItem
+//	pages.go     Query and Scan
+//	keyrange.go  key conditions
+//	legacy.go    the parameters from before expressions
+//	capacity.go  what DynamoDB would have charged
+//	create.go    CreateTable
+//	tables.go    the other calls on tables
+//	describe.go  descriptions of tables
+//	tags.go      tags, and time to live
+package dynamo
+
+import (
+	"context"
+	"hash/crc32"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const (
+	// Service is the name under which requests are signed.
+	Service = "dynamodb"
+	// MaxBodyBytes is DynamoDB's own limit.
+	MaxBodyBytes = 16 << 20
+
+	targetHeader = "X-Amz-Target"
+	targetPrefix = "DynamoDB_20120810."
+	tokenHeader  = "Ledgerline-Token"
+	lagHeader    = "Ledgerline-Lag-Ms"
+
+	// Some SDKs give up on a reply after a minute.
+	dataTimeout, alterTimeout = 5 * time.Second, 50 * time.Second
+	usualReplyBytes           = 16 << 10
+)
+
+// Backend carries out requests, and checks the caller's rights. Its errors are *api.Error.
+type Backend interface {
+	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
+	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
+	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
+	// Catalog returns the catalog as it is now, or else an error and the last copy.
+	Catalog(context.Context) (*api.Delta, error)
+	// Table returns a table from the node's copy of the catalog, or nil. With fresh, that first gets every earlier change.
+	Table(ctx context.Context, name string, fresh bool) (*api.Table, error)
+	Cluster() uint64
+	ClusterTime() time.Time
+	// RequestRetention is how long shards keep the results of writes, or 0 for the default.
+	RequestRetention() time.Duration
+}
+
+type operation struct {
+	serve   func(*call) error
+	timeout time.Duration
+	writes  bool
+}
+
+var operations = map[string]operation{
+	"GetItem":        {decoded((*call).getItem), dataTimeout, false},
+	"PutItem":        {decoded((*call).putItem), dataTimeout, true},
+	"UpdateItem":     {decoded((*call).updateItem), dataTimeout, true},
+	"DeleteItem":     {decoded((*call).deleteItem), dataTimeout, true},
+	"BatchGetItem":   {decoded((*call).batchGetItem), dataTimeout, false},
+	"BatchWriteItem": {decoded((*call).batchWriteItem), dataTimeout, true},
+	"Query":          {decoded((*call).query), dataTimeout, false},
+	"Scan":           {decoded((*call).scan), dataTimeout, false},
+
+	"CreateTable":               {decoded((*call).createTable), alterTimeout, false},
+	"UpdateTable":               {decoded((*call).updateTable), alterTimeout, false},
+	"DeleteTable":               {decoded((*call).deleteTable), alterTimeout, false},
+	"DescribeTable":             {decoded((*call).describeTable), dataTimeout, false},
+	"ListTables":                {decoded((*call).listTables), dataTimeout, false},
+	"TagResource":               {decoded((*call).tagResource), alterTimeout, false},
+	"UntagResource":             {decoded((*call).untagResource), alterTimeout, false},
+	"ListTagsOfResource":        {decoded((*call).listTags), dataTimeout, false},
+	"UpdateTimeToLive":          {decoded((*call).updateTimeToLive), alterTimeout, false},
+	"DescribeTimeToLive":        {decoded((*call).describeTimeToLive), dataTimeout, false},
+	"DescribeContinuousBackups": {decoded((*call).describeContinuousBackups), dataTimeout, false},
+}
+
+// IsCall reports whether a request is in this protocol.
+func IsCall(r *http.Request) bool {
+	return r.URL.Path == "/" && r.Method == http.MethodPost && len(r.Header[targetHeader]) > 0
+}
+
+// Operation returns the name of a call's operation.
+func Operation(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get(targetHeader), targetPrefix)
+}
+
+// IsWrite reports whether a call writes records.
+func IsWrite(r *http.Request) bool { return operations[Operation(r)].writes }
+
+// IsShort reports whether a call is answered without a wait for the catalog.
+func IsShort(r *http.Request) bool { return operations[Operation(r)].timeout == dataTimeout }
+
+// call is one request, and its reply in the making.
+type call struct {
+	ctx     context.Context
+	backend Backend
+	request *http.Request
+	body    []byte
+	// requestID is for the call's writes, if it has any.
+	requestID []byte
+
+	header http.Header
+	// reply is a JSON object that has not been closed.
+	reply []byte
+}
+
+// Serve answers a call whose caller has been let in, and whose body has been read. It reports whether the call was bad in itself.
+func Serve(ctx context.Context, backend Backend, w http.ResponseWriter, r *http.Request, body []byte) (bad bool) {
+	op, known := operations[Operation(r)]
+	if !known || !strings.HasPrefix(r.Header.Get(targetHeader), targetPrefix) {
+		Refuse(w, unknownOperation(r.Header.Get(targetHeader)))
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, op.timeout)
+	defer cancel()
+	buffer := bufpool.Pool.Get(usualReplyBytes)
+	defer bufpool.Pool.Put(buffer)
+	c := &call{ctx: ctx, backend: backend, request: r, body: body, header: w.Header(), reply: append((*buffer)[:0], '{')}
+	var err error
+	if op.writes {
+		c.requestID, err = stamp(r, backend.ClusterTime(), backend.RequestRetention())
+	}
+	if err == nil {
+		err = op.serve(c)
+	}
+	if err != nil {
+		Refuse(w, err)
+		name := translate(err).name
+		return name == "ValidationException" || name == "SerializationException"
+	}
+	send(w, http.StatusOK, append(c.reply, '}'))
+	return false
+}
+
+var contentType = []string{"application/x-amz-json-1.0"}
+
+func send(w http.ResponseWriter, status int, body []byte) {
+	header := w.Header()
+	header["Content-Type"] = contentType
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	header["X-Amz-Crc32"] = []string{strconv.FormatUint(uint64(crc32.ChecksumIEEE(body)), 10)}
+	header["X-Amzn-Requestid"] = []string{strconv.FormatUint(rand.Uint64(), 36)}
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+// member begins a member of the reply's innermost open object.
+func (c *call) member(name string) {
+	c.reply = append(attribute.AppendString(attribute.Separate(c.reply), name), ':')
+}
+
+func (c *call) answerItem(name string, doc record.Doc) {
+	c.member(name)
+	c.reply = attribute.AppendItem(c.reply, doc)
+}
+
+func (c *call) answerItems(name string, docs []record.Doc) {
+	c.member(name)
+	c.reply = append(c.reply, '[')
+	for _, doc := range docs {
+		c.reply = attribute.AppendItem(attribute.Separate(c.reply), doc)
+	}
+	c.reply = append(c.reply, ']')
+}
+
+func (c *call) answerNumber(name string, n int) {
+	c.member(name)
+	c.reply = strconv.AppendInt(c.reply, int64(n), 10)
+}
+
+// answer is for what is not worth writing by hand.
+func (c *call) answer(name string, value any) error {
+	text, err := json.Marshal(value, json.Deterministic(true))
+	c.member(name)
+	c.reply = append(c.reply, text...)
+	return err
+}

@@ -1,0 +1,255 @@
+package dynamo
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// getting is what GetItem shares with each table of BatchGetItem. Every read of a table is consistent, whatever it asks for.
+type getting struct {
+	projecting
+	ExpressionAttributeNames map[string]string
+	ConsistentRead           bool
+}
+
+func (r getting) parse() (*expression.Projection, error) {
+	names := placeholders{ExpressionAttributeNames: r.ExpressionAttributeNames}
+	s, err := names.scope([]parameter{{"ProjectionExpression", r.ProjectionExpression != nil}}, []parameter{{"AttributesToGet", r.AttributesToGet != nil}})
+	if err != nil {
+		return nil, err
+	}
+	projection, err := r.projection(s)
+	return projection, first(err, s.CheckUsed())
+}
+
+type getItemRequest struct {
+	onTable
+	metered
+	getting
+	Key attribute.Item
+}
+
+func (c *call) getItem(r *getItemRequest) error {
+	var k constraints
+	k.present(r.Key.Given, "key")
+	r.constrain(&k)
+	r.projecting.constrain(&k)
+	projection, err := r.parse()
+	if err := first(r.checkName(), k.err(), r.Key.Err, err); err != nil {
+		return err
+	}
+	t, err := c.withTable(r.name(), func(t table) error { return checkKey(r.Key.Doc, t.keySchema()) })
+	if err != nil {
+		return err
+	}
+	reply, err := c.backend.Get(c.ctx, &api.GetRequest{Table: t.Name, Key: r.Key.Doc})
+	if err == nil {
+		c.answerItem("Item", projection.Apply(reply.Record))
+	} else if !absent(asError(err)) {
+		return err
+	}
+	if !r.wantsCapacity() {
+		return nil
+	}
+	used := capacity{table: readUnits(record.Doc(reply.GetRecord()).Size(), r.ConsistentRead)}
+	return c.answer("ConsumedCapacity", used.describe(t, r.metered))
+}
+
+// collecting is part of every request that writes items.
+type collecting struct{ ReturnItemCollectionMetrics *string }
+
+func (r collecting) constrain(k *constraints) {
+	k.oneOf(r.ReturnItemCollectionMetrics, "returnItemCollectionMetrics", "SIZE", "NONE")
+}
+
+// writing is what the three writes of one item share.
+type writing struct {
+	onTable
+	metered
+	collecting
+	placeholders
+	ConditionExpression                 *string
+	Expected                            map[string]expectation
+	ConditionalOperator                 *string
+	ReturnValues                        *string
+	ReturnValuesOnConditionCheckFailure *string
+}
+
+// check makes the first checks, given the item or the key.
+func (r *writing) check(k constraints, item attribute.Item, path string) error {
+	k.present(item.Given, path)
+	r.metered.constrain(&k)
+	r.collecting.constrain(&k)
+	k.oneOf(r.ReturnValues, "returnValues", "ALL_NEW", "UPDATED_OLD", "ALL_OLD", "NONE", "UPDATED_NEW")
+	k.oneOf(r.ReturnValuesOnConditionCheckFailure, "returnValuesOnConditionCheckFailure", "ALL_OLD", "NONE")
+	k.oneOf(r.ConditionalOperator, "conditionalOperator", "OR", "AND")
+	for name, e := range sorted(r.Expected) {
+		e.constrain(&k, "expected."+name, false)
+	}
+	return first(r.checkName(), k.err(), item.Err)
+}
+
+// scope takes what an update has besides.
+func (r *writing) scope(expressions, legacy []parameter) (*expression.Scope, error) {
+	return r.placeholders.scope(
+		append(expressions, parameter{"ConditionExpression", r.ConditionExpression != nil}),
+		append(legacy, parameter{"Expected", r.Expected != nil}, parameter{"ConditionalOperator", r.ConditionalOperator != nil}),
+	)
+}
+
+// setCondition must be the last to use the scope.
+func (r *writing) setCondition(w *api.WriteRequest, s *expression.Scope) (err error) {
+	if r.ConditionExpression != nil {
+		w.Condition, err = s.Condition("ConditionExpression", *r.ConditionExpression)
+	} else {
+		w.Condition, err = legacyConditions(r.Expected, r.ConditionalOperator, expectation.condition)
+	}
+	return first(err, s.CheckUsed())
+}
+
+// replace puts or deletes a whole item.
+func (c *call) replace(r *writing, w *api.WriteRequest, check func(table) error) error {
+	if returns := text(r.ReturnValues); returns != "" && returns != "NONE" && returns != "ALL_OLD" {
+		return invalid("ReturnValues can only be ALL_OLD or NONE")
+	}
+	s, err := r.scope(nil, nil)
+	if err == nil {
+		err = r.setCondition(w, s)
+	}
+	if err != nil {
+		return err
+	}
+	return c.write(r, w, check)
+}
+
+func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) error {
+	t, err := c.withTable(r.name(), check)
+	if err != nil {
+		return err
+	}
+	returns := text(r.ReturnValues)
+	w.Table, w.ReturnOnFailure = t.Name, text(r.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
+	w.ReturnOld = returns == "ALL_OLD" || returns == "UPDATED_OLD" || r.wantsCapacity()
+	w.ReturnRecord = w.Op == api.WriteRequest_UPDATE && (returns == "ALL_NEW" || returns == "UPDATED_NEW" || r.wantsCapacity())
+	reply, err := c.backend.Write(c.ctx, c.identify(w))
+	if err == nil {
+		c.header.Set(tokenHeader, reply.Token)
+	} else if !absent(asError(err)) {
+		return err
+	}
+
+	var attributes record.Doc
+	switch returns {
+	case "ALL_OLD":
+		attributes = reply.GetOld()
+	case "ALL_NEW":
+		attributes = reply.GetRecord()
+	case "UPDATED_OLD":
+		attributes = updated(w.Actions).Apply(reply.GetOld())
+	case "UPDATED_NEW":
+		attributes = updated(w.Actions).Apply(reply.GetRecord())
+	}
+	if len(attributes) > 0 {
+		c.answerItem("Attributes", attributes)
+	}
+	if r.wantsMetrics(t) {
+		c.member("ItemCollectionMetrics")
+		c.reply = t.appendMetrics(c.reply, w)
+	}
+	if !r.wantsCapacity() {
+		return nil
+	}
+	var used capacity
+	used.addWrite(t, w, reply)
+	return c.answer("ConsumedCapacity", used.describe(t, r.metered))
+}
+
+// updated returns the paths that some actions change. Where a list's item was removed, the next one now is.
+func updated(actions []*api.Action) *expression.Projection {
+	var paths []*api.Path
+	for _, a := range actions {
+		paths = append(paths, a.Path)
+	}
+	return expression.NewProjection(paths...)
+}
+
+type putItemRequest struct {
+	writing
+	Item attribute.Item
+}
+
+func (c *call) putItem(r *putItemRequest) error {
+	if err := first(r.check(nil, r.Item, "item"), checkItemSize(r.Item.Doc)); err != nil {
+		return err
+	}
+	return c.replace(&r.writing, &api.WriteRequest{Fields: r.Item.Doc}, func(t table) error { return t.checkItem(r.Item.Doc) })
+}
+
+func checkItemSize(item record.Doc) error {
+	if item.TooLarge() {
+		return invalid("Item size has exceeded the maximum allowed size")
+	}
+	return nil
+}
+
+type deleteItemRequest struct {
+	writing
+	Key attribute.Item
+}
+
+func (c *call) deleteItem(r *deleteItemRequest) error {
+	if err := r.check(nil, r.Key, "key"); err != nil {
+		return err
+	}
+	w := &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: r.Key.Doc}
+	return c.replace(&r.writing, w, func(t table) error { return checkKey(r.Key.Doc, t.keySchema()) })
+}
+
+type updateItemRequest struct {
+	writing
+	Key              attribute.Item
+	UpdateExpression *string
+	AttributeUpdates map[string]attributeUpdate
+}
+
+func (c *call) updateItem(r *updateItemRequest) error {
+	var k constraints
+	for name, u := range sorted(r.AttributeUpdates) {
+		k.oneOf(u.Action, "attributeUpdates."+name+".member.action", "ADD", "DELETE", "PUT")
+	}
+	s, err := r.scope([]parameter{{"UpdateExpression", r.UpdateExpression != nil}}, []parameter{{"AttributeUpdates", r.AttributeUpdates != nil}})
+	if err := first(r.check(k, r.Key, "key"), err); err != nil {
+		return err
+	}
+	w := &api.WriteRequest{Op: api.WriteRequest_UPDATE, Key: r.Key.Doc}
+	if r.UpdateExpression != nil {
+		w.Actions, err = s.Update(*r.UpdateExpression)
+	} else {
+		w.Actions, err = legacyActions(r.AttributeUpdates)
+	}
+	if err := first(err, r.setCondition(w, s)); err != nil {
+		return err
+	}
+	// An item that is absent is made, unless the update would only take things out of it.
+	w.Upsert = w.Actions == nil || slices.ContainsFunc(w.Actions, func(a *api.Action) bool { return a.Op == api.Action_SET || a.Op == api.Action_ADD })
+	return c.write(&r.writing, w, func(t table) error { return first(checkKey(r.Key.Doc, t.keySchema()), t.checkActions(w.Actions)) })
+}
+
+// checkActions makes those checks of an update that need no record.
+func (t table) checkActions(actions []*api.Action) error {
+	var set record.Doc
+	for _, a := range actions {
+		name := a.Path.Steps[0].Name
+		if slices.Contains(t.Key, name) {
+			return invalidValues("Cannot update attribute %s. This attribute is part of the key", name)
+		}
+		if v := a.Operand.GetValue(); v != nil && len(a.Path.Steps) == 1 && a.Op != api.Action_DELETE && len(set) <= record.MaxSerializedBytes {
+			set = set.With(name, v)
+		}
+	}
+	return t.checkIndexed(set)
+}

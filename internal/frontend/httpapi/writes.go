@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// sending is what a body has besides its write, or its batch of them.
+type sending struct {
+	common
+	Retry bool `json:"retry"`
+}
+
+// write is what all writes share.
+type write struct {
+	RequestID       string    `json:"request_id"`
+	IfVersion       *api.LSN  `json:"if_version"`
+	IfAbsent        bool      `json:"if_absent"`
+	Condition       condition `json:"condition"`
+	ReturnOld       bool      `json:"return_old"`
+	ReturnOnFailure bool      `json:"return_on_failure"`
+}
+
+type put struct {
+	write
+	Record record.Doc `json:"record"`
+}
+
+type update struct {
+	write
+	Key         record.Doc `json:"key"`
+	Set         record.Doc `json:"set"`
+	Remove      []string   `json:"remove"`
+	Add         record.Doc `json:"add"`
+	Discard     record.Doc `json:"discard"`
+	Append      record.Doc `json:"append"`
+	SetIfAbsent record.Doc `json:"set_if_absent"`
+	Compute     record.Doc `json:"compute"`
+	Upsert      bool       `json:"upsert"`
+}
+
+type deletion struct {
+	write
+	Key record.Doc `json:"key"`
+}
+
+type putBody struct {
+	sending
+	put
+}
+
+type updateBody struct {
+	sending
+	update
+}
+
+type deleteBody struct {
+	sending
+	deletion
+}
+
+func (b put) request(t target, retry bool) (*api.WriteRequest, error) {
+	if b.Record == nil {
+		return nil, missing("record")
+	}
+	return b.complete(t, retry, &api.WriteRequest{Op: api.WriteRequest_PUT, Fields: b.Record})
+}
+
+func (b update) request(t target, retry bool) (*api.WriteRequest, error) {
+	var p expr.Parser
+	actions := p.Actions(nil, b.Add, expr.Add)
+	actions = p.Actions(actions, b.Discard, expr.Discard)
+	actions = p.Actions(actions, b.Append, expr.Append)
+	actions = p.Actions(actions, b.SetIfAbsent, expr.SetIfAbsent)
+	actions = p.Actions(actions, b.Compute, p.Compute)
+	if p.Err != nil {
+		return nil, within("the update", p.Err)
+	}
+	return b.complete(t, retry, &api.WriteRequest{
+		Op: api.WriteRequest_UPDATE, Key: b.Key, Fields: b.Set, Remove: b.Remove, Actions: actions, Upsert: b.Upsert, ReturnRecord: true,
+	})
+}
+
+func (b deletion) request(t target, retry bool) (*api.WriteRequest, error) {
+	return b.complete(t, retry, &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: b.Key})
+}
+
+func (b write) complete(t target, retry bool, req *api.WriteRequest) (_ *api.WriteRequest, err error) {
+	// The backend would make up an id, and the retry would be a second write.
+	if retry && b.RequestID == "" {
+		return nil, invalid("retry needs the request_id of the earlier try")
+	}
+	req.Table, req.RequestId, req.Retry = t.table, []byte(b.RequestID), retry
+	req.IfVersion, req.IfAbsent, req.ReturnOld, req.ReturnOnFailure = b.IfVersion, b.IfAbsent, b.ReturnOld, b.ReturnOnFailure
+	req.Condition, err = b.Condition.tree("condition")
+	return req, err
+}
+
+type writeReply struct{ *api.WriteReply }
+
+func (r writeReply) size() int { return len(r.Record) + len(r.Old) }
+
+func (r writeReply) appendJSON(dst []byte) []byte {
+	dst = strconv.AppendUint(append(dst, `{"version":`...), uint64(r.Version), 10)
+	dst, _ = jsontext.AppendQuote(append(dst, `,"token":`...), r.Token) // It fails only for invalid UTF-8.
+	if len(r.Record) > 0 {
+		dst = record.Doc(r.Record).AppendJSON(append(dst, `,"record":`...))
+	}
+	if len(r.Old) > 0 {
+		dst = record.Doc(r.Old).AppendJSON(append(dst, `,"old":`...))
+	}
+	return append(dst, '}')
+}
+
+func (s server) put(ctx context.Context, t target, b putBody) (writeReply, error) {
+	req, err := b.request(t, b.Retry)
+	return s.write(ctx, req, err)
+}
+
+func (s server) update(ctx context.Context, t target, b updateBody) (writeReply, error) {
+	req, err := b.request(t, b.Retry)
+	return s.write(ctx, req, err)
+}
+
+func (s server) delete(ctx context.Context, t target, b deleteBody) (writeReply, error) {
+	req, err := b.request(t, b.Retry)
+	return s.write(ctx, req, err)
+}
+
+func (s server) write(ctx context.Context, req *api.WriteRequest, malformed error) (writeReply, error) {
+	if malformed != nil {
+		return writeReply{}, malformed
+	}
+	reply, err := s.backend.Write(ctx, req)
+	if err != nil {
+		return writeReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
+	}
+	return writeReply{reply}, nil
+}

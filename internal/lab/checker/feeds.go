@@ -1,0 +1,131 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+)
+
+func sameRecord(a, b history.Record) bool {
+	return (a == nil) == (b == nil) && maps.EqualFunc(a, b, equal)
+}
+
+func (c *checker) violateFeed(f *history.Feed, change history.Change, format string, args ...any) {
+	text := fmt.Sprintf("the feed of %s, as %s read it, ", f.Table, f.Reader) + fmt.Sprintf(format, args...)
+	c.Violations = append(c.Violations, Violation{Changes, cmp.Or(change.Received, f.Ended), text})
+}
+
+// FeedOrder checks only that each change follows from the one before, which must hold even where writes were lost.
+func FeedOrder(f *history.Feed, t history.Table) error {
+	c := &checker{Report: &Report{}}
+	c.checkFeedOrder(f, &table{Table: t, byKey: map[string]*life{}})
+	return c.Err()
+}
+
+func (c *checker) checkFeed(f *history.Feed) {
+	t := c.table(f.Table)
+	c.Changes += len(f.Changes)
+	byLife := c.checkFeedOrder(f, t)
+	for _, l := range t.lives {
+		c.checkFeedOf(f, l, byLife[l])
+	}
+	for _, scan := range t.scans {
+		if scan.Audit && scan.Done <= f.Ended {
+			c.checkReplay(f, t, byLife, scan)
+		}
+	}
+	for _, x := range c.indexes {
+		if x.table == t && x.Unique && !x.Online && x.dropped == never && !f.Snapshot && f.Ended != 0 {
+			c.checkCuts(f, x)
+		}
+	}
+}
+
+// checkFeedOrder returns each key's changes.
+func (c *checker) checkFeedOrder(f *history.Feed, t *table) map[*life][]history.Change {
+	byLife := map[*life][]history.Change{}
+	for _, next := range f.Changes {
+		l, last := t.life(next.Key), history.Change{}
+		if n := len(byLife[l]); n > 0 {
+			last = byLife[l][n-1]
+		}
+		switch first := last.Version == 0; {
+		case next.TimeUs == 0 && (!first || !f.Snapshot), next.Version <= last.Version, !first && next.TimeUs <= last.TimeUs:
+			c.violateFeed(f, next, "is out of order: %s has version %d at time %d after version %d at time %d", l.key, next.Version, next.TimeUs, last.Version, last.TimeUs)
+		case !sameRecord(next.Old, last.Record) && (!first || !f.Snapshot):
+			c.violateFeed(f, next, "has a gap: version %d of %s replaces %v, but version %d left %v", next.Version, l.key, next.Old, last.Version, last.Record)
+		}
+		byLife[l] = append(byLife[l], next)
+	}
+	return byLife
+}
+
+// checkFeedOf wants each version that a client saw, and takes any other only from a write whose outcome nobody learned.
+func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change) {
+	unseen := map[api.LSN]history.Change{}
+	for _, change := range changes {
+		unseen[change.Version] = change
+	}
+	for _, s := range l.states {
+		change, has := unseen[s.Version]
+		delete(unseen, s.Version)
+		switch {
+		case has && !sameRecord(change.Record, s.Record):
+			c.violateFeed(f, change, "is wrong: version %d of %s is %v, and not %v", s.Version, l.key, s.Record, change.Record)
+		case !has && s.Version != 0 && f.Ended != 0 && s.sure < f.Ended && (!f.Snapshot || s.from > f.Started):
+			c.violateFeed(f, change, "has a gap: it lacks version %d of %s", s.Version, l.key)
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(unseen)) {
+		change := unseen[version]
+		if !slices.ContainsFunc(l.open, func(w *history.Op) bool {
+			record, takes := outcome(w, change.Old)
+			return w.Sent <= change.Received && (takes && sameRecord(record, change.Record) || change.TimeUs == 0)
+		}) {
+			c.violateFeed(f, change, "is wrong: no write made version %d of %s, which is %v", version, l.key, change.Record)
+		}
+	}
+}
+
+func (c *checker) checkReplay(f *history.Feed, t *table, byLife map[*life][]history.Change, scan *history.Op) {
+	rows := map[*life]history.Record{}
+	for _, row := range scan.Rows {
+		rows[t.life(row.Record)] = row.Record
+	}
+	for _, l := range t.lives {
+		var last history.Change
+		if changes := byLife[l]; len(changes) > 0 {
+			last = changes[len(changes)-1]
+		}
+		if !sameRecord(last.Record, rows[l]) {
+			c.violateFeed(f, last, "does not give the table: it leaves %s as %v, and the audit has %v", l.key, last.Record, rows[l])
+		}
+	}
+}
+
+// checkCuts replays the changes in the order of their commit times, as a restore to any moment would.
+func (c *checker) checkCuts(f *history.Feed, x *index) {
+	changes := slices.SortedStableFunc(slices.Values(f.Changes), func(a, b history.Change) int { return cmp.Compare(a.TimeUs, b.TimeUs) })
+	owners := map[string]int{}
+	for at, first := 0, 0; at < len(changes); at++ {
+		if old := changes[at].Old; old != nil && x.selects(old) {
+			owners[x.value(old)]--
+		}
+		if record := changes[at].Record; record != nil && x.selects(record) {
+			owners[x.value(record)]++
+		}
+		if at+1 < len(changes) && changes[at+1].TimeUs == changes[at].TimeUs {
+			continue
+		}
+		for _, change := range changes[first : at+1] {
+			if change.Record != nil && x.selects(change.Record) && owners[x.value(change.Record)] > 1 {
+				c.violateFeed(f, change, "gives a value of %s two owners at commit time %d, of which one is %v", x.Name, change.TimeUs, change.Record)
+			}
+		}
+		first = at + 1
+	}
+}

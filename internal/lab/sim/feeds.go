@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/checker"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// In some schedules the shop's tables have change feeds. Readers follow them through all the faults, each span at its own
+// pace, and now and then cut as a backup does. The checker holds what they got to the history. They go on through a disaster,
+// after which each change must still follow from the one before, unless the reader is told that it has lost its place.
+
+// FeedStats counts what the readers got.
+type FeedStats struct{ Changes, Cuts, Divided, Expired int }
+
+func (s FeedStats) plus(t FeedStats) FeedStats {
+	return FeedStats{s.Changes + t.Changes, s.Cuts + t.Cuts, s.Divided + t.Divided, s.Expired + t.Expired}
+}
+
+type feedReader struct {
+	*client
+	*history.Feed
+	// rest is about how long it waits between two calls.
+	rest  time.Duration
+	nowUs int64
+	// open counts the spans that are being read, and ended has the positions of the others.
+	open  int
+	ended []*api.FeedPosition
+	// With draining, a span ends once it has no more. An expired reader has ended for good.
+	draining, expired bool
+}
+
+// retentionOfShop outlasts any jump of the clocks. A bound in bytes has slow readers fall off.
+func (l *workload) retentionOfShop() *api.ChangeRetention {
+	if !l.feeding {
+		return nil
+	}
+	return &api.ChangeRetention{KeepS: 300 * 24 * 3600, MaxShardBytes: oneOf[uint64](l.schedule, 0, 0, 0, 1000)}
+}
+
+func (l *workload) startFeeds() {
+	if !l.feeding {
+		return
+	}
+	for _, table := range []string{users, orders} {
+		l.readFeed(table, api.ChangesRequest_OLDEST)
+		l.after(l.upTo(8*time.Second), func() { l.readFeed(table, api.ChangesRequest_SNAPSHOT) })
+	}
+}
+
+func (l *workload) readFeed(table string, start api.ChangesRequest_Start) {
+	if l.feedsDrained || len(l.readers) > 0 && l.readers[0].draining {
+		return
+	}
+	name := fmt.Sprint("reader", len(l.readers))
+	r := &feedReader{
+		client: l.newClient(name), Feed: &history.Feed{Table: table, Reader: name, Snapshot: start == api.ChangesRequest_SNAPSHOT},
+		rest: oneOf(l.schedule, 200*time.Millisecond, 4*time.Second),
+	}
+	l.readers, l.history.Feeds = append(l.readers, r), append(l.history.Feeds, r.Feed)
+	all := schema.Segment(0, 1)
+	r.open++
+	r.read(&api.FeedPosition{First: all.First, Last: all.Last}, start, 0)
+}
+
+// read goes on with a span, which must have no further change up to the time of its last cut.
+func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start, cutUs int64) {
+	table := r.view.TableNamed(r.Table)
+	if r.expired || table == nil {
+		r.open--
+		return
+	}
+	if parts := changefeed.Divide(table, from); len(parts) > 1 {
+		r.open, r.stats.Feeds.Divided = r.open+len(parts)-1, r.stats.Feeds.Divided+1
+		for _, part := range parts {
+			r.read(part, start, cutUs)
+		}
+		return
+	}
+	ask, last := &api.ShardChangesRequest{From: from, Start: start, Limit: oneOf[uint32](r.schedule, 1, 3, 100)}, r.draining
+	switch {
+	case last:
+		ask.Limit = 100
+	case from.Snapshot == nil && from.TimeUs != 0 && r.chance(10):
+		ask.Backup, ask.UntilUs, ask.Limit = true, r.nowUs, 1
+	case r.chance(50):
+		ask.WaitMs = 200
+	}
+	shard, _ := schema.SpanShard(table, changefeed.Span(from))
+	r.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}}, func(call history.Call, reply *wire.Reply, err error) {
+		page := reply.GetChanges()
+		switch {
+		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
+			r.expire(table, err)
+		case err != nil:
+		case ask.Backup: // Its changes lack their old records, so they are read again.
+			if !page.More && len(page.Changes) == 0 {
+				cutUs, r.stats.Feeds.Cuts = max(cutUs, ask.UntilUs), r.stats.Feeds.Cuts+1
+			}
+		default:
+			if from.TimeUs == 0 {
+				r.Started = call.Done
+			}
+			r.take(page, cutUs, call.Done)
+			if from = page.To; last && !page.More {
+				r.open, r.ended = r.open-1, append(r.ended, from)
+				return
+			}
+		}
+		rest := r.rest
+		if r.draining {
+			rest = 50 * time.Millisecond
+		}
+		r.after(r.upTo(rest), func() { r.read(from, start, cutUs) })
+	})
+}
+
+func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Duration) {
+	if len(page.Changes) > 0 && page.Changes[0].TimeUs != 0 && page.Changes[0].TimeUs <= cutUs && r.losses == 0 {
+		r.fail("%s got a change of time %d after a cut at %d", r.Reader, page.Changes[0].TimeUs, cutUs)
+	}
+	r.Add(page.Changes, now)
+	r.nowUs, r.stats.Feeds.Changes = max(r.nowUs, page.NowUs), r.stats.Feeds.Changes+len(page.Changes)
+}
+
+func (r *feedReader) expire(table *api.Table, err error) {
+	if table.Changes.MaxShardBytes == 0 && !r.feedsDrained {
+		r.fail("%s lost its place for no reason: %v", r.Reader, err)
+	}
+	r.expired = true
+	r.stats.Feeds.Expired++
+}
+
+// drainFeeds has the readers get all that there is.
+func (w *world) drainFeeds() {
+	if !w.feeding {
+		return
+	}
+	asked := w.now
+	for _, r := range w.readers {
+		r.draining = true
+	}
+	w.feedsDrained = w.await("the readers of the feeds", func() bool {
+		return !slices.ContainsFunc(w.readers, func(r *feedReader) bool { return r.open > 0 })
+	})
+	for _, r := range w.readers {
+		if w.feedsDrained && !r.expired {
+			r.Ended = asked
+		}
+	}
+}
+
+func (w *world) resumeFeeds() {
+	for _, r := range w.readers {
+		from := r.ended
+		r.draining, r.open, r.ended = false, len(from), nil
+		for _, at := range from {
+			r.read(at, api.ChangesRequest_OLDEST, 0)
+		}
+	}
+}
+
+func (w *world) checkFeedsAfterDisaster() {
+	if w.err != nil || len(w.readers) == 0 {
+		return
+	}
+	w.drainFeeds()
+	for _, r := range w.readers {
+		if err := checker.FeedOrder(r.Feed, history.Table{Name: r.Table, Key: []string{"id"}}); err != nil {
+			w.fail("after a disaster: %v", err)
+		}
+	}
+}

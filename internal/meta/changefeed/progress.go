@@ -1,0 +1,27 @@
+package changefeed
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// NoteInterval is how often a consumer that is reading says how far it is.
+const NoteInterval = 5 * time.Second
+
+// AsOf returns what consumers and backups have noted, with their lags at some time. A consumer's
+// stands as it was noted until the next note is overdue, and a backup's is its age.
+func AsOf(view *topology.View, noted []*api.Progress, now time.Time) (current []*api.Progress) {
+	for _, p := range noted {
+		if p.Table != "" && view.TableNamed(p.Table).GetChanges() == nil {
+			continue
+		}
+		p = p.CloneVT()
+		if p.Table == "" || now.Sub(time.UnixMilli(p.HeardMs)) > 3*NoteInterval {
+			p.LagMs = uint64(max(now.UnixMilli()-p.ThroughMs, 0))
+		}
+		current = append(current, p)
+	}
+	return current
+}

@@ -1,0 +1,79 @@
+package expr
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// Value makes an operand of a value.
+func Value(v record.Value) *api.Operand { return &api.Operand{Value: v} }
+
+// At makes an operand of the value at a path.
+func At(path *api.Path) *api.Operand { return &api.Operand{Op: api.Operand_PATH, Path: path} }
+
+// Call makes an operand of others.
+func Call(op api.Operand_Op, operands ...*api.Operand) *api.Operand {
+	return &api.Operand{Op: op, Operands: operands}
+}
+
+// Test makes a condition on operands.
+func Test(op api.Condition_Op, operands ...*api.Operand) *api.Condition {
+	return &api.Condition{Op: op, Operands: operands}
+}
+
+// And holds if all its terms do.
+func And(terms ...*api.Condition) *api.Condition {
+	return &api.Condition{Op: api.Condition_AND, Terms: terms}
+}
+
+// Or holds if any of its terms does.
+func Or(terms ...*api.Condition) *api.Condition {
+	return &api.Condition{Op: api.Condition_OR, Terms: terms}
+}
+
+// Not holds if its term does not.
+func Not(term *api.Condition) *api.Condition {
+	return &api.Condition{Op: api.Condition_NOT, Terms: []*api.Condition{term}}
+}
+
+// Compare is Test as HTTP and the clients have it: a field that is absent equals the value null, as in an index's where.
+// It uses the short form where it can, since that is smaller, and the only one that nodes of data format 3 know.
+func Compare(op api.Condition_Op, operands ...*api.Operand) *api.Condition {
+	if op <= api.Condition_GE && len(operands) == 2 {
+		path, v := operands[0].GetPath(), record.Value(operands[1].GetValue())
+		if path != nil && len(path.Steps) == 0 && v != nil && v.Kind() <= record.KindBytes {
+			return &api.Condition{Op: op, Field: path.Dotted, Value: v}
+		}
+	}
+	c := Test(op, operands...)
+	if len(operands) != 2 || operands[1].GetValue() == nil || record.Value(operands[1].Value).Kind() != record.KindNull {
+		return c
+	}
+	switch exists := Test(api.Condition_EXISTS, operands[0]); op {
+	case api.Condition_EQ:
+		return Or(c, Not(exists))
+	case api.Condition_NE:
+		return And(c, exists)
+	}
+	return c
+}
+
+// Add adds to a number, or to a set.
+func Add(path *api.Path, v record.Value) *api.Action {
+	return &api.Action{Op: api.Action_ADD, Path: path, Operand: Value(v)}
+}
+
+// Discard takes a set's members out of a set.
+func Discard(path *api.Path, members record.Value) *api.Action {
+	return &api.Action{Op: api.Action_DELETE, Path: path, Operand: Value(members)}
+}
+
+// Append adds a list's items to the end of a list, which need not exist.
+func Append(path *api.Path, items record.Value) *api.Action {
+	return &api.Action{Path: path, Operand: Call(api.Operand_CONCAT, Call(api.Operand_OR_ELSE, At(path), Value(record.List())), Value(items))}
+}
+
+// SetIfAbsent sets a value unless there is one.
+func SetIfAbsent(path *api.Path, v record.Value) *api.Action {
+	return &api.Action{Path: path, Operand: Call(api.Operand_OR_ELSE, At(path), Value(v))}
+}

@@ -1,0 +1,148 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// This file has what queries and scans share, and the parts of a plan that most queries do without.
+
+const maxProjectedPaths = 256
+
+// rowsRequest is a query or a scan.
+type rowsRequest interface {
+	GetLimit() uint32
+	GetMaxBytes() uint32
+	GetFull() bool
+	GetCount() bool
+	GetProject() []string
+}
+
+func (p *Plan) setRows(r rowsRequest, filter *api.Condition) error {
+	p.Limit, p.MaxBytes = PageLimit(r.GetLimit()), int(min(cmp.Or(r.GetMaxBytes(), MaxPageBytes), MaxPageBytes))
+	p.Whole = r.GetFull() || p.index.def.Unique || p.index.recordKey == nil
+	p.count, p.project, p.filter = r.GetCount(), r.GetProject(), filter
+	if p.count && len(p.project) > 0 {
+		return invalid("a count has no rows to project")
+	}
+	return first(checkFieldList("project", p.project, 0, maxProjectedPaths), within("filter", expr.CheckCondition(p.filter)))
+}
+
+// ScanPlan checks one shard's part of a scan, whose cursor is an entry's key.
+func (x *Index) ScanPlan(s *api.ScanRequest) (*Plan, error) {
+	if len(s.Cursor) > x.maxKeyBytes {
+		return nil, invalid("the cursor is damaged")
+	}
+	p := &Plan{Lo: []byte{}, Hi: []byte{0xff}, index: x} // No key begins with that byte.
+	if span := s.Span; span != nil && (span.First > 0 || span.Last < math.MaxUint64) {
+		p.span = span
+	}
+	if len(s.Cursor) > 0 {
+		p.skipThrough(slices.Clone(s.Cursor))
+	}
+	if bytes.Compare(p.Lo, p.Hi) > 0 {
+		p.Hi = p.Lo
+	}
+	return p, p.setRows(s, s.Filter)
+}
+
+// PartitionHash returns the hash by which an entry falls into a scan's segment.
+func (x *Index) PartitionHash(key []byte) uint64 { return Hash(keys.Prefix(key, len(x.def.Partition))) }
+
+// Spans reports whether an entry lies in a scan's span. In a query every one does.
+func (p *Plan) Spans(key []byte) bool { return p.span == nil || p.inSpan(key) }
+
+func (p *Plan) inSpan(key []byte) bool {
+	hash := p.index.PartitionHash(key)
+	return p.span.First <= hash && hash <= p.span.Last
+}
+
+// Selective reports whether a page may have to examine far more rows than it returns.
+func (p *Plan) Selective() bool { return p.span != nil || p.Filtered() }
+
+// Spent reports whether the filter has done as much work as one page may take. The page should then end short.
+func (p *Plan) Spent() bool { return p.work >= expr.MaxWork/4 }
+
+// Empty reports whether nothing is left to read.
+func (p *Plan) Empty() bool { return bytes.Equal(p.Lo, p.Hi) }
+
+// RecordKey returns the part of an entry's key that is its record's.
+func (x *Index) RecordKey(key []byte) []byte { return key[len(keys.Prefix(key, len(x.indexed))):] }
+
+// KeyOf checks a document that has a row's key and indexed fields and no others, and returns the key of its entry.
+func (x *Index) KeyOf(row record.Doc) ([]byte, error) {
+	paths := slices.Concat(x.def.Partition, x.def.Sort, x.recordKey)
+	row, err := flatten(row, slices.Compact(slices.Sorted(slices.Values(paths))))
+	var key []byte
+	for i := 0; i < len(paths) && err == nil; i++ {
+		key, err = appendFields(key, paths[i:i+1], row, i < len(x.def.Partition) && x.def.CaseInsensitive)
+	}
+	if len(key) > x.maxKeyBytes {
+		err = invalid("too large: its size may be at most %d bytes", x.maxKeyBytes)
+	}
+	return key, within("after", err)
+}
+
+func (p *Plan) setAfter(row record.Doc) error {
+	if len(row) == 0 {
+		return nil
+	}
+	key, err := p.index.KeyOf(row)
+	switch {
+	case err != nil:
+		return err
+	case !bytes.HasPrefix(key, p.Value):
+		return invalid("after: the row does not agree with match")
+	case p.index.def.Unique: // It was the value's only row.
+		p.Lo = p.Hi
+	default:
+		p.skipThrough(key)
+	}
+	return nil
+}
+
+func (p *Plan) setPrefix(fields record.Doc) error {
+	if len(fields) == 0 {
+		return nil
+	}
+	key, err := p.edge(fields, false)
+	if err != nil {
+		return within("prefix", err)
+	}
+	values, _ := keys.Decode(key)
+	if kind := values[len(values)-1].Kind(); kind != record.KindText && kind != record.KindBytes {
+		return invalid("prefix: its last field must be text or bytes, and not %v", kind)
+	}
+	lo := keys.Unterminated(key)
+	if bytes.Compare(lo, p.Lo) > 0 {
+		p.Lo = lo
+	}
+	if hi := keys.PrefixEnd(lo); bytes.Compare(hi, p.Hi) < 0 {
+		p.Hi = hi
+	}
+	return nil
+}
+
+// Trim leaves of a finished page what was asked for.
+func (p *Plan) Trim(page *api.QueryReply) {
+	switch {
+	case p.count:
+		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
+	case len(p.project) > 0:
+		for i, row := range page.Records {
+			page.Records[i] = project(row, p.project)
+		}
+	}
+}
+
+// AsScan returns a finished page as one shard's part of a scan, given its rows' keys and the key after which more may lie.
+func AsScan(page *api.QueryReply, rowKeys [][]byte, end []byte) *api.ScanReply {
+	return &api.ScanReply{Records: page.Records, Versions: page.Versions, Count: page.Count, LagMs: page.LagMs, Keys: rowKeys, Cursor: end}
+}

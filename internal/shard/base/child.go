@@ -1,0 +1,254 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A child begins empty, and goes in rounds: it pulls from all its parents (parent.go), and logs their answers together with its
+// new progress. So a crash on either side costs one round. It has no definition, and takes no write, until it has every parent's last row.
+
+const (
+	pullTimeout = time.Second
+	// A round in which a pull has failed is followed by this pause.
+	pullRetry = 20 * time.Millisecond
+)
+
+// child leads a shard that was still being filled when its term began, or may have been.
+type child struct {
+	*machine
+	term shard.Term
+	// serving takes over once the shard has a definition. Requests wait in early until then.
+	serving *leader
+	early   []*shard.Request
+
+	busy bool // a round is under way, or the table's drop is being logged
+	// caughtUp says that in the last round every parent sent all that it had.
+	caughtUp bool
+}
+
+func newChild(m *machine, term shard.Term) *child {
+	c := &child{machine: m, term: term}
+	c.Tick()
+	return c
+}
+
+func (c *child) Serve(req *shard.Request) {
+	if c.serving != nil {
+		c.serving.Serve(req)
+	} else if !c.readEarly(req) {
+		c.early = append(c.early, req)
+	}
+}
+
+func (c *child) Prefetch(req *shard.Request) func(kv.Reader) {
+	if c.serving != nil {
+		return c.serving.Prefetch(req)
+	}
+	return nil
+}
+
+func (c *child) Report(r *wire.Report) {
+	if c.serving != nil {
+		c.serving.Report(r)
+	} else {
+		r.Base = &wire.BaseReport{Rows: c.state.Rows, CaughtUp: c.caughtUp}
+	}
+}
+
+func (c *child) Tick() {
+	if c.serving != nil {
+		c.serving.Tick()
+		return
+	}
+	c.early = slices.DeleteFunc(c.early, (*shard.Request).Answered)
+	if !c.busy {
+		c.next()
+	}
+}
+
+// next takes the shard one step further. It does nothing if its step has been cancelled. A copy goes at the pace that clients
+// leave over, but never more slowly than its parents' writes require: the busiest shard is the one that most needs to be split.
+func (c *child) next() {
+	view := c.term.View()
+	listed := view.Shard(c.id)
+	table := view.Table(listed.GetTable())
+	step := topology.ChildIn(table, c.id)
+	c.busy = true
+	switch {
+	case c.table != nil, listed != nil && !listed.Child:
+		c.serve()
+	case table.GetDropping(), c.orphaned(view, step):
+		c.term.Propose(wire.Encode(&wire.BaseCommand{Define: table}), func(any) { c.next() })
+	case step == nil:
+		c.busy = false
+	case c.caughtUp || step.Cutover != 0 || slices.ContainsFunc(c.state.Copies, func(from *wire.Copy) bool { return from.Behind > 0 }):
+		c.round(step, func() {})
+	default:
+		c.term.Background(func(finish func()) { c.round(step, finish) })
+	}
+}
+
+// serve makes the leader only now. That takes itself for newly elected, and so honours every lease that the parents have granted.
+func (c *child) serve() {
+	failpoint.Hit("child-serving")
+	c.serving = newLeader(c.machine, c.term)
+	c.serveEarly()
+}
+
+// serveEarly gives the requests that wait another try.
+func (c *child) serveEarly() {
+	early := c.early
+	c.early = nil
+	for _, req := range early {
+		c.Serve(req)
+	}
+}
+
+func (c *child) round(step *api.ReshardStep, finish func()) {
+	var answers []*wire.Pulled
+	left, failed := 1, false
+	ended := func() {
+		if left--; left == 0 {
+			c.endRound(answers, failed, finish)
+		}
+	}
+	for _, parent := range step.Parents {
+		from := &wire.Copy{Parent: parent.Shard}
+		if at := c.copyOf(parent.Shard); at >= 0 {
+			from = c.state.Copies[at]
+		}
+		if from.Final != nil {
+			continue
+		}
+		left++
+		c.term.Call(parent.Shard, &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}, pullTimeout, func(reply *wire.Reply) {
+			if pulled := reply.GetPulled(); pulled != nil {
+				answers = append(answers, pulled)
+			} else {
+				failed = true
+			}
+			ended()
+		})
+	}
+	ended()
+}
+
+func (c *child) endRound(answers []*wire.Pulled, failed bool, finish func()) {
+	logged := func(any) {
+		finish()
+		failpoint.Hit("child-filled")
+		c.serveEarly()
+		c.caughtUp = !failed && !slices.ContainsFunc(answers, func(p *wire.Pulled) bool { return p.More || p.To == nil })
+		if failed {
+			c.term.After(pullRetry, c.next)
+		} else {
+			c.next()
+		}
+	}
+	if len(answers) == 0 {
+		failed = true
+		logged(nil)
+		return
+	}
+	c.term.Propose(wire.Encode(&wire.BaseCommand{Fill: answers}), logged)
+}
+
+func (m *machine) copyOf(parent api.ShardID) int {
+	return slices.IndexFunc(m.state.Copies, func(c *wire.Copy) bool { return c.Parent == parent })
+}
+
+// fill applies one round. It follows on from the last, since a leader has only one under way.
+func (m *machine) fill(answers []*wire.Pulled) {
+	invariant.Check(m.table == nil, "a child is filled only until it has a definition")
+	if slices.ContainsFunc(answers, func(p *wire.Pulled) bool { return p.To == nil }) {
+		for _, prefix := range copiedPrefixes {
+			m.space.DeleteRange([]byte{prefix}, []byte{prefix + 1})
+		}
+		m.state = &wire.BaseState{Resolved: m.state.Resolved}
+		return
+	}
+	for _, p := range answers {
+		for _, row := range p.Changed {
+			m.storeRow(row, m.space.Get(row.Key) != nil)
+		}
+		for _, row := range p.Scanned {
+			m.storeRow(row, false)
+		}
+		if at := m.copyOf(p.To.Parent); at >= 0 {
+			m.state.Copies[at] = p.To.CloneVT()
+		} else {
+			m.state.Copies = append(m.state.Copies, p.To.CloneVT())
+		}
+	}
+	m.inheritIfFinal()
+}
+
+func (m *machine) storeRow(row *wire.Row, existed bool) {
+	if row.Key[0] == capturedPrefix {
+		m.countCaptured(row, existed)
+	}
+	if existed {
+		m.countRow(row.Key, -1)
+	}
+	if len(row.Value) > 0 {
+		m.countRow(row.Key, 1)
+		m.space.Set(row.Key, row.Value)
+	} else if existed {
+		m.space.Delete(row.Key)
+	}
+}
+
+// inheritIfFinal gives the shard a definition, and so lets it serve, once it has all of every parent.
+//
+// It takes the oldest of their definitions. A later one may have removed a build whose
+// leases only one of the parents has waited out, and from here on the child waits for that itself.
+func (m *machine) inheritIfFinal() {
+	step := topology.ChildIn(m.state.Copies[0].Final.GetTable(), m.id)
+	if step == nil {
+		return
+	}
+	var finals []*wire.Final
+	var ends []*wire.Position
+	for _, parent := range step.Parents {
+		at := m.copyOf(parent.Shard)
+		if at < 0 || m.state.Copies[at].Final == nil {
+			return
+		}
+		finals, ends = append(finals, m.state.Copies[at].Final), append(ends, m.state.Copies[at].ReadAt)
+	}
+	s, first, oldest := m.state, wire.FirstPosition(ends), finals[0].Table
+	for _, f := range finals {
+		if f.Table.Version < oldest.Version {
+			oldest = f.Table
+		}
+	}
+	m.endCopies()
+	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{}
+	m.enterTimeline(first.Timeline)
+	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
+	m.inheritChanges(finals, first.Timeline)
+	m.define(oldest)
+	// Replicas that were given up may have got this far before, and used the LSNs that follow.
+	for range shard.Era(s.Resolved.Term) {
+		m.beginEraOfGiveUp()
+	}
+}
+
+// endCopies takes over what the parents knew of the times in request ids.
+func (m *machine) endCopies() {
+	s, epoch := m.state, m.newestEpoch()
+	for _, c := range s.Copies {
+		s.Expired, epoch.Spans = idtime.Union(s.Expired, c.Expired), idtime.Union(epoch.Spans, c.Kept)
+	}
+	s.Copies = nil
+}

@@ -1,0 +1,112 @@
+package base
+
+import (
+	"bytes"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// A table that is being restored takes its records many at a time, and serves nobody else. A restore gives each key one record,
+// and a key that has one keeps it. So a load may be repeated in any order, and needs no latch, no request id and no result.
+// It comes before the table's first build, so it has no mutations. One that is late finds a later definition, and does nothing.
+
+// isClients reports whether a request is an application's.
+func isClients(req *shard.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Scan, *wire.Request_Query, *wire.Request_Changes:
+		return true
+	}
+	return false
+}
+
+// serveLoad takes the lane's spare time, since other tables may be in use.
+func (l *leader) serveLoad(req *shard.Request, op *api.LoadRequest) {
+	l.term.Background(func(finish func()) {
+		load, err := l.checkLoad(op)
+		if err != nil || req.Answered() {
+			finish()
+			req.Fail(err)
+			return
+		}
+		l.propose(&wire.BaseCommand{Load: load}, func(result any) {
+			if finish(); result.(bool) {
+				req.Reply(&wire.Reply{})
+			} else {
+				l.Serve(req)
+			}
+		})
+	})
+}
+
+func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
+	switch {
+	case l.table.Dropping || l.fencing:
+		return nil, l.gone()
+	case !l.table.Restoring || len(l.builds) > 0:
+		return nil, api.Errorf(api.Error_CONDITION_FAILED, "table %q is not being restored, or has begun to build its indexes", l.table.Name)
+	case l.fullDisk != nil:
+		return nil, l.diskIsFull(l.fullDisk)
+	}
+	load, rows := &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline}, make([]wire.Row, len(op.Records))
+	for i, doc := range op.Records {
+		key, err := l.checkLoaded(doc)
+		if err := l.owns(key, err); err != nil {
+			return nil, err
+		}
+		rows[i].Key, rows[i].Value = key, doc
+		load.Records = append(load.Records, &rows[i])
+	}
+	return load, nil
+}
+
+func (m *machine) checkLoaded(doc []byte) (key []byte, err error) {
+	if err = record.Check(doc); err == nil {
+		key, err = schema.Key(m.table, doc)
+	}
+	for at := 0; at < len(m.locals) && err == nil; at++ {
+		_, err = m.localRow(at, key, doc)
+	}
+	return key, err
+}
+
+// loadRecords gives them all one version. It returns false if the table's definition has changed under them.
+func (m *machine) loadRecords(load *wire.Load) bool {
+	if load.TableVersion != m.table.Version {
+		return false
+	}
+	m.enterTimeline(load.Timeline)
+	m.skipForTerm(m.state.Resolved.GetTerm())
+	m.state.Lsn++
+	if m.state.Dirty != nil {
+		defer m.logDirtyRows()()
+	}
+	for _, row := range load.Records {
+		if m.beyondAll(row.Key) {
+			m.state.LastKey = row.Key
+		} else if m.space.Get(m.rowKey(recordPrefix, row.Key)) != nil {
+			continue
+		}
+		m.state.Rows++
+		m.stored = wire.Stored{Version: m.state.Lsn, Record: row.Value, Patchable: len(row.Value) >= m.options.PatchBytes}
+		m.set(m.rowKey(recordPrefix, row.Key), &m.stored)
+		for at := range m.locals {
+			if entry, _ := m.localRow(at, row.Key, row.Value); entry != nil {
+				m.space.Set(entry, []byte{1})
+			}
+		}
+	}
+	m.state.LastKey = bytes.Clone(m.state.LastKey)
+	return true
+}
+
+// skipOldVersions keeps a restored table from giving out a version that somebody may hold from the table that was backed up.
+func (m *machine) skipOldVersions() {
+	if after := m.table.Origin.GetAfterVersion(); m.state.Lsn < after && !m.fenced {
+		m.beginEraOfGiveUp()
+		m.state.Lsn = max(m.state.Lsn, after)
+	}
+}

@@ -1,0 +1,185 @@
+package base
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A page is read after a barrier and without a break, so it shows the shard as it was at one instant.
+// That holds up the lane, so a page ends short, with a cursor, once it has examined this much.
+const maxExaminedRows, maxExaminedBytes = 2048, schema.MaxPageBytes
+
+func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
+	o, p, err := l.planOf(req)
+	if err == nil && s.Span != nil && !l.ownsSpan(s.Span) {
+		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
+	}
+	var pg page
+	if err == nil {
+		pg, err = l.readPage(o, p)
+	}
+	if err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(pg.QueryReply, pg.keys, pg.end)}}, func(changed []byte) bool {
+		return o.local || bytes.Compare(changed, p.Lo) >= 0 && (pg.end == nil || bytes.Compare(changed, pg.end) <= 0)
+	})
+}
+
+func (l *leader) ownsSpan(span *api.HashSpan) bool {
+	owner, whole := schema.SpanShard(l.table, span)
+	return whole && owner == l.id
+}
+
+// query needs no tokens, since it reflects every write that was acknowledged before it.
+func (l *leader) query(req *shard.Request) {
+	o, p, err := l.planOf(req)
+	if err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
+	if err := l.owns(p.Value, nil); err != nil {
+		req.Fail(err)
+		return
+	}
+	pg, err := l.readPage(o, p)
+	if err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
+	if pg.end != nil {
+		pg.Cursor = p.Cursor(pg.end)
+	}
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
+		return bytes.HasPrefix(changed, p.Value)
+	})
+}
+
+// planOf checks a scan or a query.
+func (m *machine) planOf(req *shard.Request) (o order, p *schema.Plan, err error) {
+	if s := req.GetScan(); s != nil {
+		if o, err = m.orderNamed(s.Index); err == nil {
+			p, err = o.ScanPlan(s)
+		}
+	} else if o, err = m.orderNamed(req.GetQuery().Index); err == nil {
+		p, err = o.Plan(req.GetQuery())
+	}
+	return o, p, err
+}
+
+type page struct {
+	*api.QueryReply
+	keys [][]byte
+	// end is the key after which further rows may lie, or nil if there are none.
+	end []byte
+}
+
+func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
+	pg.QueryReply = &api.QueryReply{LagMs: new(uint32)}
+	var last []byte
+	size, examined, examinedBytes := 0, 0, 0
+	l.visit(o, p, func(key []byte, stored *wire.Stored) bool {
+		exhausted := p.Selective() && (examined == maxExaminedRows || examinedBytes >= maxExaminedBytes || p.Spent())
+		if len(pg.keys) == p.Limit || size >= p.MaxBytes || exhausted {
+			pg.end = last
+			return false
+		}
+		last = append(last[:0], key...)
+		examined++
+		if stored.Version == 0 { // A tombstone hides it.
+			size += hiddenRowBytes
+			return true
+		}
+		examinedBytes += len(stored.Record)
+		accepted := p.Spans(key)
+		if accepted && l.reconciling != nil {
+			if refusal := l.withheld(o.recordKey(key), stored.Record); refusal != nil {
+				err = refusal
+				return false
+			}
+		}
+		if accepted {
+			accepted, err = p.Accepts(stored.Record)
+		}
+		if !accepted {
+			return err == nil
+		}
+		row := stored.Record
+		if p.Whole {
+			pg.Versions = append(pg.Versions, stored.Version)
+		} else {
+			e, _, _ := o.Entry(row, o.RecordKey(key))
+			row = e.Fields
+		}
+		both := slices.Concat(key, row)
+		pg.keys, pg.Records = append(pg.keys, both[:len(key):len(key)]), append(pg.Records, both[len(key):])
+		size += len(row)
+		return true
+	})
+	p.Trim(pg.QueryReply)
+	return pg, err
+}
+
+// visit lends each key of a plan's range in turn, with its record.
+func (m *machine) visit(o order, p *schema.Plan, visit func(key []byte, stored *wire.Stored) bool) {
+	if !o.local && !p.Descending {
+		m.recordReader().scan(p.Lo, p.Hi, visit)
+		return
+	}
+	var stored wire.Stored
+	o.scanRows(m.space, p, func(key, row []byte) bool {
+		recordKey := o.recordKey(key)
+		if o.local {
+			row = m.space.Get(m.rowKey(recordPrefix, recordKey))
+			invariant.Check(row != nil, "an entry of a local index has a record")
+		}
+		m.recordReader().decode(&stored, recordKey, row)
+		return visit(key, &stored)
+	})
+}
+
+func (o order) recordKey(key []byte) []byte {
+	if o.local {
+		return o.RecordKey(key)
+	}
+	return key
+}
+
+func (o order) scanRows(r kv.Reader, p *schema.Plan, visit func(key, row []byte) bool) {
+	r.Scan(slices.Concat(o.prefix, p.Lo), slices.Concat(o.prefix, p.Hi), p.Descending, func(key, row []byte) bool {
+		return visit(key[len(o.prefix):], row)
+	})
+}
+
+// prefetchPage returns the engine's reads for a scan or a query, but for those of patches.
+func (m *machine) prefetchPage(req *shard.Request) func(kv.Reader) {
+	o, p, err := m.planOf(req)
+	if err != nil {
+		return nil
+	}
+	rows, size := p.Limit, p.MaxBytes
+	if p.Filtered() {
+		rows, size = maxExaminedRows, maxExaminedBytes
+	}
+	return func(r kv.Reader) {
+		examined := 0
+		o.scanRows(r, p, func(key, row []byte) bool {
+			if o.local {
+				row = r.Get(append([]byte{recordPrefix}, o.RecordKey(key)...))
+			}
+			if p.Spans(key) {
+				rows--
+			}
+			examined, size = examined+1, size-len(row)
+			return rows >= 0 && size >= 0 && examined <= maxExaminedRows
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog/sizing"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// impatientWorld has a table of 12 shards with an index of 8, both by a user's word. Change is given each index shard's report.
+func impatientWorld(t *testing.T, change func(*api.Shard, *wire.Report)) *world {
+	w := worldWithOrders(t, 4)
+	w.do(w.createIndex(false))
+	w.settlesAt("READY")
+	w.machine.options.Sizing = sizing.Limits{SplitAfter: 4 * time.Second, MergeAfter: 10 * time.Second}.WithDefaults()
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if r.Bytes, r.Load = 1, new(uint32(0)); s.Kind == api.Shard_INDEX {
+			change(s, r)
+		}
+	}
+	return w
+}
+
+func (w *world) reaches(shards int) {
+	w.Helper()
+	w.until("other shards", func() bool { return len(w.named().Ranges) == shards && w.states() == "READY" })
+}
+
+func TestAnIndexGrowsOnlyWhileAllIsWellAndShrinksToItsUsersNumber(t *testing.T) {
+	var w *world
+	bytes := uint64(300 << 30)
+	w = impatientWorld(t, func(s *api.Shard, r *wire.Report) {
+		r.Bytes = max(bytes/uint64(len(topology.Build(w.orders(), s.Build).GetRanges())+1), 1)
+	})
+	w.nodes[3].stop()
+	if w.run(awayAfter - time.Second); w.named().Build != 1 || w.named().WantedShards != 0 {
+		t.Fatal("it was resharded while a node was down")
+	}
+	w.nodes[3].restart()
+	w.reaches(16)
+	bytes = 0
+	w.reaches(8)
+	build := w.named().Build
+	if w.run(30 * time.Second); w.named().Build != build || len(w.orders().Ranges) != 12 || w.orders().WantedShards != 0 {
+		t.Errorf("it went on to %v", w.orders())
+	}
+}
+
+func TestABusyValueHasAShardOfItsOwnUntilItCools(t *testing.T) {
+	var w *world
+	value, busy := []byte("open"), true
+	w = impatientWorld(t, func(s *api.Shard, r *wire.Report) {
+		if ranges := topology.Build(w.orders(), s.Build).GetRanges(); busy && len(ranges) > 0 && s.Id == schema.BucketShard(ranges, value, 0) {
+			*r.Load, r.Index.Busiest, r.Index.BusiestShare = 30_000, value, 0.5
+		}
+	})
+	w.reaches(10)
+	ranges, hash := w.named().Ranges, schema.Hash(value)
+	if at := topology.Locate(ranges, hash); ranges[at].Start != hash || ranges[at+1].Start != hash+1 {
+		t.Fatalf("%x is not alone in %v", hash, ranges)
+	}
+	busy = false
+	w.reaches(8)
+}
+
+func TestACoolSpreadEndsUnlessItWasDeclared(t *testing.T) {
+	spreads := []*api.Spread{{Value: []byte("cool"), Width: 4}, {Value: []byte("hot"), Width: 4}}
+	w := impatientWorld(t, func(s *api.Shard, r *wire.Report) {
+		if s.Build == 1 {
+			r.Index.Spreads, r.Index.Cool = spreads, spreads[:1]
+		}
+	})
+	w.until("a new build", func() bool { return w.named().Build == 2 })
+	if frozen := w.named().Frozen; len(frozen) != 1 || !frozen[0].EqualVT(spreads[1]) {
+		t.Errorf("it has the spreads %v", frozen)
+	}
+	if values := narrowable(&api.Index{Declared: spreads[:1]}, &wire.IndexReport{Cool: spreads}); len(values) != 1 || values[0] != "hot" {
+		t.Errorf("%q would be narrowed", values)
+	}
+}

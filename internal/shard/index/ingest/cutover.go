@@ -1,0 +1,183 @@
+package ingest
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A source that is split or merged ends its last feed with its fence. Once all the parents of that step have, the
+// shard logs a cutover (state/cutover.go). Until then the children are strangers, whose intents and tokens wait.
+//
+// To this shard a child is like a parent's next leader. It had committed nothing when the parents last proved that the shard
+// was current, and it marks for as long as their leases can last. So it inherits both, and pages go on as before.
+
+// cutovers is what the leader keeps for that.
+type cutovers struct {
+	// proposed has the first parent of each step whose cutover is on its way through the log.
+	proposed []api.ShardID
+	// waiting holds the requests that name a shard which may be about to become a source. Open requests bound it.
+	waiting []*wait
+	// writes keeps SourceWrites from jumping.
+	writes uint64
+
+	// These are as of one version of the catalog, and the present sources.
+	version  uint64
+	table    uint64        // the version of its table
+	newest   api.ShardID   // among the sources
+	former   []api.ShardID // the sources that are not among the table's ranges
+	unlisted []api.ShardID // those that it does not list at all
+}
+
+// AfterCutover calls done once the sources may have changed, unless the request is answered first.
+func (in *Ingester) AfterCutover(req *shard.Request, done func()) {
+	in.cutovers.waiting = append(in.cutovers.waiting, &wait{req: req, sources: 1, done: done})
+}
+
+func (in *Ingester) wakeWaiting() {
+	waiting := in.cutovers.waiting
+	in.cutovers.waiting = nil
+	for _, w := range waiting {
+		w.arrive()
+	}
+}
+
+// FormerSources returns the sources that a version of the table has replaced. The catalog keeps them for as long as any shard says so.
+func (in *Ingester) FormerSources() (tableVersion uint64, shards []api.ShardID) {
+	c := in.compareWithCatalog()
+	return c.table, c.former
+}
+
+func (in *Ingester) compareWithCatalog() *cutovers {
+	c, view := &in.cutovers, in.term.View()
+	if c.version == view.Version {
+		return c
+	}
+	table := view.Table(in.state.Table.Id)
+	c.version, c.table, c.newest, c.former, c.unlisted = view.Version, table.GetVersion(), 0, nil, nil
+	ranges := table.GetRanges()
+	for _, r := range in.state.Table.Ranges {
+		c.newest = max(c.newest, r.Shard)
+		if view.Shard(r.Shard) == nil {
+			c.unlisted = append(c.unlisted, r.Shard)
+		}
+		if len(ranges) > 0 && ranges[topology.Locate(ranges, r.Start)].Shard != r.Shard {
+			c.former = append(c.former, r.Shard)
+		}
+	}
+	return c
+}
+
+// tickCutovers has the index rebuilt if a source has left the catalog before its time. One of the two must have been set back.
+func (in *Ingester) tickCutovers() {
+	if c := in.compareWithCatalog(); len(c.unlisted) > 0 && c.table >= in.state.Table.Version {
+		position, _ := in.state.Source(c.unlisted[0])
+		in.askForRebuild(in.sources[position], "the index lacks the last changes of a shard that has been split or merged")
+	}
+	in.wakeWaiting()
+}
+
+// mayBeAhead reports whether a token's shard may be a child that has yet to become a source. Otherwise it is a source,
+// or a former one whose changes are all here. The catalog removes a parent only once every index shard has logged
+// its cutover, and until then leaves its children as they are. So nothing is skipped while it lists all the sources.
+func (in *Ingester) mayBeAhead(at token.Position) bool {
+	if _, isSource := in.state.Source(at.Shard); isSource {
+		return false
+	}
+	c, view := in.compareWithCatalog(), in.term.View()
+	switch {
+	case len(c.unlisted) > 0:
+		return true
+	case view.Shard(at.Shard) == nil:
+		return at.Shard > c.newest
+	}
+	return topology.ParentIn(view.Table(in.state.Table.Id), at.Shard) == nil
+}
+
+// awaitChildren calls done once no token may be ahead. A child commits only after its parents' fences, and a fenced shard proves nothing.
+// So a token whose shard is newer than all the sources is false, if they have all proved current since its query came.
+func (in *Ingester) awaitChildren(req *shard.Request, positions []token.Position, since time.Duration, done func()) {
+	newest := in.compareWithCatalog().newest
+	switch {
+	case !slices.ContainsFunc(positions, in.mayBeAhead):
+		done()
+	case in.provenForAll().current.Monotonic > since && slices.ContainsFunc(positions, func(at token.Position) bool { return at.Shard > newest }):
+		req.Fail(api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", in.state.Table.Name))
+	default:
+		in.AfterCutover(req, func() { in.awaitChildren(req, positions, since, done) })
+	}
+}
+
+// cutOverIfReady proposes a step's cutover once all that its parents have sent is visible. The command then follows theirs in the log.
+func (in *Ingester) cutOverIfReady(step *api.ReshardStep) {
+	c, first := &in.cutovers, step.Parents[0].Shard
+	unfinished := func(r *api.Range) bool {
+		position, isSource := in.state.Source(r.Shard)
+		return !isSource || in.sources[position].fence == nil || in.sources[position].queued > 0
+	}
+	if slices.ContainsFunc(step.Parents, unfinished) || slices.Contains(c.proposed, first) {
+		return
+	}
+	if !in.state.ScannedAll() { // The catalog waits for every build, so one of the two has been set back.
+		position, _ := in.state.Source(first)
+		in.askForRebuild(in.sources[position], "a shard has been split or merged before the index had its scan")
+		return
+	}
+	c.proposed = append(c.proposed, first)
+	// The queue may be calling, and must not be changed from within.
+	in.term.After(0, func() {
+		in.proposeAdmitted()
+		in.log.Propose(&wire.IndexCommand{Cutover: step}, func(any) {
+			c.proposed = slices.DeleteFunc(c.proposed, func(id api.ShardID) bool { return id == first })
+			in.cutOver(step)
+		})
+	})
+}
+
+// cutOver follows the state, which has just applied the cutover.
+func (in *Ingester) cutOver(step *api.ReshardStep) {
+	failpoint.Hit("index-cut-over")
+	at, _ := in.state.Source(step.Children[0].Shard)
+	parents, writes := in.sources[at:at+len(step.Parents)], in.SourceWrites()
+	inherited := parents[0].proven
+	var catchUps []catchUp
+	for _, p := range parents {
+		inherited = proven{freshness.Earliest(inherited.current, p.proven.current), freshness.Earliest(inherited.granted, p.proven.granted)}
+		catchUps = append(catchUps, p.catchUps...)
+		p.refuteWaits(p.received, math.MaxUint64)
+	}
+	var children []*source
+	for i := range step.Children {
+		child := in.newSource(at + i)
+		child.proven = inherited
+		children = append(children, child)
+	}
+	in.sources = slices.Concat(in.sources[:at], children, in.sources[at+len(parents):])
+	for position, s := range in.sources {
+		s.position = position
+	}
+	in.marks.CutOver(at, step)
+	in.cutovers.writes += writes - in.SourceWrites()
+	in.cutovers.version, in.overallOutdated = 0, true
+	in.divide()
+
+	// A parent proves nothing after its fence, so whoever waits for its present now waits for its children's.
+	for _, c := range catchUps {
+		c.sources += len(children) - 1
+		for _, child := range children {
+			in.awaitPresent(child, c.wait)
+		}
+	}
+	for _, child := range children {
+		in.fetch(child)
+	}
+	in.wakeWaiting()
+}

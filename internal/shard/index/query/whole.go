@@ -1,0 +1,38 @@
+package query
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// ServeScan answers with the next of this shard's own rows, whatever their values and buckets. They are
+// trusted or checked as those of any page are. The caller asks every shard, and merges the answers.
+func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
+	checked, err := s.state.Schema.ScanPlan(scan)
+	if err != nil {
+		req.Fail(shard.AsError(err))
+		return
+	}
+	if err := s.state.Refusal(s.env.View()); err != nil {
+		if err.Code == api.Error_INDEX_NOT_READY && s.env.View().Version < req.CatalogVersion && !req.Answered() {
+			s.env.After(catalogPause, func() { s.ServeScan(req, scan) })
+		} else {
+			req.Fail(err)
+		}
+		return
+	}
+	p := plan{Plan: checked, pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes}
+	s.entries.Await(req, nil, func() {
+		s.scanBucket(req, p, func(pg page) {
+			keys := make([][]byte, len(pg.rows))
+			for i, row := range pg.rows {
+				keys[i] = row.Key
+			}
+			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(pg.asAnswer(p.Plan), keys, pg.end)}}
+			s.recycle(pg)
+			s.entries.Confirm(req, func() { req.Reply(reply) })
+		})
+	})
+}

@@ -1,0 +1,94 @@
+# DynamoDB's protocol
+
+**The problem.** Only Go and Python had a client. Every language has an SDK for DynamoDB, whose users want what we have: a global index that is never wrong, and one that is unique.
+[The guide](../docs/dynamodb.md) says what came of that. This page has the four decisions, the outside suites and the cost.
+
+## It only translates
+
+The front end parses, checks and words errors. Conditions and updates become the trees that our own API has, and the shard evaluates them under the record's latch.
+A loop of a read and a conditional write would have needed nothing from the engine, but 1,000 increments made that way had cost 5,522 conflicts.
+
+Filters are the exception. DynamoDB counts `Limit` before the filter, and names the last row that it read, so the front end reads rows unfiltered and runs the shards' evaluator itself.
+That moves up to a megabyte for a page that may come back empty, which is also what DynamoDB charges for.
+
+## A retry takes effect once
+
+[Our request ids](late-tries.md) carry a time, so a shard can refuse those that it has forgotten. An SDK's tries share only a random invocation id.
+
+| Option | |
+|---|---|
+| No id, as DynamoDB has it | A lost reply counts an increment twice, and fails a sign-up on its own `attribute_not_exists`. |
+| Take random ids, and keep their results for ever | Unbounded. We had just deleted that. |
+| Refuse every retry that has no result | Safe for retries, but each write that meets a dead node would fail. And a first try that is late is still taken. |
+| Put the SDK's time of signing into the id | It is in whole seconds, by the caller's clock. A slow clock could not write to a table that had just been created again, and a fast one would have others' ids refused. |
+| Stamp each try with the time at which it is read, and look its result up without the time | Built first. A try that lies in a frozen node's socket until its twin's result has expired gets a fresh stamp, and is made again. |
+| **That, and take a try only within two minutes of its signing** | Two stamps then differ by at most four minutes plus the time between the signings, whatever any clock says. The shard refuses a try if any result within eight minutes of its stamp has expired. |
+
+**Wrong guesses**, both in the first version, and found by reading it against the promise.
+- That the shard need only look at results with later stamps. A retry can be held up until the result of its first try, which has an earlier stamp, is gone.
+- That a stamped id could be a UUID of version 8. Any caller could then have sent one by mistake, and got the weaker promise without a word. It is a field of its own, `stamped`, and other ids are treated as before.
+
+**What is left.** A caller that is itself paused for over ten minutes between two tries signs a retry that no bounded memory can tell from one whose first try was lost.
+A try can also reach the next table of its name: to refuse that, a table that is created again would have to refuse writes for eight minutes.
+If most nodes' clocks are set back by over two minutes, stamped writes can be refused until the clocks have passed the expired times again. The guide states the first two. The simulation draws no stamped ids:
+they are held by `TestStampedTriesTakeEffectOnceWhicheverIsLate`, and by increments through the Go SDK while a node is frozen and killed.
+
+## Signatures without stored secrets
+
+To check SigV4 a node needs the secret, and the catalog keeps only its hash.
+
+| Option | |
+|---|---|
+| Store the secrets | Each node's disk, and each backup of one, would give every key away. |
+| Derive them from a secret that only nodes hold | The same, and one more secret to hand out and replace. Keys that exist would not work. |
+| **The access key id is the secret, masked by its hash** | Nothing new is stored, and every key works. An id in a proxy's log tells nothing, and neither does a disk. Both together give the secret. Hashes are never shown to callers. |
+
+## Outside suites
+
+Neither is in this repository. Both ran against three nodes on loopback, without TLS.
+
+**Parity** (nubo-db/dynamodb-conformance, at 0ba4393) has 601 tests. 96 need transactions, PartiQL or streams, which we refuse. Of the other 505, **504 passed in one run and 505 in the next two**.
+
+| Failure | Reason |
+|---|---|
+| Query, GSI: "queries a composite GSI (gsi2) with hash and range", in the first run | It waits until one global index has its items, and then reads another without waiting. That may be behind, here as in DynamoDB. Nothing was changed for it, so it can fail again. |
+
+That score says little of other programs, so we then ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
+Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:
+
+- `KeyConditions` beside a `FilterExpression` or a `ProjectionExpression` was refused.
+- An `UpdateExpression` that only removes made an empty item.
+- 149 alternatives, each in its own brackets as a builder writes them, were too deep.
+- `CreateTable` said that there was no such table, if another caller deleted it at once.
+
+| The 21 that still fail | |
+|---|--:|
+| We refuse as DynamoDB does, in other words or with another exception | 6 |
+| They expect Alternator's own behaviour for keys of several attributes | 5 |
+| We take what DynamoDB refuses: `list_append` inside itself, and `ExclusiveStartKey` in a query of a table without a range key | 2 |
+| A table's or an index's name may not begin with a dot | 2 |
+| `DeleteTable` describes more of the table, and `BillingModeSummary` lacks a time | 3 |
+| DynamoDB charges a scan of one small item four units, for no documented reason | 1 |
+| The test meets another's item (it passes alone), or its two threads each expect the other's tag to stand still | 2 |
+
+## What it costs
+
+`ledgerline bench steady --nodes 3 --share-cpus --duration 15s --clients 8`, with 20,000 accounts, 40,000 orders and six shards for each table and index; then with `--http`, and with `--dynamodb`.
+The three took turns. **Nodes and generator had four CPUs, shared with other work**, on a machine with a load of 44 to 66. So the tails are mostly the machine's:
+the figure in brackets is the p99 of a bare round trip in the same run. No run had a wrong answer. Signatures were not checked, since there was no TLS.
+
+| Rate | The slower lookup's p99 in ms: Go client | HTTP | DynamoDB | The servers' µs for each operation: Go client | HTTP | DynamoDB |
+|--:|--:|--:|--:|--:|--:|--:|
+| 500 | 1.3 (1.0) | 4.7 (2.6) | 4.7 (2.7) | 901 | 1,296 | 1,221 |
+| 500 | 3.3 (2.8) | 5.4 (2.9) | 6.9 (4.4) | 948 | 1,133 | 1,354 |
+| 1,500 | 8.8 (6.1) | 27 (14) | 80 (43) | 513 | 599 | 639 |
+| 1,500 | 16 (9.1) | 26 (15) | 17 (10) | 523 | 649 | 728 |
+| 1,500 | 7.0 (5.4) | 20 (12) | 63 (43) | 470 | 672 | 673 |
+| 1,500, profiled | | | 72 (44) | | | 626 |
+| 3,000 | 17 (10) | 5,571 (2,540) | 309 (186) | 266 | 400 | 348 |
+
+At 3,000 those CPUs were too few for HTTP and DynamoDB, and many writes were refused as overloaded. So were a few in two of DynamoDB's runs at 1,500.
+An operation costs 1.2 to 1.4 times what it does by the Go client, and about what it does [by our own HTTP](http-cost.md). Its tail was longer than HTTP's in three of the five lighter pairs, each time with the round trip's. It has yet to run on a quiet machine.
+
+In the profile, decoding JSON was 3% of the nodes' time, and parsing expressions under 2%. Looking for an earlier result was 5%: a stamped id cannot use the leader's list of recent ids, so each write reads the engine once for each epoch.
+A short run has one epoch and a long one three, so expect that to grow.

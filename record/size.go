@@ -1,0 +1,50 @@
+package record
+
+// Size counts a document's names and values, and next to nothing for their framing. It is DynamoDB's
+// rule, so that whatever fits there fits here, and it does not depend on how we serialize.
+func (d Doc) Size() int {
+	size, _ := d.size(1)
+	return size
+}
+
+// TooLarge reports whether a document is over either limit. Its size is never above its length.
+func (d Doc) TooLarge() bool {
+	return len(d) > MaxBytes && (len(d) > MaxSerializedBytes || d.Size() > MaxBytes)
+}
+
+// Size is [Doc.Size] for a value on its own.
+func (v Value) Size() int { return v.size(1) }
+
+func (d Doc) size(depth int) (size, fields int) {
+	for name, v := range d.All() {
+		size, fields = size+len(name)+v.size(depth), fields+1
+	}
+	return size, fields
+}
+
+func (v Value) size(depth int) (size int) {
+	const container, element = 3, 1
+	switch kind := v.Kind(); {
+	case kind == KindNull, kind == KindBool:
+		return 1
+	case kind == KindNumber:
+		n := v.Decimal()
+		if n.Negative {
+			size++
+		}
+		return size + (len(n.Digits())+1)/2 + 1
+	case kind == KindText, kind == KindBytes, depth > MaxDepth: // Check refuses the last.
+		return len(v.Raw())
+	case kind == KindMap:
+		size, fields := Doc(v.Raw()).size(depth + 1)
+		return container + size + fields*element
+	}
+	items := 0
+	for item := range v.Items() {
+		size, items = size+item.size(depth+1), items+1
+	}
+	if v.Kind() == KindList {
+		size += container + items*element
+	}
+	return size
+}

@@ -6,6 +6,7 @@
 //	view            the node's copy of the catalog
 //	*.copy          of each of those two, from which Open and LoadView repair the other
 //	log/  data/     the Raft log and the storage engine, each with a label that names the store
+//	log/birthmark   shows whether the directory is a copy (package birthmark)
 //	log.end         how far the Raft log has got
 //	data.new/       what a salvage that is under way has taken out of data/
 //	data.damaged/   what is left of an engine that had to be salvaged, until its replicas are whole again
@@ -219,14 +220,14 @@ func (f *Dir) create(name string) error {
 // RandomID draws an id for a store, a run or a cluster. It is never 0.
 func RandomID() uint64 { return max(rand.Uint64(), 1) }
 
-// has reports whether a part is a file, or a directory with something in it.
+// has reports whether a part is a file, or a directory with something in it. One that the disk fails to show may be.
 func (f *Dir) has(part string) bool {
 	info, err := os.Stat(f.path(part))
 	if err != nil || !info.IsDir() {
-		return err == nil
+		return !errors.Is(err, os.ErrNotExist)
 	}
-	entries, _ := os.ReadDir(f.path(part))
-	return len(entries) > 0
+	entries, err := os.ReadDir(f.path(part))
+	return err != nil || len(entries) > 0
 }
 
 func (f *Dir) saveIdentity() error {

@@ -78,7 +78,7 @@ func TestDefinitionsCountAgainstTheCapacity(t *testing.T) {
 		w := sized(t, 3, 256)
 		w.do(w.createTable("orders", 300))
 		var err *api.Error
-		for i := 0; i < maxIndexesPerTable && err == nil; i++ {
+		for i := 0; i < schema.MaxIndexes && err == nil; i++ {
 			err = w.defineIndex(fmt.Sprint("i", i), whereOf(whereBytes))
 		}
 		w.refused(err, want)

@@ -123,6 +123,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.Remove(c.path("cluster.json")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := c.refuseCopies(); err != nil {
+		return err
+	}
 	// Every node's directory is here, so if none belongs to a cluster there is none.
 	joined := false
 	for i := range c.cfg.Nodes {
@@ -290,6 +293,9 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 	p, err := spawn(n, env, before, c.cfg.Died)
 	if err != nil {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
+	}
+	if c.cfg.Cap.Bytes > 0 && c.cfg.Cap.Cgroup == "" {
+		go p.evictBeyond(c.cfg.Cap.Bytes) // It ends with the process.
 	}
 	if i == len(c.processes) {
 		c.processes = append(c.processes, nil)

@@ -1055,7 +1055,9 @@ type Timelines struct {
 	Ids    []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Starts []api.LSN              `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	// All the eras but the first, whose id is 0.
-	Eras          []*Era `protobuf:"bytes,3,rep,name=eras,proto3" json:"eras,omitempty"`
+	Eras []*Era `protobuf:"bytes,3,rep,name=eras,proto3" json:"eras,omitempty"`
+	// The shards that this one's records have come from, in the order of their ids.
+	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *Timelines) GetStarts() []api.LSN {
 func (x *Timelines) GetEras() []*Era {
 	if x != nil {
 		return x.Eras
+	}
+	return nil
+}
+
+func (x *Timelines) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
 	}
 	return nil
 }
@@ -1587,9 +1596,11 @@ func (x *Copy) GetBehind() uint32 {
 
 // Final is what a child needs of a parent besides its rows.
 type Final struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Captured      *Captured              `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The parent itself, and its own ancestors.
+	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Captured      *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1638,13 @@ func (*Final) Descriptor() ([]byte, []int) {
 func (x *Final) GetTable() *api.Table {
 	if x != nil {
 		return x.Table
+	}
+	return nil
+}
+
+func (x *Final) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
 	}
 	return nil
 }
@@ -2338,11 +2356,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
-	"\breceipts\x18\a \x03(\x04R\breceipts\"h\n" +
+	"\breceipts\x18\a \x03(\x04R\breceipts\"\xa2\x01\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
 	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12(\n" +
-	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x82\x01\n" +
+	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x128\n" +
+	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\"\x82\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
@@ -2389,9 +2408,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"j\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"\xa4\x01\n" +
 	"\x05Final\x12*\n" +
-	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x125\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x128\n" +
+	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
@@ -2484,8 +2504,9 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*api.Error)(nil),         // 30: ledgerline.v1.Error
 	(*api.Unindexable)(nil),   // 31: ledgerline.v1.Unindexable
 	(*Era)(nil),               // 32: ledgerline.wire.Era
-	(*api.TimeSpan)(nil),      // 33: ledgerline.v1.TimeSpan
-	(*Position)(nil),          // 34: ledgerline.wire.Position
+	(*Ancestor)(nil),          // 33: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 34: ledgerline.v1.TimeSpan
+	(*Position)(nil),          // 35: ledgerline.wire.Position
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -2509,33 +2530,35 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	29, // 18: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
 	31, // 19: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
 	32, // 20: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	33, // 21: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	28, // 22: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	10, // 23: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	12, // 24: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	33, // 25: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	27, // 26: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
-	14, // 27: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	15, // 28: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	22, // 29: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	34, // 30: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	16, // 31: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	33, // 32: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	33, // 33: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	26, // 34: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	22, // 35: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	15, // 36: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	15, // 37: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	19, // 38: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	19, // 39: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	21, // 40: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	23, // 41: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	19, // 42: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 21: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	34, // 22: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	28, // 23: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	10, // 24: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	12, // 25: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	34, // 26: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	27, // 27: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	14, // 28: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	15, // 29: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	22, // 30: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	35, // 31: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	16, // 32: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	34, // 33: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	34, // 34: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	26, // 35: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	33, // 36: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	22, // 37: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	15, // 38: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	15, // 39: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	19, // 40: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	19, // 41: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	21, // 42: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	23, // 43: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	19, // 44: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

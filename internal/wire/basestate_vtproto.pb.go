@@ -397,6 +397,13 @@ func (m *Timelines) CloneVT() *Timelines {
 		}
 		r.Eras = tmpContainer
 	}
+	if rhs := m.Ancestors; rhs != nil {
+		tmpContainer := make([]*Ancestor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ancestors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +601,13 @@ func (m *Final) CloneVT() *Final {
 		} else {
 			r.Table = proto.Clone(rhs).(*api.Table)
 		}
+	}
+	if rhs := m.Ancestors; rhs != nil {
+		tmpContainer := make([]*Ancestor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ancestors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1375,6 +1389,23 @@ func (this *Timelines) EqualVT(that *Timelines) bool {
 			}
 		}
 	}
+	if len(this.Ancestors) != len(that.Ancestors) {
+		return false
+	}
+	for i, vx := range this.Ancestors {
+		vy := that.Ancestors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Ancestor{}
+			}
+			if q == nil {
+				q = &Ancestor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1706,6 +1737,23 @@ func (this *Final) EqualVT(that *Final) bool {
 	}
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
+	}
+	if len(this.Ancestors) != len(that.Ancestors) {
+		return false
+	}
+	for i, vx := range this.Ancestors {
+		vy := that.Ancestors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Ancestor{}
+			}
+			if q == nil {
+				q = &Ancestor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3014,6 +3062,20 @@ func (m *Timelines) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Ancestors) > 0 {
+		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Ancestors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if len(m.Eras) > 0 {
 		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Eras[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3573,6 +3635,20 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Ancestors) > 0 {
+		for iNdEx := len(m.Ancestors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Ancestors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
@@ -4556,6 +4632,12 @@ func (m *Timelines) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Ancestors) > 0 {
+		for _, e := range m.Ancestors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4788,6 +4870,12 @@ func (m *Final) SizeVT() (n int) {
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Ancestors) > 0 {
+		for _, e := range m.Ancestors {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7525,6 +7613,40 @@ func (m *Timelines) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 135:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ancestors = append(m.Ancestors, &Ancestor{})
+			if err := m.Ancestors[len(m.Ancestors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8843,6 +8965,40 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Captured = &Captured{}
 			}
 			if err := m.Captured.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 135:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ancestors = append(m.Ancestors, &Ancestor{})
+			if err := m.Ancestors[len(m.Ancestors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

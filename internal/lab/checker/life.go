@@ -169,7 +169,7 @@ func (c *checker) joinTries(l *life) {
 			sent := w.Sent
 			*w = *try
 			w.Sent = sent
-		case w.Version != try.Version || w.Token != try.Token || fmt.Sprint(w.Rows, w.Old) != fmt.Sprint(try.Rows, try.Old):
+		case w.Version != try.Version || !sameToken(w.Token, try.Token) || fmt.Sprint(w.Rows, w.Old) != fmt.Sprint(try.Rows, try.Old):
 			c.violate(P1, try, "two tries of one write got different final answers\n  the other:\n    %s", c.describe(w))
 		default:
 			w.Done = min(w.Done, try.Done)

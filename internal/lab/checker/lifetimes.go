@@ -188,7 +188,7 @@ func (c *checker) acknowledgedWrites(ls lifetimes) map[string]*history.Op {
 		switch first := acknowledged[writeID(try)]; {
 		case first == nil:
 			acknowledged[writeID(try)] = try
-		case first.Token != try.Token:
+		case !sameToken(first.Token, try.Token):
 			c.violate(P1, try, "two tries of one write both took effect\n  the other:\n    %s", c.describe(first))
 		}
 	}

@@ -5,12 +5,29 @@ import (
 	"hash/crc32"
 	"reflect"
 	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 func TestATokenComesBackAsItWasSpelled(t *testing.T) {
-	want := Token{7, []Position{{1, 3, 1<<64 - 1, 1 << 40}, {2, 9, 0, 8}}}
+	want := Token{7, []Position{{1, 3, 1<<64 - 1, 1 << 40}, {2, 9, 0, 8}}, []Name{{2, 1<<56 - 1}}}
 	if got, err := Parse(want.String()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got.Positions, err)
+	}
+}
+
+// A node of data format 3 would take the name for a shard that the table does not have.
+func TestAWritesTokenNamesItsTableFromFormat4(t *testing.T) {
+	table := &api.Table{Id: 2, Name: "orders"}
+	if text := OfWrite(&topology.View{Cluster: 7, Format: version.FirstFormat}, table, 9, 0, 8); text != Encode(7, 2, 9, 0, 8) {
+		t.Errorf("at format 3 the token is %s", text)
+	}
+	// This is how a client that knows of no names reads it, and spells it again.
+	asPositions := Token{Cluster: 7, Positions: []Position{{2, 9, 0, 8}, {2, 0, NameOf(table).Hash, 2}}}
+	if text := OfWrite(&topology.View{Cluster: 7, Format: version.Format4}, table, 9, 0, 8); text != asPositions.String() {
+		t.Errorf("at format 4 the token is %s", text)
 	}
 }
 

@@ -233,7 +233,7 @@ func (m *machine) inheritIfFinal() {
 		}
 	}
 	m.endCopies()
-	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{}
+	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{Ancestors: m.inheritedAncestors(step, finals)}
 	m.enterTimeline(first.Timeline)
 	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
 	m.inheritChanges(finals, first.Timeline)

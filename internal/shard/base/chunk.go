@@ -180,7 +180,9 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
 		lsn, latest := l.state.Lsn, l.latestCaptured()
-		l.sendParts(d, func(api.ShardID) *wire.Chunk { return &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest} }, done, func() {
+		l.sendParts(d, func(api.ShardID) *wire.Chunk {
+			return &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}
+		}, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()
 		})

@@ -46,6 +46,14 @@ func (c *child) finalKeys(req *shard.Request) [][]byte {
 	waits := func(key []byte) bool {
 		table := c.finalCopy(key).GetFinal().GetTable()
 		x := topology.Build(table, build)
+		lacks := func(w *wire.Written) bool {
+			return !slices.ContainsFunc(c.finalCopy(key).GetFinal().GetAncestors(), func(a *wire.Ancestor) bool {
+				return a.Shard == w.Shard && a.Has(w.Era, w.Lsn)
+			})
+		}
+		if req.GetRead().GetTokenLsn() != 0 || slices.ContainsFunc(req.GetRead().GetTokenAncestors(), lacks) {
+			return true // Only a child that serves can judge the query's tokens.
+		}
 		return table == nil || table.Restoring || build != 0 && (!kept(x) || x.State == api.Index_RETIRING)
 	}
 	if at := slices.IndexFunc(keys, waits); at >= 0 {

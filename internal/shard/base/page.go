@@ -39,7 +39,7 @@ func (l *leader) ownsSpan(span *api.HashSpan) bool {
 	return whole && owner == l.id
 }
 
-// query needs no tokens, since it reflects every write that was acknowledged before it.
+// query waits for no token, since it reflects every write that was acknowledged before it and has not been lost.
 func (l *leader) query(req *shard.Request) {
 	o, p, err := l.planOf(req)
 	if err != nil {
@@ -48,6 +48,10 @@ func (l *leader) query(req *shard.Request) {
 	}
 	if err := l.owns(p.Value, nil); err != nil {
 		req.Fail(err)
+		return
+	}
+	if err := l.checkTokens(req.GetQuery().Tokens); err != nil {
+		req.Fail(shard.AsError(err))
 		return
 	}
 	pg, err := l.readPage(o, p)

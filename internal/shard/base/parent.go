@@ -199,7 +199,7 @@ func (l *leader) answerPull(req *shard.Request) {
 				to.Kept = append(to.Kept, idtime.Union(epoch.Spans)...)
 			}
 			if final && to.Exact {
-				to.Final = &wire.Final{Table: l.table, Captured: l.state.Captured.CloneVT()}
+				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 			}
 			req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: e.pulled}})
 		})

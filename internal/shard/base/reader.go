@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -107,8 +106,8 @@ func (l *leader) readMany(req *shard.Request, read *wire.Read) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}
-	if read.TokenLsn > l.state.Lsn || wire.EraOf(l.timelines.Eras, read.TokenLsn) != read.TokenEra {
-		req.Fail(token.NoSuchWrite(l.id))
+	if err := l.lostWrite(read); err != nil {
+		req.Fail(err)
 		return
 	}
 	if err := l.withheldAny(read.Keys...); err != nil {

@@ -32,7 +32,6 @@ type cutovers struct {
 	// These are as of one version of the catalog, and the present sources.
 	version  uint64
 	table    uint64        // the version of its table
-	newest   api.ShardID   // among the sources
 	former   []api.ShardID // the sources that are not among the table's ranges
 	unlisted []api.ShardID // those that it does not list at all
 }
@@ -62,10 +61,9 @@ func (in *Ingester) compareWithCatalog() *cutovers {
 		return c
 	}
 	table := view.Table(in.state.Table.Id)
-	c.version, c.table, c.newest, c.former, c.unlisted = view.Version, table.GetVersion(), 0, nil, nil
+	c.version, c.table, c.former, c.unlisted = view.Version, table.GetVersion(), nil, nil
 	ranges := table.GetRanges()
 	for _, r := range in.state.Table.Ranges {
-		c.newest = max(c.newest, r.Shard)
 		if view.Shard(r.Shard) == nil {
 			c.unlisted = append(c.unlisted, r.Shard)
 		}
@@ -85,34 +83,24 @@ func (in *Ingester) tickCutovers() {
 	in.wakeWaiting()
 }
 
-// mayBeAhead reports whether a token's shard may be a child that has yet to become a source. Otherwise it is a source,
-// or a former one whose changes are all here. The catalog removes a parent only once every index shard has logged
-// its cutover, and until then leaves its children as they are. So nothing is skipped while it lists all the sources.
-func (in *Ingester) mayBeAhead(at token.Position) bool {
-	if _, isSource := in.state.Source(at.Shard); isSource {
-		return false
-	}
-	c, view := in.compareWithCatalog(), in.term.View()
-	switch {
-	case len(c.unlisted) > 0:
-		return true
-	case view.Shard(at.Shard) == nil:
-		return at.Shard > c.newest
-	}
-	return topology.ParentIn(view.Table(in.state.Table.Id), at.Shard) == nil
+// unaccounted reports whether a position is neither a source's, nor one that an ancestor passed on.
+// It is then of a child that has yet to become a source, or else of a write that was lost or never made.
+func (in *Ingester) unaccounted(at token.Position) bool {
+	return in.sourceAt(at.Shard) == nil && in.state.Lacks(at)
 }
 
-// awaitChildren calls done once no token may be ahead. A child commits only after its parents' fences, and a fenced shard proves nothing.
-// So a token whose shard is newer than all the sources is false, if they have all proved current since its query came.
-func (in *Ingester) awaitChildren(req *shard.Request, positions []token.Position, since time.Duration, done func()) {
-	newest := in.compareWithCatalog().newest
+// account calls done once a cutover has accounted for a position, or else refuses the request. A child commits only after
+// its parents' fences, and a fenced shard proves nothing. So the position is of no child if every source has proved
+// current since its query came.
+func (in *Ingester) account(req *shard.Request, at token.Position, since time.Duration, done func()) {
 	switch {
-	case !slices.ContainsFunc(positions, in.mayBeAhead):
+	case !in.unaccounted(at):
 		done()
-	case in.provenForAll().current.Monotonic > since && slices.ContainsFunc(positions, func(at token.Position) bool { return at.Shard > newest }):
-		req.Fail(api.Errorf(api.Error_INVALID, "a token names a shard that table %q does not have", in.state.Table.Name))
+	case in.provenForAll().current.Monotonic > since:
+		req.Fail(token.NoSuchWrite(at.Shard))
 	default:
-		in.AfterCutover(req, func() { in.awaitChildren(req, positions, since, done) })
+		req.Late = in.notCurrent
+		in.AfterCutover(req, func() { in.account(req, at, since, done) })
 	}
 }
 

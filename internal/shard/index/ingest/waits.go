@@ -66,9 +66,8 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 		}
 		return
 	}
-	if slices.ContainsFunc(positions, in.mayBeAhead) {
-		req.Late = in.notCurrent
-		in.awaitChildren(req, positions, in.term.Now(), func() { in.Await(req, positions, done) })
+	if i := slices.IndexFunc(positions, in.unaccounted); i >= 0 {
+		in.account(req, positions[i], in.term.Now(), func() { in.Await(req, positions, done) })
 		return
 	}
 	w := &wait{req: req, sources: 1, done: func() { in.checkEras(req, positions, done) }}
@@ -86,9 +85,9 @@ func (in *Ingester) Await(req *shard.Request, positions []token.Position, done f
 
 // AwaitLSN calls done once the visible entries reflect a source up to an LSN, whatever its era.
 func (in *Ingester) AwaitLSN(req *shard.Request, source api.ShardID, lsn api.LSN, done func()) {
-	if at := (token.Position{Shard: source, LSN: lsn}); source != 0 && in.mayBeAhead(at) {
+	if source != 0 && in.sourceAt(source) == nil && in.state.Ancestor(source) == nil {
 		req.Late = in.notCurrent
-		in.awaitChildren(req, []token.Position{at}, in.term.Now(), func() { in.AwaitLSN(req, source, lsn, done) })
+		in.AfterCutover(req, func() { in.AwaitLSN(req, source, lsn, done) })
 		return
 	}
 	w := &wait{req: req, sources: 1, done: done}
@@ -119,6 +118,10 @@ func (in *Ingester) start(w *wait) {
 // lost or this shard's changes are. Only the source knows which, and in the second case it never lets the shard catch up.
 func (in *Ingester) checkEras(req *shard.Request, positions []token.Position, done func()) {
 	for _, at := range positions {
+		if in.unaccounted(at) { // Its shard has been split or merged during the wait.
+			in.Await(req, positions, done)
+			return
+		}
 		if s := in.sourceAt(at.Shard); s != nil && wire.EraOf(s.eras, at.LSN) != at.Era {
 			w := &wait{req: req, sources: 2, done: func() { req.Fail(token.NoSuchWrite(s.shard)) }}
 			in.awaitPresent(s, w)

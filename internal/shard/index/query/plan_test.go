@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -39,15 +37,6 @@ func TestTheTokenOfATableThatARestoreHasLostIsRefused(t *testing.T) {
 			t.Errorf("table %d: got %v", table, err)
 		}
 	}
-}
-
-// The lost branch had a power cut, and its ids jumped further than the restore's.
-func TestTheTokenOfATableThatWasMadeAfterALostPowerCutIsRefused(t *testing.T) {
-	var broken error
-	if judge(100_000) == nil {
-		broken = errors.New("the token is ignored")
-	}
-	xfail.Known(t, "the token of a lost table can be ignored", broken)
 }
 
 // Each position becomes a waiter, and only open requests are counted against a bound.

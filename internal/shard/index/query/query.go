@@ -19,6 +19,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -115,6 +116,8 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	switch {
 	case err != nil:
 		req.Fail(err)
+	case p.laterTable: // The barrier shows that this is not a leader which has merely missed its table's drop.
+		s.term.Barrier(req, func() { req.Fail(cmp.Or(s.state.Refusal(s.env.View()), token.LostTable(s.state.Table.Name))) })
 	case req.GetQuery() != nil && s.relayable(p):
 		s.relay(req, q, p)
 	case req.GetBucket() != nil:
@@ -166,7 +169,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	}
 	p, err := newPlan(s.state, catalog, q)
 	switch {
-	case err != nil:
+	case err != nil, p.laterTable:
 		return false
 	case s.relayable(p):
 		s.relay(req, q, p)
@@ -238,13 +241,12 @@ func (s *Server) readRecords(req *shard.Request, p plan, read *wire.Read, done f
 
 // readRecordsBy goes by some version of the table's ranges. A shard that has been split or merged refuses, and then the catalog's are tried.
 func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, p plan, read *wire.Read, done func(*wire.ReadReply)) {
-	to, here := schema.RecordShard(table, read.Keys[0]), read
+	to := schema.RecordShard(table, read.Keys[0])
+	here := &wire.Read{Keys: read.Keys, Build: read.Build, RecordBytes: read.RecordBytes}
 	if n := slices.IndexFunc(read.Keys, func(key []byte) bool { return schema.RecordShard(table, key) != to }); n > 0 {
-		here = &wire.Read{Keys: read.Keys[:n], Build: read.Build, RecordBytes: read.RecordBytes}
+		here.Keys = read.Keys[:n]
 	}
-	// This shard may have a token's write, and not yet know that its source has lost it.
-	named := p.latestOf(to)
-	here.TokenEra, here.TokenLsn = named.Era, named.LSN
+	s.nameWrites(here, p, to)
 	relocate := func() {
 		switch listed := s.env.View().Table(table.Id); {
 		case req.Answered():

@@ -55,6 +55,9 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1
 		m.saved.ReleasedUs = max(m.saved.ReleasedUs, chunk.TimeUs)
+		for _, a := range chunk.Ancestors {
+			m.noteAncestor(a)
+		}
 		m.dropTombstones(source)
 		delete(m.recent, source)
 	}

@@ -17,7 +17,8 @@ func (m *Machine) cutOver(step *api.ReshardStep) {
 	at, s := m.sources[step.Parents[0].Shard], m.saved
 	invariant.Check(m.ScannedAll(), "a build meets a cutover only once every source has been scanned")
 	var ends []*wire.Position
-	for i := range step.Parents {
+	for i, parent := range step.Parents {
+		m.noteAncestor(wire.NewAncestor(step, parent.Shard, m.eras[at+i], m.Checkpoint(at+i)))
 		ends = append(ends, &wire.Position{Lsn: m.Checkpoint(at + i), Timeline: m.Timeline(at + i)})
 	}
 	first := wire.FirstPosition(ends)
@@ -51,9 +52,4 @@ func (m *Machine) cutOver(step *api.ReshardStep) {
 // splice takes a list with one element for each source, and puts a value for each child where the parents' began.
 func splice[T any](list []T, at int, step *api.ReshardStep, value T) []T {
 	return slices.Replace(list, at, at+len(step.Parents), slices.Repeat([]T{value}, len(step.Children))...)
-}
-
-// IsFormer reports whether a shard that has had a record, and is not a source, came before the one that is. A child has a higher id than its parents.
-func (s *State) IsFormer(shard api.ShardID, recordKey []byte) bool {
-	return shard < s.Table.Ranges[s.SourceOf(recordKey)].Shard
 }

@@ -18,12 +18,21 @@ func (s *State) Eras(source int) []*wire.Era { return slices.Clip(s.eras[source]
 
 // FitsEras reports whether some positions of the sources are each in the era that it names, as far as the logged eras show.
 func (s *State) FitsEras(positions []token.Position) bool {
-	return !slices.ContainsFunc(positions, func(at token.Position) bool { return wire.EraOf(s.eras[s.sources[at.Shard]], at.LSN) != at.Era })
+	return !slices.ContainsFunc(positions, func(at token.Position) bool {
+		source, isSource := s.sources[at.Shard]
+		return isSource && wire.EraOf(s.eras[source], at.LSN) != at.Era
+	})
 }
 
 // Lacks reports whether a position is beyond its source's checkpoint. There the eras say
 // too little: the source may have lost the write, and begun one that has yet to come.
-func (s *State) Lacks(at token.Position) bool { return at.LSN > s.Checkpoint(s.sources[at.Shard]) }
+// The position of any other shard is lacking unless an ancestor had it.
+func (s *State) Lacks(at token.Position) bool {
+	if source, isSource := s.sources[at.Shard]; isSource {
+		return at.LSN > s.Checkpoint(source)
+	}
+	return !s.ancestors[at.Shard].Has(at.Era, at.LSN)
+}
 
 // Reflects reports whether the shard has logged some positions, each in the era that it names.
 func (s *State) Reflects(positions []token.Position) bool {

@@ -16,6 +16,7 @@ import (
 
 // The first byte of each key in the space.
 const (
+	ancestorPrefix  = 'a' // + shard → wire.Ancestor
 	tablePrefix     = 'd' // → api.Table
 	eraPrefix       = 'b' // + source + the LSN before the era → wire.Era
 	entryPrefix     = 'e' // + entry key → see Entry
@@ -146,6 +147,7 @@ func (m *Machine) adopt(table *api.Table) {
 	m.sources = map[api.ShardID]int{}
 	m.listSources(0)
 	m.loadEras()
+	m.loadAncestors()
 }
 
 // listSources notes the sources' positions, from one on.

@@ -33,11 +33,12 @@ type State struct {
 	Index  *api.Index
 	Schema *schema.Index
 
-	space   kv.Space
-	saved   *wire.IndexState
-	claims  Intents
-	sources map[api.ShardID]int // by shard id
-	eras    [][]*wire.Era       // by source, up to its checkpoint
+	space     kv.Space
+	saved     *wire.IndexState
+	claims    Intents
+	sources   map[api.ShardID]int // by shard id
+	eras      [][]*wire.Era       // by source, up to its checkpoint
+	ancestors map[api.ShardID]*wire.Ancestor
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.

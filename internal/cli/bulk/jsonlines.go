@@ -25,8 +25,8 @@ const jsonSpace = " \t\r\n"
 type jsonLines struct {
 	input *bufio.Reader
 	text  []byte
-	// blank has the blank lines that were read to see what follows the last value.
-	blank item
+	// blank has the blank lines that were read to see what follows the last value. Very many are joined.
+	blank []item
 }
 
 func newJSONLines(input io.Reader) source {
@@ -34,8 +34,8 @@ func newJSONLines(input io.Reader) source {
 }
 
 func (j *jsonLines) next() (it item, err error) {
-	if j.blank.bytes > 0 {
-		it, j.blank = j.blank, item{}
+	if len(j.blank) > 0 {
+		it, j.blank = j.blank[0], j.blank[1:]
 		return it, nil
 	}
 	j.text = j.text[:0]
@@ -56,7 +56,10 @@ func (j *jsonLines) next() (it item, err error) {
 			it.doc, it.refusal = j.parse(it, &value)
 			return it, nil
 		}
-		it.lines, it.bytes, j.blank = it.lines+j.blank.lines, it.bytes+j.blank.bytes, item{}
+		for _, blank := range j.blank {
+			it.extend(blank)
+		}
+		j.blank = nil
 	}
 }
 
@@ -90,7 +93,10 @@ func (j *jsonLines) peekLine() (first byte, indented bool, err error) {
 		case err != nil:
 			return 0, false, err
 		case ahead[n-1] == '\n':
-			j.blank.lines, j.blank.bytes = j.blank.lines+1, j.blank.bytes+int64(n)
+			if len(j.blank) < batchLines {
+				j.blank = append(j.blank, item{})
+			}
+			j.blank[len(j.blank)-1].extend(item{lines: 1, bytes: int64(n)})
 			_, _ = j.input.Discard(n) // They are in the buffer.
 			n = 0
 		case !oneOf(ahead[n-1], jsonSpace):

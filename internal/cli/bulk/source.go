@@ -24,6 +24,8 @@ type item struct {
 	refusal      error
 }
 
+func (it *item) extend(by item) { it.lines, it.bytes = it.lines+by.lines, it.bytes+by.bytes }
+
 // TextAfter returns the text of a whole input from a position on, in UTF-8. A byte order mark may say that the input
 // is in UTF-16. So a position is no place in the file, and the lines before it are read again.
 func TextAfter(input io.Reader, at Position) (io.Reader, error) {

@@ -1,12 +1,15 @@
-"""Gives every request time enough, and every request id the present time, so that any 5xx from a healthy cluster is a failure."""
+"""Gives every request time enough, and every request id the present time, so that any 5xx is a failure."""
 
 import re
 
-import ledgerline
 import schemathesis
 
+import ledgerline
+
 LEAST_MS = 30_000
-VERSION_7 = re.compile(r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE | re.ASCII)
+VERSION_7 = re.compile(
+    r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE | re.ASCII
+)
 
 
 @schemathesis.hook

@@ -1,5 +1,6 @@
 """Tests against a real cluster, which tools/with-cluster provides."""
 
+import asyncio
 import base64
 import http.client
 import http.server
@@ -11,8 +12,10 @@ import ssl
 import threading
 import time
 import unittest
+import uuid
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -81,6 +84,22 @@ class ClientTest(unittest.TestCase):
         self.table.create(["id"], shards=4)
         self.addCleanup(self.table.drop)
 
+    def test_watch(self) -> None:
+        self.table.put({"id": 1})
+        self.table.keep_changes(60)
+        pages = self.table.watch(start="snapshot")
+        first = next(pages)
+        self.assertEqual([(c.record, c.time_us) for c in first.changes], [({"id": 1}, None)])
+        deleted = self.table.delete({"id": 1})
+        (change,) = next(page.changes for page in pages if page.changes)
+        self.assertEqual(
+            (change.key, change.record, change.old, change.version), ({"id": 1}, None, {"id": 1}, deleted.version)
+        )
+        self.table.keep_changes(None)
+        self.table.keep_changes(60)
+        with self.assertRaises(ledgerline.CursorExpired):
+            self.table.changes(first.cursor)
+
     def connect(self, addresses: str | list[str], timeout: float = 15) -> ledgerline.Client:
         client = ledgerline.Client(addresses, timeout=timeout)
         self.addCleanup(client.close)
@@ -108,11 +127,15 @@ class ClientTest(unittest.TestCase):
         self.table.drop()
         self.table.create(["id"], shards=4)
         self.table.put({"id": 1})
-        call("DELETE", *held[0])
+        self.db._run(call("DELETE", *held[0]))
         self.assertEqual(self.table.get({"id": 1}).record, {"id": 1})
 
     def test_values_come_back_exactly(self) -> None:
-        record = {"id": 10**37 + 1, "total": Decimal("0.10000000000000000001"), "more": [b"\0\xff", {"é😀": None}, True]}
+        record = {
+            "id": 10**37 + 1,
+            "total": Decimal("0.10000000000000000001"),
+            "more": [b"\0\xff", {"é😀": None}, True],
+        }
         written = self.table.put(record)
         self.assertEqual(self.table.get({"id": 10**37 + 1}), ledgerline.Row(record, written.version))
 
@@ -120,9 +143,77 @@ class ClientTest(unittest.TestCase):
         node = http.client.HTTPConnection(ADDRESSES[0])
         self.addCleanup(node.close)
         numbers = "[0e99999999999999999999, -0.0E-99999999999999999999, 1e+00000000000000000002, 0e5]"
-        node.request("POST", f"/v1/tables/{self.name}/put?timeout_ms=15000", '{"record": {"id": 1, "n": %s}}' % numbers)
+        node.request(
+            "POST", f"/v1/tables/{self.name}/put?timeout_ms=15000", f'{{"record": {{"id": 1, "n": {numbers}}}}}'
+        )
         self.assertEqual(node.getresponse().status, 200)
         self.assertEqual([row.record["n"] for row in self.table.scan()], [[0, 0, 100, 0]])
+
+    def test_times_ids_and_sets(self) -> None:
+        at, id = datetime(2027, 1, 5, 1, 2, 3, 4, timezone(timedelta(hours=1))), uuid.uuid4()
+        self.table.put({"id": id, "at": at, "day": at.date(), "tags": {"b", "a"}})
+        want = {"id": str(id), "at": "2027-01-05T00:02:03.000004000Z", "day": "2027-01-05", "tags": {"a", "b"}}
+        self.assertEqual(self.table.get({"id": id}).record, want)
+        self.assertRaisesRegex(TypeError, "time zone", self.table.put, {"id": datetime.now()})
+
+    def test_updates_and_conditions(self) -> None:
+        first = self.table.update(
+            {"id": 1}, {"meta.os": "x"}, add={"n": Decimal("0.1")}, append={"log": [1]}, upsert=True
+        )
+        self.assertEqual(first.record, {"id": 1, "meta": {"os": "x"}, "n": Decimal("0.1"), "log": [1]})
+        with self.assertRaises(ledgerline.ConditionFailed) as raised:
+            self.table.delete(
+                {"id": 1}, condition={"or": [("n", "gt", 1), {"not": ("meta.os", "exists")}]}, return_on_failure=True
+            )
+        self.assertEqual(raised.exception.record, first.record)
+        self.assertEqual(
+            self.table.delete({"id": 1}, condition=("log", "contains", 1), return_old=True).old, first.record
+        )
+
+    def test_a_missing_table_or_index_is_no_missing_record(self) -> None:
+        self.assertRaises(ledgerline.NoTable, self.db.table("none").get, {"id": 1})
+        self.assertRaises(ledgerline.NoIndex, self.table.index("none").lookup, {"id": 1})
+        with self.assertRaises(ledgerline.NotFound) as raised:
+            self.table.get({"id": 1})
+        self.assertIs(type(raised.exception), ledgerline.NotFound)
+        self.assertRaises(ledgerline.NotFound, self.db.table("none").drop)
+
+    def test_batches(self) -> None:
+        self.assertEqual(self.table.load({"id": i, "odd": i % 2} for i in range(1500)), 1500)
+        self.assertEqual(self.table.count(filter=("odd", "eq", 1)), 750)
+        self.assertRaisesRegex(ledgerline.Invalid, "the first 0 records", self.table.load, [{}])
+        self.table.load({"id": i, "text": "x" * 390_000} for i in range(10))
+        updates = self.table.write_all(ledgerline.Update({"id": i}, add={"n": 1}) for i in range(10))
+        rows = self.table.get_all({"id": i} for i in range(-1, 10))
+        self.assertIsInstance(rows[0], ledgerline.NotFound)
+        for result in *updates, *rows[1:]:  # They are too large for one reply.
+            self.assertEqual(vars(result)["record"]["n"], 1)
+
+    def test_a_batch_whose_replies_are_lost_takes_effect_once(self) -> None:
+        writes = [ledgerline.Update({"id": 1}, add={"n": 1}, upsert=True), ledgerline.Delete({"id": 2})] * 20
+        with losing_replies(2) as proxy:
+            results = self.connect(proxy).table(self.name).write_all(writes)
+        self.assertEqual([type(result) for result in results], [ledgerline.Written, ledgerline.NotFound] * 20)
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+            self.table.write_all(writes)
+        self.assertEqual(self.table.get({"id": 1}).record["n"], 40)
+
+    def test_asyncio(self) -> None:
+        async def use(addresses: list[str]) -> None:
+            async with ledgerline.AsyncClient(addresses, timeout=15) as db:
+                table = db.session().table(self.name)
+                await asyncio.gather(*(table.update({"id": 1}, add={"n": 1}, upsert=True) for _ in range(50)))
+                cancelled = asyncio.ensure_future(table.get({"id": 2}))
+                await asyncio.sleep(0)
+                cancelled.cancel()
+                self.assertEqual([row.record["n"] async for row in table.scan()], [50])
+                await table.delete({"id": 1})
+                with self.assertRaises(ledgerline.NotFound):
+                    await table.get({"id": 1})
+
+        asyncio.run(use(ADDRESSES))
+        with losing_replies(3) as proxy:
+            asyncio.run(use([proxy]))
 
     def test_errors_have_types(self) -> None:
         version = self.table.put({"id": 1, "note": "x"}).version
@@ -148,6 +239,32 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(by_email.lookup({"email": "ADA@example.com"}), ledgerline.Row(record, written.version))
         self.assertIsNone(by_email.lookup({"email": "bob@example.com"}))
 
+    def test_resharding(self) -> None:
+        index = self.table.index("by_email")
+        index.create(["email"], unique=True, shards=2)
+        self.table.put({"id": 1, "email": "ada@example.com"})
+        for what in self.table, index:
+            what.reshard(1)
+            what.wait_until_resharded()
+            self.assertEqual(what.status()["shards"], 1)
+        self.assertIsNotNone(index.lookup({"email": "ada@example.com"}))
+
+    def test_a_row_without_a_version_is_no_condition(self) -> None:
+        index = self.table.index("open")
+        index.create(["merchant"], where={"status": "open"}, shards=1)
+        index.wait_until_ready(60)
+        token = self.table.put({"id": 1, "merchant": 4, "status": "open"}).token
+        missing: Any = index.query({"merchant": 4}, tokens=[token]).rows[0].version
+        cancelled = self.table.update({"id": 1}, {"status": "cancelled"})
+        with self.assertRaisesRegex(ledgerline.Invalid, "full=True"):
+            self.table.update({"id": 1}, {"status": "shipped"}, if_version=missing)
+        self.assertRaises(ledgerline.Invalid, self.table.put, {"id": 1}, if_version=missing)
+        self.assertRaises(ledgerline.Invalid, self.table.delete, {"id": 1}, if_version=missing)
+        writes = [*(ledgerline.Put({"id": i}) for i in range(1500)), ledgerline.Delete({"id": 1}, if_version=missing)]
+        self.assertRaises(ledgerline.Invalid, self.table.write_all, writes)
+        self.assertEqual(self.table.get({"id": 1}).version, cancelled.version)
+        self.table.delete({"id": 1}, if_version=ledgerline.ANY_VERSION)
+
     def test_a_session_reads_its_writes(self) -> None:
         self.table.index("by_shop").create(["shop"], sort=["at"], shards=2)
         self.table.index("by_shop").wait_until_ready(60)
@@ -155,7 +272,9 @@ class ClientTest(unittest.TestCase):
         table = session.table(self.name)
         for i in range(30):
             tokens.append(table.put({"id": i, "shop": 1, "at": i, "odd": i % 2}).token)
-            self.assertEqual(table.index("by_shop").query({"shop": 1}, descending=True, limit=1).rows[0].record["id"], i)
+            self.assertEqual(
+                table.index("by_shop").query({"shop": 1}, descending=True, limit=1).rows[0].record["id"], i
+            )
         self.assertEqual(session.token, ledgerline.merge_tokens(*reversed(tokens)))
         self.assertEqual(tokens[0], ledgerline.merge_tokens(tokens[0], ""))
         self.assertRaises(ledgerline.Invalid, self.db.session, tokens[0][:-2])
@@ -185,6 +304,7 @@ class ClientTest(unittest.TestCase):
         for db in self.db, self.connect(ADDRESSES):  # The second has yet to learn its cluster.
             with self.assertRaisesRegex(ledgerline.Invalid, "another cluster"):
                 db.session(foreign).table(self.name).put({"id": 1})
+            self.assertRaises(ledgerline.Invalid, db.session(foreign).table(self.name).load, [{"id": 1}])
         self.assertRaises(ledgerline.NotFound, self.table.get, {"id": 1})
         self.connect(ADDRESSES).session(own).table(self.name).put({"id": 2})
 

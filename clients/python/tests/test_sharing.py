@@ -1,5 +1,6 @@
 """One client under threads, forks and interrupts, drawn at random: each reply must reach the caller that asked."""
 
+import functools
 import json
 import os
 import random
@@ -51,7 +52,7 @@ class SharingTest(unittest.TestCase):
         for _ in range(30):
             if depth > 0 and rng.random() < 0.1:
                 child_seed = rng.getrandbits(32)
-                children.append(fork(lambda: self.work(child_seed, depth - 1)))
+                children.append(fork(functools.partial(self.work, child_seed, depth - 1)))
             self.call(rng)
         self.assertEqual([os.waitpid(pid, 0)[1] for pid in children], [0] * len(children), f"seed {SEED}")
 

@@ -1,13 +1,17 @@
 """A client for Ledgerline, the sharded record store with global indexes."""
 
-from ._client import Client, Index, Page, Row, Session, Table, Written, new_request_id
+from ._async import AsyncClient, AsyncIndex, AsyncSession, AsyncTable
+from ._client import Client, Index, Session, Table
 from ._errors import (
     ConditionFailed,
+    CursorExpired,
     Duplicate,
     Error,
     Forbidden,
     IndexNotReady,
     Invalid,
+    NoIndex,
+    NoTable,
     NotCurrent,
     NotFound,
     OutcomeUnknown,
@@ -15,27 +19,43 @@ from ._errors import (
     Unauthenticated,
     Unavailable,
 )
+from ._results import Change, Changes, Page, Row, Written
 from ._tokens import merge_tokens
+from ._writes import ANY_VERSION, Delete, Put, Update, Write, new_request_id
 
 __all__ = [
+    "ANY_VERSION",
+    "AsyncClient",
+    "AsyncIndex",
+    "AsyncSession",
+    "AsyncTable",
+    "Change",
+    "Changes",
     "Client",
     "ConditionFailed",
+    "CursorExpired",
+    "Delete",
     "Duplicate",
     "Error",
     "Forbidden",
     "Index",
     "IndexNotReady",
     "Invalid",
+    "NoIndex",
+    "NoTable",
     "NotCurrent",
     "NotFound",
     "OutcomeUnknown",
     "Overloaded",
     "Page",
+    "Put",
     "Row",
     "Session",
     "Table",
     "Unauthenticated",
     "Unavailable",
+    "Update",
+    "Write",
     "Written",
     "merge_tokens",
     "new_request_id",

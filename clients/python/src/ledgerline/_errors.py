@@ -33,9 +33,17 @@ class Forbidden(Error):
 
 
 class NotFound(Error):
-    """No such table, index or record."""
+    """No such record, unless it is a NoTable or a NoIndex."""
 
     code = "not_found"
+
+
+class NoTable(NotFound):
+    """No such table. Catch it before NotFound, so that a misspelled name does not pass for a missing record."""
+
+
+class NoIndex(NotFound):
+    """No such index."""
 
 
 class Duplicate(Error):
@@ -45,9 +53,18 @@ class Duplicate(Error):
 
 
 class ConditionFailed(Error):
-    """if_version or if_absent did not hold."""
+    """condition, if_version or if_absent did not hold."""
 
     code = "condition_failed"
+    record: dict[str, Any] | None = None
+    """With return_on_failure: the record that failed, if there was one."""
+    version: int | None = None
+
+
+class CursorExpired(Error):
+    """A change feed cannot go on from the cursor without a gap. Begin again, with a snapshot."""
+
+    code = "cursor_expired"
 
 
 class Overloaded(Error):
@@ -86,11 +103,14 @@ class OutcomeUnknown(Error):
 
 
 _BY_CODE = {kind.code: kind for kind in Error.__subclasses__()}
+_BY_REASON: dict[str, type[Error]] = {"no_table": NoTable, "no_index": NoIndex}
 
 
 def from_reply(detail: dict[str, Any]) -> Error:
     """Raises KeyError for an unknown code, which says nothing about a write."""
-    error = _BY_CODE[detail["code"]](detail["message"])
+    error = _BY_REASON.get(detail.get("reason", ""), _BY_CODE[detail["code"]])(detail["message"])
+    if isinstance(error, ConditionFailed):
+        error.record, error.version = detail.get("record"), detail.get("version")
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
     error.cluster_time_ms = detail.get("cluster_time_ms")
     return error

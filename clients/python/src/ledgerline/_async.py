@@ -1,0 +1,227 @@
+"""The client for asyncio. It only carries out the steps of each call: see _steps.py."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import ssl
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import Any, Concatenate, ParamSpec, cast
+from urllib.parse import urlsplit
+
+from ._calls import ClientCalls
+from ._errors import Error, OutcomeUnknown, Unavailable
+from ._results import Changes, Row
+from ._session import Tokens
+from ._source import IndexCalls, SourceCalls
+from ._steps import Exchange, Pause, Response, Steps, T
+from ._table import TableCalls
+from ._writes import Fields
+
+P = ParamSpec("P")
+
+_Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+# Further calls wait for their turn, so that a gather of thousands does not take as many of a node's connections.
+_MAX_CONNECTIONS = 128
+
+
+class AsyncClient(ClientCalls):
+    """Is Client with its calls to be awaited.
+
+    It belongs to one event loop. A write that is cancelled may or may not take effect.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        timeout: float = 5.0,
+        # tls encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster
+        # without certificates speaks no TLS. Turn it on whenever the nodes have --certs. See journal/access.md.
+        tls: ssl.SSLContext | None = None,
+        api_key: str | None = None,
+        cluster: str | None = None,
+    ) -> None:
+        super().__init__(addresses, timeout, tls is not None, api_key, cluster)
+        self._tls = tls
+        # A connection has one user at a time, and is idle only once its last reply has been read whole.
+        self._idle: dict[str, list[_Connection]] = {}
+        self._turns = asyncio.Semaphore(_MAX_CONNECTIONS)
+
+    async def __aenter__(self) -> AsyncClient:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        for connections in self._idle.values():
+            while connections:
+                _, writer = connections.pop()
+                writer.transport.abort()
+        await asyncio.sleep(0)  # The loop closes the sockets.
+
+    def table(self, name: str) -> AsyncTable:
+        return AsyncTable(self, None, name)
+
+    def session(self, token: str = "") -> AsyncSession:
+        """Returns a new session, or takes up the one that had this token."""
+        return AsyncSession(self, token)
+
+    async def status(self) -> dict[str, Any]:
+        return await self._run(self._status())
+
+    async def _run(self, steps: Steps[T]) -> T:
+        """A call's time starts with its first step, and so once it has its turn."""
+        async with self._turns:
+            return await self._take(steps)
+
+    async def _take(self, steps: Steps[T]) -> T:
+        try:
+            step = next(steps)
+            while True:
+                try:
+                    outcome = await self._do(step)
+                except Error as error:
+                    step = steps.throw(error)
+                else:
+                    step = steps.send(outcome)
+        except StopIteration as end:
+            return cast(T, end.value)
+
+    async def _do(self, step: Exchange | Pause) -> Response | None:
+        if isinstance(step, Pause):
+            await asyncio.sleep(step.seconds)
+            return None
+        idle = self._idle.setdefault(step.address, [])
+        reader, writer = idle.pop() if idle else await self._connect(step)
+        try:
+            writer.write(_request(step))
+            response, reusable = await asyncio.wait_for(_response(reader), step.seconds)
+        except (OSError, EOFError, ValueError, IndexError, asyncio.TimeoutError, asyncio.LimitOverrunError) as cause:
+            writer.transport.abort()
+            raise OutcomeUnknown(f"no usable reply from {step.address}: {cause!r}") from cause
+        except BaseException:  # It was cancelled, and the reply is still to come.
+            writer.transport.abort()
+            raise
+        if reusable:
+            idle.append((reader, writer))
+        else:
+            writer.transport.abort()
+        return response
+
+    async def _connect(self, step: Exchange) -> _Connection:
+        place = urlsplit("//" + step.address)
+        try:
+            opening = asyncio.open_connection(place.hostname, place.port or (443 if self._tls else 80), ssl=self._tls)
+            return await asyncio.wait_for(opening, step.seconds)
+        except (OSError, asyncio.TimeoutError) as cause:
+            raise Unavailable(f"cannot reach {step.address}: {cause!r}") from cause
+
+
+def _request(step: Exchange) -> bytes:
+    headers = {**step.headers, "Host": step.address, "Content-Length": str(len(step.payload or b""))}
+    if any("\r" in value or "\n" in value for value in headers.values()):
+        raise Unavailable("the address, the API key or the cluster has a line break")
+    lines = [f"{step.method} {step.url} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), "", ""]
+    return "\r\n".join(lines).encode("latin-1") + (step.payload or b"")
+
+
+async def _response(reader: asyncio.StreamReader) -> tuple[Response, bool]:
+    """Also says whether the connection can be used again. A node always gives the length, but a proxy may not."""
+    status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower().rstrip().split("\r\n")
+    headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    reusable = False
+    if headers.get("transfer-encoding") == "chunked":
+        body = b""
+        while size := int((await reader.readline()).partition(b";")[0], 16):
+            body += (await reader.readexactly(size + 2))[:-2]
+    elif "content-length" in headers:
+        body = await reader.readexactly(int(headers["content-length"]))
+        reusable = status.startswith("http/1.1") and headers.get("connection") != "close"
+    else:
+        body = await reader.read()
+    return Response(int(status.split()[1]), headers.get, body), reusable
+
+
+def _awaited(
+    call: Callable[Concatenate[Any, P], Steps[T]],
+) -> Callable[Concatenate[_Source, P], Coroutine[Any, Any, T]]:
+    @functools.wraps(call)
+    async def method(self: _Source, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await self._client._run(call(self, *args, **kwargs))
+
+    return method
+
+
+class AsyncSession(Tokens):
+    def __init__(self, client: AsyncClient, token: str) -> None:
+        super().__init__(token)
+        self._client = client
+
+    def table(self, name: str) -> AsyncTable:
+        return AsyncTable(self._client, self, name)
+
+
+class _Source(SourceCalls):
+    _client: AsyncClient
+
+    drop = _awaited(SourceCalls._drop)
+    status = _awaited(SourceCalls._status)
+    reshard = _awaited(SourceCalls._reshard)
+    wait_until_resharded = _awaited(SourceCalls._wait_until_resharded)
+    query = _awaited(SourceCalls._query)
+    scan_page = _awaited(SourceCalls._scan_page)
+    count = _awaited(SourceCalls._count)
+
+    def rows(self, match: Fields, **options: Any) -> AsyncIterator[Row]:
+        """Yields the rows of every page. It takes the options of query, where limit is the size of a page."""
+        return self._rows(match, options)
+
+    def scan(self, **options: Any) -> AsyncIterator[Row]:
+        """Yields the rows of every page. It takes the options of scan_page."""
+        return self._rows(None, options)
+
+    async def _rows(self, match: Fields | None, options: dict[str, Any]) -> AsyncIterator[Row]:
+        while True:
+            page = await self._client._run(self._any_page(match, options))
+            for row in page.rows:
+                yield row
+            if not page.cursor:
+                return
+            options["cursor"] = page.cursor
+
+
+class AsyncTable(_Source, TableCalls):
+    create = _awaited(TableCalls._create)
+    expire_by = _awaited(TableCalls._expire_by)
+    label = _awaited(TableCalls._label)
+    get = _awaited(TableCalls._get)
+    put = _awaited(TableCalls._put)
+    update = _awaited(TableCalls._update)
+    delete = _awaited(TableCalls._delete)
+    get_all = _awaited(TableCalls._get_all)
+    write_all = _awaited(TableCalls._write_all)
+    load = _awaited(TableCalls._load)
+    keep_changes = _awaited(TableCalls._keep_changes)
+    changes = _awaited(TableCalls._changes)
+
+    async def watch(self, cursor: str | None = None, **options: Any) -> AsyncIterator[Changes]:
+        """Yields pages as changes commit, for ever, and waits through outages. It takes the options of changes.
+
+        The first page comes at once. An empty one comes every few seconds, since a cursor that is not renewed expires.
+        """
+        page = None
+        while True:
+            page = await self._client._run(self._watch(cursor, page, options))
+            yield page
+
+    def index(self, name: str) -> AsyncIndex:
+        return AsyncIndex(self._client, self._session, self._index_path(name))
+
+
+class AsyncIndex(_Source, IndexCalls):
+    create = _awaited(IndexCalls._create)
+    wait_until_ready = _awaited(IndexCalls._wait_until_ready)
+    lookup = _awaited(IndexCalls._lookup)

@@ -1,0 +1,71 @@
+"""What calls return, and how that is read from a reply."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class Written:
+    version: int
+    token: str
+    record: dict[str, Any] | None = None
+    """The new record, after an update."""
+    old: dict[str, Any] | None = None
+    """The record as it was, if that was asked for and there was one."""
+
+
+@dataclass(frozen=True)
+class Row:
+    record: dict[str, Any]
+    version: int | None = None
+    """None if the record has only an index's fields. Query with full=True to get one for if_version."""
+
+
+@dataclass(frozen=True)
+class Page:
+    rows: list[Row]
+    cursor: str | None
+    """None on the last page."""
+    lag_ms: int | None
+    stopped_early: bool = False
+    """The page has examined as much as one may. It may be short or empty, and is not the last."""
+    count: int | None = None
+    """How many rows the page has, if it was asked to count them instead."""
+
+
+@dataclass(frozen=True)
+class Change:
+    key: dict[str, Any]
+    version: int
+    record: dict[str, Any] | None
+    """None for a delete."""
+    old: dict[str, Any] | None
+    """None for a create, and in a snapshot."""
+    time_us: int | None
+    """The commit time, in microseconds since 1970. None in a snapshot."""
+
+
+@dataclass(frozen=True)
+class Changes:
+    changes: list[Change]
+    cursor: str
+    """Goes on after these changes. Save it once they have been dealt with."""
+    more: bool
+    lag_ms: int
+    in_snapshot: bool
+
+
+def written_of(reply: Mapping[str, Any]) -> Written:
+    return Written(reply["version"], reply["token"], reply.get("record"), reply.get("old"))
+
+
+def row_of(reply: Mapping[str, Any]) -> Row:
+    return Row(reply["record"], reply.get("version"))
+
+
+def page_of(reply: Mapping[str, Any]) -> Page:
+    rows = [row_of(row) for row in reply["rows"]]
+    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), reply.get("stopped_early", False), reply.get("count"))

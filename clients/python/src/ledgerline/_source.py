@@ -1,0 +1,178 @@
+"""The calls that tables and indexes share, and those of indexes, as steps."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
+
+from ._calls import POLL, ClientCalls
+from ._errors import IndexNotReady, NotCurrent
+from ._results import Page, Row, page_of
+from ._session import Tokens
+from ._steps import Steps
+from ._writes import Condition, Fields, spell
+
+Range = Mapping[Literal["gt", "gte", "lt", "lte"], Fields]
+
+
+class SourceCalls:
+    """What tables and indexes share."""
+
+    def __init__(self, client: ClientCalls, session: Tokens | None, path: str) -> None:
+        self._client, self._session, self._path = client, session, path
+
+    def _drop(self) -> Steps[None]:
+        """Returns once no shard serves it. OutcomeUnknown names the shards that it waits for; it then ends unaided."""
+        return self._client._alter("DELETE", self._path)
+
+    def _status(self) -> Steps[dict[str, Any]]:
+        return self._client._read("GET", self._path)
+
+    def _reshard(self, shards: int) -> Steps[None]:
+        """Starts to change its number of shards, and returns at once. It serves meanwhile."""
+        return self._client._alter("POST", self._path + "/reshard", shards=shards)
+
+    def _wait_until_resharded(self, timeout: float = float("inf")) -> Steps[None]:
+        """Raises TimeoutError if the time is up. The resharding goes on."""
+        deadline = time.monotonic() + timeout
+        while (yield from self._status()).get("resharding"):
+            if time.monotonic() >= deadline:
+                raise TimeoutError("it is still being resharded")
+            yield POLL
+
+    def _query(
+        self,
+        match: Fields,
+        *,
+        range: Range | None = None,
+        prefix: Fields | None = None,
+        filter: Condition = (),
+        descending: bool = False,
+        limit: int | None = None,
+        cursor: str | None = None,
+        after: Fields | None = None,
+        tokens: Sequence[str] = (),
+        full: bool = False,
+        project: Sequence[str] | None = None,
+        count: bool = False,
+    ) -> Steps[Page]:
+        """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)]."""
+        own = self._session.token if self._session else ""
+        reply = yield from self._client._read(
+            "POST",
+            self._path + "/query",
+            match=match,
+            range=range,
+            prefix=prefix,
+            filter=spell(filter),
+            order="desc" if descending else "asc",
+            limit=limit,
+            cursor=cursor,
+            after=None if cursor else after,
+            tokens=[token for token in (*tokens, own) if token],
+            full=full,
+            project=project,
+            count=count,
+        )
+        return page_of(reply)
+
+    def _scan_page(
+        self,
+        *,
+        filter: Condition = (),
+        page_size: int | None = None,
+        cursor: str | None = None,
+        segment: int | None = None,
+        segments: int | None = None,
+        full: bool = False,
+        project: Sequence[str] | None = None,
+        count: bool = False,
+    ) -> Steps[Page]:
+        """Returns one page of all the rows, or of one of so many segments, which can be read side by side."""
+        reply = yield from self._client._read(
+            "POST",
+            self._path + "/scan",
+            filter=spell(filter),
+            limit=page_size,
+            cursor=cursor,
+            segment=segment,
+            segments=segments,
+            full=full,
+            project=project,
+            count=count,
+        )
+        return page_of(reply)
+
+    def _any_page(self, match: Fields | None, options: dict[str, Any]) -> Steps[Page]:
+        """Returns one of many pages. It unrolls the options that are generators, which the first page would use up."""
+        if "filter" in options:
+            options["filter"] = spell(options["filter"])
+        for name in options.keys() & {"tokens", "project"}:
+            options[name] = options[name] and tuple(options[name])
+        return self._scan_page(**options) if match is None else self._query(match, **options)
+
+    def _count(self, /, match: Fields | None = None, **options: Any) -> Steps[int]:
+        """Counts the rows in all pages of a query, or without a match of a scan. It takes their options."""
+        total, options["count"] = 0, True
+        while True:
+            page = yield from self._any_page(match, options)
+            total, options["cursor"] = total + (page.count or 0), page.cursor
+            if not page.cursor:
+                return total
+
+
+class IndexCalls(SourceCalls):
+    def _create(
+        self,
+        partition: Sequence[str],
+        *,
+        sort: Sequence[str] = (),
+        where: Fields | None = None,
+        include: Sequence[str] = (),
+        include_all: bool = False,
+        # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It
+        # is off since most values repeat, and a write of a new value takes two commits in a row. Turn it on for a
+        # value that names one record, such as an email. See journal/one-hop-login.md.
+        unique: bool = False,
+        # case_insensitive makes two spellings of an email one value. The gain was not measured. It is off since it
+        # merges values that differ. Turn it on for text that people type in either case. See
+        # journal/documents-and-keys.md.
+        case_insensitive: bool = False,
+        types: Sequence[Fields] | None = None,
+        shards: int | None = None,
+    ) -> Steps[None]:
+        """Starts the build, and returns at once."""
+        return self._client._alter(
+            "PUT",
+            self._path,
+            partition=partition,
+            sort=sort,
+            where=where,
+            include=include,
+            include_all=include_all,
+            unique=unique,
+            case_insensitive=case_insensitive,
+            types=types,
+            shards=shards,
+        )
+
+    def _wait_until_ready(self, timeout: float = float("inf")) -> Steps[None]:
+        """Raises IndexNotReady if the time is up, or with the records at fault if the build fails."""
+        deadline = time.monotonic() + timeout
+        while (status := (yield from self._status()))["state"] != "ready":
+            if status["state"] == "failed" or time.monotonic() >= deadline:
+                error = IndexNotReady(status.get("failure", "the index is still being built"))
+                error.duplicates = status.get("duplicates", ())
+                error.unindexable = status.get("unindexable", ())
+                raise error
+            yield POLL
+
+    def _lookup(self, match: Fields) -> Steps[Row | None]:
+        """Returns the whole record that has a value of a unique index, if any has."""
+        page = yield from self._query(match, limit=1, full=True)
+        while not page.rows and page.cursor:
+            if self._session and self._session.token:  # Its record could move past the pages unseen.
+                raise NotCurrent("the index has too many stale entries for a lookup to reflect the session's writes")
+            page = yield from self._query(match, limit=1, full=True, cursor=page.cursor)
+        return next(iter(page.rows), None)

@@ -4,7 +4,10 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-all=(generated lint models fuzz simulation tests python openapi)
+# AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
+export AWS_EC2_METADATA_DISABLED=true
+
+all=(generated lint models fuzz simulation tests python dynamodb openapi)
 
 check_generated() {
   local before
@@ -58,8 +61,15 @@ use_python() {
 
 check_python() {
   use_python
-  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests
+  ruff check .
+  ruff format --check .
+  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests bench/*.py
   tools/with-cluster python -m unittest discover clients/python/tests
+}
+
+check_dynamodb() {
+  use_python
+  tools/with-cluster python -m unittest discover test/dynamodb
 }
 
 check_openapi() {
@@ -73,7 +83,7 @@ install_for() {
   [[ $checks != *" models "* ]] || command -v spin >/dev/null || missing+=(spin)
   # Spin's verifiers and the race detector need a C compiler.
   [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
-  [[ ! $checks =~ \ (python|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
+  [[ ! $checks =~ \ (python|dynamodb|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
   ((${#missing[@]})) || return 0
   echo "=== installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)

@@ -156,9 +156,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.table.get({"id": id}).record, want)
         self.assertRaisesRegex(TypeError, "time zone", self.table.put, {"id": datetime.now()})
 
+    def test_a_map_that_looks_like_a_set_stays_that_map(self) -> None:
+        record = {"id": 1, "a": {"$set": [2, 1, 2]}, "b": {"$set": {"status": "open"}}, "c": {"$set": [[]]}}
+        self.table.put(record)
+        self.assertEqual(json.loads(json.dumps(self.table.get({"id": 1}).record)), record)
+
     def test_updates_and_conditions(self) -> None:
         first = self.table.update(
-            {"id": 1}, {"meta.os": "x"}, add={"n": Decimal("0.1")}, append={"log": [1]}, upsert=True
+            {"id": 1}, set_if_absent={"meta.os": "x"}, add={"n": Decimal("0.1")}, append={"log": [1]}, upsert=True
         )
         self.assertEqual(first.record, {"id": 1, "meta": {"os": "x"}, "n": Decimal("0.1"), "log": [1]})
         with self.assertRaises(ledgerline.ConditionFailed) as raised:

@@ -19,6 +19,7 @@ from ._errors import (
     Unauthenticated,
     Unavailable,
 )
+from ._json import StoredSet
 from ._results import Change, Changes, Page, Row, Written
 from ._tokens import merge_tokens
 from ._writes import ANY_VERSION, Delete, Put, Update, Write, new_request_id
@@ -51,6 +52,7 @@ __all__ = [
     "Put",
     "Row",
     "Session",
+    "StoredSet",
     "Table",
     "Unauthenticated",
     "Unavailable",

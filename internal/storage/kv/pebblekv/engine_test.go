@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -144,4 +145,65 @@ func TestEverMoreWritesAreToBeRefusedAsLevel0Deepens(t *testing.T) {
 	if shares[behindSublevels] != 0 || shares[(behindSublevels+overwhelmedSublevels)/2] != 0.5 || shares[overwhelmedSublevels] != 1 {
 		t.Errorf("by the number of sublevels, the shares are %v", shares)
 	}
+}
+
+// The drop is still in a memtable when the filler's table, which overlaps it, is handed to Pebble.
+func TestASpaceThatIsFilledAgainOutlastsAPowerCut(t *testing.T) {
+	for range 20 {
+		disk := vfs.NewCrashableMem()
+		e, err := Open(Config{FS: disk, Dir: "/state"})
+		must(t, err)
+		fill(e)
+		e.Drop(1)
+		filler := e.Fill(1)
+		filler.Add([]byte("key"), []byte("filled"))
+		filler.Flush()
+		after := disk.CrashClone(vfs.CrashCloneCfg{})
+		must(t, e.Close())
+
+		e, err = Open(Config{FS: after, Dir: "/state"})
+		must(t, err)
+		s := e.Space(1)
+		got := string(s.Get([]byte("key")))
+		s.Close()
+		must(t, e.Close())
+		if got != "filled" {
+			t.Fatalf("after the cut the key holds %q", got)
+		}
+	}
+}
+
+func TestABadSectorIsNoDamageButKeepsTheEngineFromOpening(t *testing.T) {
+	disk := vfs.NewMem()
+	e, err := Open(Config{FS: disk, Dir: "first"})
+	must(t, err)
+	fill(e)
+	must(t, e.Close())
+	// An engine that has failed keeps its lock, so each step has a copy.
+	copyDir := func(from, to string) {
+		_, err := vfs.Clone(disk, disk, from, to)
+		must(t, err)
+	}
+	bad := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		atStart := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt && op.Offset == 0
+		if atStart && strings.HasSuffix(op.Path, ".sst") {
+			return &os.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	copyDir("first", "state")
+	wantFatal(t, bad, "cannot use the data in state", func(e *Engine) { e.Space(1).Get([]byte("key0")) })
+
+	copyDir("state", "later")
+	if _, err := Open(Config{FS: bad, Dir: "later"}); !errors.Is(err, syscall.EIO) || errors.Is(err, ErrCorrupt) {
+		t.Fatal("while the sector is bad, Open says", err)
+	}
+	e, err = Open(Config{FS: disk, Dir: "later"})
+	must(t, err)
+	s := e.Space(1)
+	if got := s.Get([]byte("key0")); string(got) != "value0" || len(e.Damage()) > 0 {
+		t.Errorf("once it can be read, the key holds %q, and the damage is %v", got, e.Damage())
+	}
+	s.Close()
+	must(t, e.Close())
 }

@@ -5,6 +5,7 @@ import os
 import sys
 import time
 import uuid
+from collections.abc import Iterator
 from datetime import datetime, timezone
 from decimal import Decimal
 
@@ -15,21 +16,33 @@ with open(os.environ["LEDGERLINE_CLUSTER_JSON"]) as file:
     db = ledgerline.Client([node["http"] for node in json.load(file)["nodes"]], timeout=30)
 
 
-def orders(count):
+def orders(count: int) -> Iterator[dict[str, object]]:
     buyer, now = uuid.uuid4(), datetime.now(timezone.utc)
     for i in range(count):
-        yield {"id": i, "merchant": i % 997, "buyer": buyer, "at": now, "status": "open", "total": Decimal("19.90"), "note": "x" * 100}
+        yield {
+            "id": i,
+            "merchant": i % 997,
+            "buyer": buyer,
+            "at": now,
+            "status": "open",
+            "total": Decimal("19.90"),
+            "note": "x" * 100,
+        }
 
 
-def one_by_one(table, count):
+def in_batches(table: ledgerline.Table, count: int) -> None:
+    table.load(orders(count))
+
+
+def one_by_one(table: ledgerline.Table, count: int) -> None:
     for order in orders(count):
         table.put(order)
 
 
 for name, indexes, count, load in [
     ("one put at a time", {}, records // 100, one_by_one),
-    ("load", {}, records, lambda table, count: table.load(orders(count))),
-    ("load, with an index", {"open": {"partition": ["merchant"], "sort": ["at"]}}, records, lambda table, count: table.load(orders(count))),
+    ("load", {}, records, in_batches),
+    ("load, with an index", {"open": {"partition": ["merchant"], "sort": ["at"]}}, records, in_batches),
 ]:
     table = db.table("python_load")
     table.create(["id"], indexes=indexes)

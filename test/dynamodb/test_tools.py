@@ -37,53 +37,135 @@ def types(**by_name):
 
 class Tools(unittest.TestCase):
     def test_the_guides_unique_email(self):
-        aws("create-table", "--table-name", "accounts", "--billing-mode", "PAY_PER_REQUEST",
-            "--attribute-definitions", "AttributeName=id,AttributeType=S", "AttributeName=email,AttributeType=S",
-            "--key-schema", "AttributeName=id,KeyType=HASH",
-            "--global-secondary-indexes", "IndexName=by_email,KeySchema=[{AttributeName=email,KeyType=HASH}],Projection={ProjectionType=ALL}",
-            "--tags", "Key=ledgerline:unique,Value=by_email")
-        self.assertEqual(aws("put-item", "--table-name", "accounts", "--item", '{"id": {"S": "ann"}, "email": {"S": "ann@example.com"}}'), {})
-        self.assertIn("ConditionalCheckFailedException", aws("put-item", "--table-name", "accounts", "--item", '{"id": {"S": "bob"}, "email": {"S": "ann@example.com"}}'))
-        found = aws("query", "--table-name", "accounts", "--index-name", "by_email", "--consistent-read",
-                    "--key-condition-expression", "email = :e", "--expression-attribute-values", '{":e": {"S": "ann@example.com"}}')
+        aws(
+            "create-table",
+            "--table-name",
+            "accounts",
+            "--billing-mode",
+            "PAY_PER_REQUEST",
+            "--attribute-definitions",
+            "AttributeName=id,AttributeType=S",
+            "AttributeName=email,AttributeType=S",
+            "--key-schema",
+            "AttributeName=id,KeyType=HASH",
+            "--global-secondary-indexes",
+            "IndexName=by_email,KeySchema=[{AttributeName=email,KeyType=HASH}],Projection={ProjectionType=ALL}",
+            "--tags",
+            "Key=ledgerline:unique,Value=by_email",
+        )
+        self.assertEqual(
+            aws(
+                "put-item",
+                "--table-name",
+                "accounts",
+                "--item",
+                '{"id": {"S": "ann"}, "email": {"S": "ann@example.com"}}',
+            ),
+            {},
+        )
+        self.assertIn(
+            "ConditionalCheckFailedException",
+            aws(
+                "put-item",
+                "--table-name",
+                "accounts",
+                "--item",
+                '{"id": {"S": "bob"}, "email": {"S": "ann@example.com"}}',
+            ),
+        )
+        found = aws(
+            "query",
+            "--table-name",
+            "accounts",
+            "--index-name",
+            "by_email",
+            "--consistent-read",
+            "--key-condition-expression",
+            "email = :e",
+            "--expression-attribute-values",
+            '{":e": {"S": "ann@example.com"}}',
+        )
         self.assertEqual([item["id"] for item in found["Items"]], [{"S": "ann"}])
         self.assertIn("does not support PartiQL", aws("execute-statement", "--statement", "SELECT * FROM accounts"))
 
     def test_a_table_through_its_life(self):
         table = boto3.resource("dynamodb", endpoint_url=URL).create_table(
-            TableName="orders", BillingMode="PAY_PER_REQUEST", KeySchema=key("shop", "id"), AttributeDefinitions=types(shop="S", id="N", total="N"),
-            LocalSecondaryIndexes=[{"IndexName": "by_total", "KeySchema": key("shop", "total"), "Projection": {"ProjectionType": "KEYS_ONLY"}}])
+            TableName="orders",
+            BillingMode="PAY_PER_REQUEST",
+            KeySchema=key("shop", "id"),
+            AttributeDefinitions=types(shop="S", id="N", total="N"),
+            LocalSecondaryIndexes=[
+                {
+                    "IndexName": "by_total",
+                    "KeySchema": key("shop", "total"),
+                    "Projection": {"ProjectionType": "KEYS_ONLY"},
+                }
+            ],
+        )
         table.wait_until_exists()
         with table.batch_writer() as batch:
             for i in range(1200):
                 # Every hundredth has a buyer of the wrong type for the index that comes later.
-                batch.put_item({"shop": "a", "id": i, "total": Decimal(-i) / 4, "buyer": "b" if i % 100 else i, "tags": {"x"}})
+                batch.put_item(
+                    {"shop": "a", "id": i, "total": Decimal(-i) / 4, "buyer": "b" if i % 100 else i, "tags": {"x"}}
+                )
 
         everything = table.query(KeyConditionExpression=Key("shop").eq("a"), FilterExpression=Attr("total").gt(-1))
-        self.assertEqual((everything["Count"], everything["ScannedCount"], everything.get("LastEvaluatedKey")), (4, 1200, None))
+        self.assertEqual(
+            (everything["Count"], everything["ScannedCount"], everything.get("LastEvaluatedKey")), (4, 1200, None)
+        )
         rest = table.query(KeyConditionExpression=Key("shop").eq("a"), ExclusiveStartKey={"shop": "a", "id": 9})
         self.assertEqual([item["id"] for item in rest["Items"]], list(range(10, 1200)))
         self.assertEqual(table.scan(ExclusiveStartKey={"shop": "a", "id": 9}, Select="COUNT")["Count"], 1190)
         cheapest = table.query(IndexName="by_total", KeyConditionExpression=Key("shop").eq("a"), Limit=1)
         self.assertEqual(cheapest["Items"], [{"shop": "a", "id": 1199, "total": Decimal("-299.75")}])
-        changed = table.update_item(Key={"shop": "a", "id": 1}, UpdateExpression="ADD tags :t SET #t = #t + :d", ReturnValues="UPDATED_NEW",
-                                    ExpressionAttributeNames={"#t": "total"}, ExpressionAttributeValues={":t": {"y"}, ":d": Decimal("0.35")})
+        changed = table.update_item(
+            Key={"shop": "a", "id": 1},
+            UpdateExpression="ADD tags :t SET #t = #t + :d",
+            ReturnValues="UPDATED_NEW",
+            ExpressionAttributeNames={"#t": "total"},
+            ExpressionAttributeValues={":t": {"y"}, ":d": Decimal("0.35")},
+        )
         self.assertEqual(changed["Attributes"], {"tags": {"x", "y"}, "total": Decimal("0.1")})
 
         table.update_item(Key={"shop": "c", "id": 1}, UpdateExpression="REMOVE tags")
         self.assertNotIn("Item", table.get_item(Key={"shop": "c", "id": 1}))
 
         client = table.meta.client
-        table.update(AttributeDefinitions=types(buyer="S"), GlobalSecondaryIndexUpdates=[
-            {"Create": {"IndexName": "by_buyer", "KeySchema": key("buyer"), "Projection": {"ProjectionType": "ALL"}}}])
-        eventually(lambda: client.describe_table(TableName="orders")["Table"]["GlobalSecondaryIndexes"][0]["IndexStatus"] == "ACTIVE")
-        pages = [page for segment in range(3) for page in client.get_paginator("scan").paginate(
-            TableName="orders", IndexName="by_buyer", Segment=segment, TotalSegments=3, Limit=500)]
-        self.assertEqual(sorted(item["id"] for page in pages for item in page["Items"]), [i for i in range(1200) if i % 100])
+        table.update(
+            AttributeDefinitions=types(buyer="S"),
+            GlobalSecondaryIndexUpdates=[
+                {
+                    "Create": {
+                        "IndexName": "by_buyer",
+                        "KeySchema": key("buyer"),
+                        "Projection": {"ProjectionType": "ALL"},
+                    }
+                }
+            ],
+        )
+        eventually(
+            lambda: (
+                client.describe_table(TableName="orders")["Table"]["GlobalSecondaryIndexes"][0]["IndexStatus"]
+                == "ACTIVE"
+            )
+        )
+        pages = [
+            page
+            for segment in range(3)
+            for page in client.get_paginator("scan").paginate(
+                TableName="orders", IndexName="by_buyer", Segment=segment, TotalSegments=3, Limit=500
+            )
+        ]
+        self.assertEqual(
+            sorted(item["id"] for page in pages for item in page["Items"]), [i for i in range(1200) if i % 100]
+        )
         with self.assertRaisesRegex(ClientError, "ValidationException"):
             table.update_item(Key={"shop": "a", "id": 1}, UpdateExpression="SET buyer = id")
 
-        client.update_time_to_live(TableName="orders", TimeToLiveSpecification={"AttributeName": "until", "Enabled": True})
+        client.update_time_to_live(
+            TableName="orders", TimeToLiveSpecification={"AttributeName": "until", "Enabled": True}
+        )
         table.put_item(Item={"shop": "b", "id": 0, "until": int(time.time())})
         eventually(lambda: "Item" not in table.get_item(Key={"shop": "b", "id": 0}))
         table.delete()

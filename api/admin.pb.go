@@ -2575,9 +2575,7 @@ func (x *ShardStatus) GetRows() uint64 {
 type GiveUpRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of a node that answers, only the damaged replicas that cannot rejoin are given up.
-	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// In place of nodes: shards that were restored to the middle of a split or a merge, and are to go on with the records that they have.
-	Shards        []ShardID `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2619,20 +2617,12 @@ func (x *GiveUpRequest) GetNodes() []string {
 	return nil
 }
 
-func (x *GiveUpRequest) GetShards() []ShardID {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
 // Risk says what giving up may cost one table or index. The catalog has neither name.
 type Risk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Index string                 `protobuf:"bytes,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The shards that lose their majority, and with it any writes that had reached only that.
-	// So does one that is being split or merged and loses every replica, if its records are also in others.
 	MinorityLeft []ShardID `protobuf:"varint,3,rep,packed,name=minority_left,json=minorityLeft,proto3" json:"minority_left,omitempty"`
 	// The shards that have no other copy. Those of a table are not given up unless it is being dropped.
 	NoneLeft      []ShardID `protobuf:"varint,4,rep,packed,name=none_left,json=noneLeft,proto3" json:"none_left,omitempty"`
@@ -2974,10 +2964,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"waitingFor\x12\x14\n" +
 	"\x05bytes\x18\x14 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04load\x18\x15 \x01(\rR\x04load\x12\x12\n" +
-	"\x04rows\x182 \x01(\x04R\x04rows\"J\n" +
+	"\x04rows\x182 \x01(\x04R\x04rows\"%\n" +
 	"\rGiveUpRequest\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12#\n" +
-	"\x06shards\x18\x02 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\"\x8e\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8e\x01\n" +
 	"\x04Risk\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x120\n" +

@@ -953,11 +953,6 @@ func (m *GiveUpRequest) CloneVT() *GiveUpRequest {
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
 	}
-	if rhs := m.Shards; rhs != nil {
-		tmpContainer := make([]ShardID, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Shards = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2570,15 +2565,6 @@ func (this *GiveUpRequest) EqualVT(that *GiveUpRequest) bool {
 	}
 	for i, vx := range this.Nodes {
 		vy := that.Nodes[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Shards) != len(that.Shards) {
-		return false
-	}
-	for i, vx := range this.Shards {
-		vy := that.Shards[i]
 		if vx != vy {
 			return false
 		}
@@ -5091,26 +5077,6 @@ func (m *GiveUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Shards) > 0 {
-		var pksize2 int
-		for _, num := range m.Shards {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Shards {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Nodes[iNdEx])
@@ -6297,13 +6263,6 @@ func (m *GiveUpRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if len(m.Shards) > 0 {
-		l = 0
-		for _, e := range m.Shards {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12352,82 +12311,6 @@ func (m *GiveUpRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, stringValue)
 			iNdEx = postIndex
-		case 2:
-			if wireType == 0 {
-				var v ShardID
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= ShardID(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Shards = append(m.Shards, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]ShardID, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v ShardID
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= ShardID(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Shards = append(m.Shards, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

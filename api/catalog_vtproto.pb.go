@@ -676,6 +676,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Replicas = m.Replicas
 	r.Load = m.Load
 	r.Child = m.Child
+	r.Inherited = m.Inherited
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1971,6 +1972,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 		return false
 	}
 	if this.Child != that.Child {
+		return false
+	}
+	if this.Inherited != that.Inherited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3847,6 +3851,18 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Child {
 		i--
 		if m.Child {
@@ -4966,6 +4982,9 @@ func (m *Shard) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
 	if m.Child {
+		n += 3
+	}
+	if m.Inherited {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9987,6 +10006,26 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Child = bool(v != 0)
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -33,27 +32,19 @@ func giveUpCommand() *cobra.Command {
 		Short:   "Go on without nodes that are lost for good",
 		Long:    giveUpRisk,
 		Example: "  ledgerline give-up n3 --accept-data-loss",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	// --accept-data-loss ends the shards' wait for the nodes. The gain was not measured. It is off since acknowledged writes may be lost,
 	// and a node that is only cut off looks dead too. Turn it on only for nodes that will never return. See
 	// journal/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
-	shard := cmd.Flags().Uint32("shard", 0, "in place of nodes, a shard that status names: it goes on without the records that it lacks")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		switch {
-		case (len(args) == 0) == (*shard == 0):
-			return errors.New("name the nodes that are lost, or else give --shard")
-		case *accepted:
+		if *accepted {
 			return nil
-		case *shard != 0:
-			return fmt.Errorf("nothing was done. The records that shard %d lacks WOULD BE LOST FOR GOOD. If no backup has them, run this again with --accept-data-loss", *shard)
 		}
 		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		if *shard != 0 {
-			return r.giveUpShard(ctx, api.ShardID(*shard))
-		}
 		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args})
 		if err != nil {
 			return err
@@ -71,15 +62,6 @@ func giveUpCommand() *cobra.Command {
 				r.say("The catalog is still down, so the other shards have not heard. `ledgerline status` says what it lacks.")
 			}
 		})
-	})
-}
-
-func (r *remote) giveUpShard(ctx context.Context, shard api.ShardID) error {
-	if _, err := r.GiveUp(ctx, &api.GiveUpRequest{Shards: []api.ShardID{shard}}); err != nil {
-		return err
-	}
-	return r.show(map[string]any{"recorded": true}, func() {
-		r.say("Shard %d goes on with the records that it has. Its table's indexes are rebuilt.", shard)
 	})
 }
 

@@ -98,10 +98,10 @@ type BaseCommand struct {
 	Vouch    *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
-	// What a child has pulled from its parents in one round.
-	Fill          []*Pulled `protobuf:"bytes,42,rep,name=fill,proto3" json:"fill,omitempty"`
-	Advance       *Advance  `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
-	Load          *Load     `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	// What a child has pulled from one of its parents.
+	Fill          *Pulled  `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
+	Advance       *Advance `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load          *Load    `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,7 +199,7 @@ func (x *BaseCommand) GetReconciled() bool {
 	return false
 }
 
-func (x *BaseCommand) GetFill() []*Pulled {
+func (x *BaseCommand) GetFill() *Pulled {
 	if x != nil {
 		return x.Fill
 	}
@@ -1222,6 +1222,10 @@ type BaseState struct {
 	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
 	// While it is a child that does not yet serve: how far it has come with each parent.
 	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
+	// An era fell due where none can begin: behind a fence, or in a child that was not yet filled.
+	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
+	// How many eras the shard's ancestors had begun, along the line that has the most.
+	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
 	// nil unless changes have ever been captured.
 	Captured      *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1384,6 +1388,20 @@ func (x *BaseState) GetCopies() []*Copy {
 	return nil
 }
 
+func (x *BaseState) GetEraDue() bool {
+	if x != nil {
+		return x.EraDue
+	}
+	return false
+}
+
+func (x *BaseState) GetEarlierEras() uint32 {
+	if x != nil {
+		return x.EarlierEras
+	}
+	return 0
+}
+
 func (x *BaseState) GetCaptured() *Captured {
 	if x != nil {
 		return x.Captured
@@ -1467,8 +1485,6 @@ type Copy struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
 	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
-	// The child has just the rows that the parent had at one instant.
-	Exact bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The times in the request ids whose results have expired, and in those that are kept.
 	Expired []*api.TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
 	Kept    []*api.TimeSpan `protobuf:"bytes,10,rep,name=kept,proto3" json:"kept,omitempty"`
@@ -1559,13 +1575,6 @@ func (x *Copy) GetFinal() *Final {
 	return nil
 }
 
-func (x *Copy) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
 func (x *Copy) GetExpired() []*api.TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -1598,6 +1607,10 @@ func (x *Copy) GetBehind() uint32 {
 type Final struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The parent may have lost changes, and has not both begun an era and reconciled since. So the child must.
+	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
+	// How many eras the parent and its ancestors have begun.
+	Eras uint32 `protobuf:"varint,126,opt,name=eras,proto3" json:"eras,omitempty"`
 	// The parent itself, and its own ancestors.
 	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Captured      *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
@@ -1640,6 +1653,20 @@ func (x *Final) GetTable() *api.Table {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *Final) GetEraDue() bool {
+	if x != nil {
+		return x.EraDue
+	}
+	return false
+}
+
+func (x *Final) GetEras() uint32 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 func (x *Final) GetAncestors() []*Ancestor {
@@ -2275,7 +2302,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"reconciled\x18\x15 \x01(\bR\n" +
 	"reconciled\x12+\n" +
-	"\x04fill\x18* \x03(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
+	"\x04fill\x18* \x01(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
 	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
@@ -2366,7 +2393,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xef\x05\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xab\x06\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2389,12 +2416,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenIn\x12/\n" +
 	"\x05dirty\x18* \x01(\v2\x19.ledgerline.wire.DirtyLogR\x05dirty\x12-\n" +
-	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x125\n" +
+	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x12\x17\n" +
+	"\aera_due\x18} \x01(\bR\x06eraDue\x12!\n" +
+	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x04R\x04room\"\x9c\x03\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\x86\x03\n" +
 	"\x04Copy\x12#\n" +
 	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
@@ -2402,15 +2431,16 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x122\n" +
 	"\aread_at\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n" +
-	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x12\x14\n" +
-	"\x05exact\x18\b \x01(\bR\x05exact\x121\n" +
+	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x121\n" +
 	"\aexpired\x18\t \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x12+\n" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"\xa4\x01\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"\xd1\x01\n" +
 	"\x05Final\x12*\n" +
-	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x128\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
+	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
+	"\x04eras\x18~ \x01(\rR\x04eras\x128\n" +
 	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
 	"\x04Pull\x12)\n" +

@@ -33,6 +33,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Revealed = m.Revealed
 	r.Vouch = m.Vouch.CloneVT()
 	r.Reconciled = m.Reconciled
+	r.Fill = m.Fill.CloneVT()
 	r.Advance = m.Advance.CloneVT()
 	r.Load = m.Load.CloneVT()
 	if rhs := m.Define; rhs != nil {
@@ -50,13 +51,6 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Purge = tmpContainer
-	}
-	if rhs := m.Fill; rhs != nil {
-		tmpContainer := make([]*Pulled, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Fill = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -462,6 +456,8 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Unreconciled = m.Unreconciled
 	r.WrittenIn = m.WrittenIn
 	r.Dirty = m.Dirty.CloneVT()
+	r.EraDue = m.EraDue
+	r.EarlierEras = m.EarlierEras
 	r.Captured = m.Captured.CloneVT()
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
@@ -548,7 +544,6 @@ func (m *Copy) CloneVT() *Copy {
 	r.ReadAt = m.ReadAt.CloneVT()
 	r.Epoch = m.Epoch
 	r.Final = m.Final.CloneVT()
-	r.Exact = m.Exact
 	r.Owed = m.Owed
 	r.Behind = m.Behind
 	if rhs := m.Cursor; rhs != nil {
@@ -594,6 +589,8 @@ func (m *Final) CloneVT() *Final {
 		return (*Final)(nil)
 	}
 	r := new(Final)
+	r.EraDue = m.EraDue
+	r.Eras = m.Eras
 	r.Captured = m.Captured.CloneVT()
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
@@ -883,22 +880,8 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	if this.Reconciled != that.Reconciled {
 		return false
 	}
-	if len(this.Fill) != len(that.Fill) {
+	if !this.Fill.EqualVT(that.Fill) {
 		return false
-	}
-	for i, vx := range this.Fill {
-		vy := that.Fill[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Pulled{}
-			}
-			if q == nil {
-				q = &Pulled{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if !this.Advance.EqualVT(that.Advance) {
 		return false
@@ -1599,6 +1582,12 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
 	}
+	if this.EraDue != that.EraDue {
+		return false
+	}
+	if this.EarlierEras != that.EarlierEras {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1659,9 +1648,6 @@ func (this *Copy) EqualVT(that *Copy) bool {
 		return false
 	}
 	if !this.Final.EqualVT(that.Final) {
-		return false
-	}
-	if this.Exact != that.Exact {
 		return false
 	}
 	if len(this.Expired) != len(that.Expired) {
@@ -1736,6 +1722,12 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if !this.Captured.EqualVT(that.Captured) {
+		return false
+	}
+	if this.EraDue != that.EraDue {
+		return false
+	}
+	if this.Eras != that.Eras {
 		return false
 	}
 	if len(this.Ancestors) != len(that.Ancestors) {
@@ -2115,19 +2107,17 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.Fill) > 0 {
-		for iNdEx := len(m.Fill) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Fill[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0xd2
+	if m.Fill != nil {
+		size, err := m.Fill.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Reconciled {
 		i--
@@ -3222,6 +3212,25 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierEras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierEras))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.EraDue {
+		i--
+		if m.EraDue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3541,16 +3550,6 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.Exact {
-		i--
-		if m.Exact {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Final != nil {
 		size, err := m.Final.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3649,6 +3648,25 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xba
 		}
+	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.EraDue {
+		i--
+		if m.EraDue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
@@ -4268,11 +4286,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Reconciled {
 		n += 3
 	}
-	if len(m.Fill) > 0 {
-		for _, e := range m.Fill {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Fill != nil {
+		l = m.Fill.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Advance != nil {
 		l = m.Advance.SizeVT()
@@ -4761,6 +4777,12 @@ func (m *BaseState) SizeVT() (n int) {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EraDue {
+		n += 3
+	}
+	if m.EarlierEras != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierEras))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4813,9 +4835,6 @@ func (m *Copy) SizeVT() (n int) {
 	if m.Final != nil {
 		l = m.Final.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Exact {
-		n += 2
 	}
 	if len(m.Expired) > 0 {
 		for _, e := range m.Expired {
@@ -4870,6 +4889,12 @@ func (m *Final) SizeVT() (n int) {
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EraDue {
+		n += 3
+	}
+	if m.Eras != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
 	if len(m.Ancestors) > 0 {
 		for _, e := range m.Ancestors {
@@ -5406,8 +5431,10 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fill = append(m.Fill, &Pulled{})
-			if err := m.Fill[len(m.Fill)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Fill == nil {
+				m.Fill = &Pulled{}
+			}
+			if err := m.Fill.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8356,6 +8383,45 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraDue = bool(v != 0)
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierEras", wireType)
+			}
+			m.EarlierEras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierEras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8695,26 +8761,6 @@ func (m *Copy) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exact", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Exact = bool(v != 0)
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
@@ -8968,6 +9014,45 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraDue = bool(v != 0)
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 135:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -51,7 +49,7 @@ func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
 }
 
 // Three machines are restored to before a split, and the fourth has since removed the parents.
-func TestAChildWhoseParentsAreGoneWaitsForTheOperator(t *testing.T) {
+func TestAChildWhoseParentsAreGoneWaitsForTheLaterDisks(t *testing.T) {
 	l := newLab(t, 4, 100)
 	all := []int{a, b, c, 3}
 	l.awaitStatus(settled)
@@ -75,25 +73,24 @@ func TestAChildWhoseParentsAreGoneWaitsForTheOperator(t *testing.T) {
 	for _, node := range all {
 		l.PowerOff(node)
 	}
+	later := []func(){l.backUp(a), l.backUp(b), l.backUp(c), l.backUp(3)}
 	for _, restore := range restores {
 		restore()
 	}
 	l.restart(all...)
-
-	advice, given := regexp.MustCompile(`give-up --shard (\d+)`), 0
 	l.awaitStatus(func(status *api.StatusReply) error {
-		for _, match := range advice.FindAllStringSubmatch(fmt.Sprint(status.Problems), -1) {
-			shard, _ := strconv.Atoi(match[1])
-			if _, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Shards: []api.ShardID{api.ShardID(shard)}}); err == nil {
-				given++
-			}
+		if !strings.Contains(fmt.Sprint(status.Problems), "Bring back") {
+			return fmt.Errorf("status does not ask for the later disks: %v", status.Problems)
 		}
-		if given == 0 {
-			return fmt.Errorf("no shard asks to be given up: %v", status.Problems)
-		}
-		return healthy(status)
+		return nil
 	})
-	l.writeOffLosses()
+
+	l.kill(all...)
+	for _, restore := range later {
+		restore()
+	}
+	l.restart(all...)
+	l.awaitStatus(healthy)
 	l.write(30)
 	l.verify()
 }

@@ -149,7 +149,7 @@ func (l *leases) showHidden() {
 func (w *watched) noteDefinition(command []byte) {
 	var c wire.BaseCommand
 	wire.MustReread(&c, command)
-	if len(c.Fill) > 0 {
+	if c.Fill != nil {
 		w.noteFill(c.Fill)
 	}
 	if c.Define == nil || c.Define.Dropping || c.Define.Version <= w.truth.table.GetVersion() {

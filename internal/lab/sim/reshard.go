@@ -48,11 +48,6 @@ type resharding struct {
 	holdingCutovers bool
 	// No pull is sent before then.
 	pullsHeldUntil time.Duration
-	// mayOrphan says that a child may have been set back to when it still needed parents that are gone.
-	mayOrphan bool
-	// lastCopies are the replicas of that child's parents which its machines were set back to.
-	orphan     api.ShardID
-	lastCopies []parentCopy
 }
 
 // souvenir is a write that was acknowledged by a shard.

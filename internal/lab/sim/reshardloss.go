@@ -48,7 +48,7 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 		for _, table := range []string{users, orders} {
 			found := c.versionsIn(table)
 			for _, id := range kept[table] {
-				if found[id] == 0 && c.stats.Reshards.Orphans == 0 {
+				if found[id] == 0 {
 					c.fail("after a loss, table %s lacks record %d, which was written long before", table, id)
 				}
 			}
@@ -309,22 +309,22 @@ func (w *world) loseAndGiveUp(gone []*machine, behind *machine) {
 	w.sleep(3 * time.Second)
 }
 
-// giveUpWholeShard loses every replica of a child before the cutover, or of a parent after it. That may have fenced itself, or not.
+// giveUpWholeShard loses every replica of a child before the cutover, or of a parent whose children have its records.
 func (c *contest) giveUpWholeShard() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
-	r.holdingCutovers = c.chance(30)
+	r.holdingCutovers = c.chance(40)
 	defer func() { r.holdingCutovers = false }()
-	awaited := oneOf(c.schedule, cutOver, fenced, serving)
-	if r.holdingCutovers {
-		awaited = filled
-	}
-	step := c.awaitStage(table, awaited, anyShard)
+	step := c.awaitStage(table, filled, anyShard)
 	if step == nil {
 		return
 	}
-	id := oneOf(c.schedule, step.Parents...).Shard
-	if r.holdingCutovers {
-		id = oneOf(c.schedule, step.Children...).Shard
+	id := oneOf(c.schedule, step.Children...).Shard
+	if !r.holdingCutovers || step.Cutover != 0 {
+		id = oneOf(c.schedule, step.Parents...).Shard
+		c.fetchesHeldUntil = c.now + c.upTo(3*time.Second) // An index may then lack the parent's last changes.
+		if !c.wait(10*time.Second, func() bool { return c.view.Shard(id).GetInherited() }) {
+			return
+		}
 	}
 	c.stats.Reshards.Disasters++
 	c.silenced = id
@@ -336,7 +336,8 @@ func (c *contest) giveUpWholeShard() {
 	c.silenced = 0
 }
 
-// orphanChild sets every machine back: those of one child to before it was filled, and the others to after its parents had gone.
+// orphanChild sets every machine back: those of one child to before it was filled, and the others to after its parents
+// had gone. The child must refuse, and its machines must keep the parents. The later disks then bring all back.
 func (c *contest) orphanChild() {
 	step := c.awaitStage(oneOf(c.schedule, users, orders), oneOf(c.schedule, logging, filled), anyShard)
 	if step == nil {
@@ -344,43 +345,52 @@ func (c *contest) orphanChild() {
 	}
 	child := oneOf(c.schedule, step.Children...).Shard
 	early := c.copyDisks(c.holders(child))
-	c.resharding.orphan = child
-	for _, parent := range step.Parents {
-		s := c.view.Shard(parent.Shard)
-		for _, member := range s.GetMembers() {
-			if m := c.homes[member.Node]; early[m] != nil && !member.Leaving && !slices.Contains(s.Joining, member.Replica) {
-				c.resharding.lastCopies = append(c.resharding.lastCopies, parentCopy{parent.Shard, m})
-			}
-		}
-	}
+	lastCopies := c.replicasOn(step.Parents, early)
 	if !c.wait(10*time.Second, func() bool { return c.view.Shard(step.Parents[0].Shard) == nil }) {
 		return
 	}
 	c.sleep(time.Second)
-	backups := c.copyDisks(c.machines)
-	maps.Copy(backups, early)
+	mixed, later := c.copyDisks(c.machines), c.copyDisks(c.machines)
+	maps.Copy(mixed, early)
 	c.stats.Reshards.Disasters++
-	c.resharding.mayOrphan = true
-	c.putBack(backups)
-	c.bootAll(backups)
+	c.putBack(mixed)
+	c.bootAll(mixed)
+	if c.sleep(10 * time.Second); slices.Contains(c.orphans(c.reports()), child) {
+		c.stats.Reshards.Orphans++
+		c.checkLastCopies(child, lastCopies)
+	}
+	c.putBack(later)
+	c.bootAll(later)
 	c.sleep(3 * time.Second)
 }
 
-type parentCopy struct {
+type placedReplica struct {
 	shard   api.ShardID
 	machine *machine
 }
 
-// checkLastCopies demands that no parent is deleted while it has records that an orphan lacks.
-func (w *world) checkLastCopies(orphans []api.ShardID) {
-	for _, c := range w.resharding.lastCopies {
-		if p := c.machine.process; p != nil && slices.Contains(orphans, w.resharding.orphan) {
-			if meta, _, _ := p.stored(c.shard); meta == nil {
-				w.fail("%s has deleted shard %d, whose records shard %d lacks", c.machine, c.shard, w.resharding.orphan)
+// replicasOn returns the settled replicas of some shards that are on certain disks.
+func (w *world) replicasOn(shards []*api.Range, disks map[*machine]*disk) (found []placedReplica) {
+	for _, r := range shards {
+		s := w.view.Shard(r.Shard)
+		for _, member := range s.GetMembers() {
+			if m := w.homes[member.Node]; disks[m] != nil && !member.Leaving && !slices.Contains(s.Joining, member.Replica) {
+				found = append(found, placedReplica{r.Shard, m})
 			}
 		}
 	}
-	w.resharding.lastCopies = nil
+	return found
+}
+
+// checkLastCopies demands that no parent is deleted while it has records that an orphan lacks.
+func (w *world) checkLastCopies(orphan api.ShardID, copies []placedReplica) {
+	for _, c := range copies {
+		if p := c.machine.process; p != nil {
+			if meta, _, _ := p.stored(c.shard); meta == nil {
+				w.fail("%s has deleted shard %d, whose records shard %d lacks", c.machine, c.shard, orphan)
+			}
+		}
+	}
 }
 
 // orphans returns the children that wait for parents which have been removed.
@@ -392,15 +402,4 @@ func (w *world) orphans(reports []*wire.Report) (shards []api.ShardID) {
 		}
 	}
 	return shards
-}
-
-// giveUpOrphans plays the operator, but only after backups that were far apart.
-func (w *world) giveUpOrphans(reports []*wire.Report) {
-	if orphans := w.orphans(reports); len(orphans) > 0 && w.resharding.mayOrphan && !w.givingUp {
-		w.checkLastCopies(orphans)
-		w.note("shards %v go on with the records that they have", orphans)
-		w.stats.Reshards.Orphans++
-		w.givingUp = true
-		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Orphans: orphans}}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
-	}
 }

@@ -21,7 +21,6 @@ func (w *world) settle(when string) bool {
 			return true
 		}
 		if w.now > deadline-settleTimeout+patience {
-			w.giveUpOrphans(reports)
 			var refusal string
 			var hopeless bool
 			if w.rescue == nil {

@@ -84,16 +84,13 @@ func (w *watched) noteParent(table *api.Table) {
 	}
 }
 
-// noteFill is called as the first replica of a child logs a round of pulls. Once it serves, it is held to all that its parents have promised.
-func (w *watched) noteFill(answers []*wire.Pulled) {
+// noteFill is called as the first replica of a child logs a pull. Once it serves, it is held to all that its parents have promised.
+func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
-	for _, answer := range answers {
-		if answer.To == nil {
-			t.finals = nil
-			break
-		} else if answer.To.Final != nil {
-			t.finals = append(t.finals, answer.To.Final.Table.CloneVT())
-		}
+	if answer.To == nil {
+		t.finals = nil
+	} else if answer.To.Final != nil {
+		t.finals = append(t.finals, answer.To.Final.Table.CloneVT())
 	}
 	step := topology.ChildIn(view.Table(view.Shard(w.id).GetTable()), w.id)
 	if step == nil {

@@ -286,8 +286,11 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
-func (w *watched) Heirs(view *topology.View) []api.ShardID {
-	return w.Machine.(shard.Parent).Heirs(view)
+func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {
+	if parent, ok := w.Machine.(shard.Parent); ok {
+		return parent.Heirs(view)
+	}
+	return nil, nil
 }
 
 func (w *watched) Read(env shard.Replica) shard.Reader {

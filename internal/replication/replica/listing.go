@@ -22,15 +22,16 @@ import (
 // Follow makes the set agree with a view that has been saved.
 func (s *Set) Follow(saved *topology.View) {
 	s.saved = saved
+	s.reopenListedParents()
 	for _, r := range slices.Clone(s.replicas) {
 		plan := saved.Shard(r.shard)
-		switch r.unlisted = false; {
+		switch r.unlisted, r.outlived = false, false; {
 		case membership.Find(plan.GetMembers(), r.id) != nil:
 		case saved.Version <= r.meta.BornVersion: // Damage has taken the newer view that created it.
 		case r.applied.Group.Index > 0 && saved.History().Skipped(r.meta.BornVersion):
 			s.shelve(r)
 		case plan == nil:
-			s.remove(r)
+			s.outliveShard(r)
 		case r.dispensable():
 			s.partWith(r)
 		default:
@@ -87,11 +88,16 @@ func (s *Set) partWith(r *replica) {
 
 // shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of some writes, and must take no part in its shard.
 func (s *Set) shelve(r *replica) {
-	r.logger.Error("this replica may have writes that its shard has gone on without, so it is closed, and kept on disk")
 	r.save()
+	s.takeOut(r)
+	s.putOnShelf(r)
+}
+
+// putOnShelf shelves a replica that is closed.
+func (s *Set) putOnShelf(r *replica) {
+	r.logger.Error("this replica may have writes that its shard has gone on without, so it is closed, and kept on disk")
 	r.meta.Shelved = true
 	r.log.SetMeta(wire.Encode(r.meta))
-	s.takeOut(r)
 	s.noteShelved(r, r.meta.Damaged)
 }
 

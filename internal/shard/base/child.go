@@ -87,9 +87,10 @@ func (c *child) next() {
 	switch {
 	case c.table != nil, listed != nil && !listed.Child:
 		c.serve()
-	case table.GetDropping(), c.orphaned(view, step):
+	case table.GetDropping():
 		c.term.Propose(wire.Encode(&wire.BaseCommand{Define: table}), func(any) { c.next() })
-	case step == nil:
+	// After the cutover little is left to copy, and nobody else can serve the records, so that may use the reserve.
+	case step == nil, step.Cutover == 0 && c.term.FullDisk() != nil:
 		c.busy = false
 	case c.caughtUp || step.Cutover != 0 || slices.ContainsFunc(c.state.Copies, func(from *wire.Copy) bool { return from.Behind > 0 }):
 		c.round(step, func() {})
@@ -144,7 +145,7 @@ func (c *child) round(step *api.ReshardStep, finish func()) {
 }
 
 func (c *child) endRound(answers []*wire.Pulled, failed bool, finish func()) {
-	logged := func(any) {
+	logged := func() {
 		finish()
 		failpoint.Hit("child-filled")
 		c.serveEarly()
@@ -157,38 +158,47 @@ func (c *child) endRound(answers []*wire.Pulled, failed bool, finish func()) {
 	}
 	if len(answers) == 0 {
 		failed = true
-		logged(nil)
+		logged()
 		return
 	}
-	c.term.Propose(wire.Encode(&wire.BaseCommand{Fill: answers}), logged)
+	// If one parent has the child begin again, the others' answers follow on from rows that are about to go.
+	if at := slices.IndexFunc(answers, func(p *wire.Pulled) bool { return p.To == nil }); at >= 0 {
+		answers = answers[at : at+1]
+	}
+	left := len(answers)
+	for _, p := range answers { // Each may have megabytes, so each is a command of its own.
+		c.term.Propose(wire.Encode(&wire.BaseCommand{Fill: p}), func(any) {
+			if left--; left == 0 {
+				logged()
+			}
+		})
+	}
 }
 
 func (m *machine) copyOf(parent api.ShardID) int {
 	return slices.IndexFunc(m.state.Copies, func(c *wire.Copy) bool { return c.Parent == parent })
 }
 
-// fill applies one round. It follows on from the last, since a leader has only one under way.
-func (m *machine) fill(answers []*wire.Pulled) {
+// fill applies one parent's answer. It follows on from the last, since a leader has only one round under way.
+func (m *machine) fill(p *wire.Pulled) {
 	invariant.Check(m.table == nil, "a child is filled only until it has a definition")
-	if slices.ContainsFunc(answers, func(p *wire.Pulled) bool { return p.To == nil }) {
+	if p.To == nil {
 		for _, prefix := range copiedPrefixes {
 			m.space.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 		}
 		m.state = &wire.BaseState{Resolved: m.state.Resolved}
 		return
 	}
-	for _, p := range answers {
-		for _, row := range p.Changed {
-			m.storeRow(row, m.space.Get(row.Key) != nil)
-		}
-		for _, row := range p.Scanned {
-			m.storeRow(row, false)
-		}
-		if at := m.copyOf(p.To.Parent); at >= 0 {
-			m.state.Copies[at] = p.To.CloneVT()
-		} else {
-			m.state.Copies = append(m.state.Copies, p.To.CloneVT())
-		}
+	for _, row := range p.Changed {
+		m.storeRow(row, m.space.Get(row.Key) != nil)
+	}
+	for _, row := range p.Scanned {
+		m.storeRow(row, false)
+	}
+	if at := m.copyOf(p.To.Parent); at >= 0 {
+		m.state.Copies[at] = p.To.CloneVT()
+	} else {
+		m.state.Copies = append(m.state.Copies, p.To.CloneVT())
 	}
 	m.inheritIfFinal()
 }
@@ -233,14 +243,22 @@ func (m *machine) inheritIfFinal() {
 		}
 	}
 	m.endCopies()
+	m.inheritEras(finals)
 	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{Ancestors: m.inheritedAncestors(step, finals)}
 	m.enterTimeline(first.Timeline)
 	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
 	m.inheritChanges(finals, first.Timeline)
 	m.define(oldest)
-	// Replicas that were given up may have got this far before, and used the LSNs that follow.
-	for range shard.Era(s.Resolved.Term) {
-		m.beginEraOfGiveUp()
+}
+
+// inheritEras must come before the child's timelines are replaced. Any era among those is from a give-up, and
+// the replicas that were given up may have been filled before, and have used the LSNs that follow.
+func (m *machine) inheritEras(finals []*wire.Final) {
+	s := m.state
+	s.EraDue = len(m.timelines.Eras) > 0
+	for _, f := range finals {
+		s.EraDue = s.EraDue || f.EraDue
+		s.EarlierEras = max(s.EarlierEras, f.Eras)
 	}
 }
 

@@ -75,12 +75,18 @@ func (c *child) finalTable() *api.Table {
 func (c *child) finalCopy(key []byte) *wire.Copy {
 	table := c.finalTable()
 	step := topology.ChildIn(c.term.View().Table(table.GetId()), c.id)
-	if step == nil || schema.RecordShard(table, key) != c.id {
+	if step.GetCutover() == 0 || schema.RecordShard(table, key) != c.id {
 		return nil
 	}
 	at := c.copyOf(step.Parents[topology.Locate(step.Parents, schema.RecordHash(table, key))].Shard)
-	if at < 0 || c.state.Copies[at].Final == nil {
+	if at < 0 || c.state.Copies[at].Final == nil || c.mustReconcile(c.state.Copies[at].Final) {
 		return nil
 	}
 	return c.state.Copies[at]
+}
+
+// mustReconcile reports whether the parent or this child may have lost changes that an index still has.
+// Its records then wait until the child can begin an era (reconcile.go).
+func (c *child) mustReconcile(parent *wire.Final) bool {
+	return parent.EraDue || len(c.timelines.Eras) > 0 || c.term.MayHaveForgotten(nil)
 }

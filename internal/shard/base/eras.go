@@ -20,6 +20,9 @@ import (
 //
 // A table that follows another of its name begins with an era too. So does any once the catalog has had one, which may have lost such a table.
 //
+// No era begins behind a fence, which fixes the last LSN, nor in a child that has no LSN yet. One that falls due there
+// is noted as due. The child inherits that, and its first leader begins the era before it takes a write.
+//
 // Unlike a timeline, an era does not begin with each leader. So all are kept, and a session's token does not grow with elections.
 // The shard tells by the crash vector, as a unique index does (index/unique/vouch.go).
 
@@ -37,16 +40,21 @@ const (
 // steps down if two replicas reboot together, so no write comes between a loss and its era.
 func (l *leader) vouchIfRebooted() {
 	vector := l.term.CrashVector()
-	if l.vouching || len(vector) == 0 || slices.EqualFunc(vector, l.state.Vouched, (*wire.Incarnation).EqualVT) {
+	rebooted := len(vector) > 0 && !slices.EqualFunc(vector, l.state.Vouched, (*wire.Incarnation).EqualVT)
+	due := l.state.EraDue && !l.fenced
+	if l.vouching || !rebooted && !due {
 		return
 	}
 	l.vouching = true
 	v := &wire.Vouch{Vector: vector}
-	if l.term.MayHaveForgotten(l.state.Vouched) {
+	if due || l.term.MayHaveForgotten(l.state.Vouched) {
 		v = l.drawEra()
 		v.Vector = vector
 	}
-	l.propose(&wire.BaseCommand{Vouch: v}, func(any) { l.vouching = false })
+	l.propose(&wire.BaseCommand{Vouch: v}, func(any) {
+		l.vouching = false
+		l.releasePulls()
+	})
 	if v.Era != 0 {
 		l.beginReconciling()
 	}
@@ -54,8 +62,11 @@ func (l *leader) vouchIfRebooted() {
 
 func (l *leader) drawEra() *wire.Vouch {
 	random := l.term.Rand()
-	return &wire.Vouch{Era: random.Uint64() | 1, Timeline: l.timeline, Skipped: api.LSN(skippedLSNs + random.Uint64N(jumpRange(len(l.timelines.Eras))))}
+	return &wire.Vouch{Era: random.Uint64() | 1, Timeline: l.timeline, Skipped: api.LSN(skippedLSNs + random.Uint64N(jumpRange(l.eraCount())))}
 }
+
+// eraCount counts the jumps that have led to this shard's LSNs, so that those go on shrinking after a split.
+func (m *machine) eraCount() int { return int(m.state.EarlierEras) + len(m.timelines.Eras) }
 
 func jumpRange(earlierEras int) uint64 { return randomLSNs / uint64(earlierEras+1) }
 
@@ -69,7 +80,12 @@ func (l *leader) firstEra(table *api.Table) *wire.Vouch {
 
 func (m *machine) vouch(v *wire.Vouch) {
 	m.state.Vouched = v.Vector
-	if v.Era != 0 {
+	switch {
+	case v.Era == 0:
+	case m.fenced:
+		m.state.EraDue = true
+	default:
+		m.state.EraDue = false
 		m.state.Unreconciled = true
 		m.beginEra(v.Era, v.Timeline, v.Skipped)
 	}
@@ -77,6 +93,10 @@ func (m *machine) vouch(v *wire.Vouch) {
 
 // beginEraOfGiveUp needs no command. Every replica must give the era the same id, so that is a hash of where it begins.
 func (m *machine) beginEraOfGiveUp() {
+	if m.fenced {
+		m.state.EraDue = true
+		return
+	}
 	origin := binary.BigEndian.AppendUint64(nil, m.timelineOf(m.state.Lsn))
 	origin = binary.BigEndian.AppendUint64(origin, uint64(m.state.Lsn))
 	id := xxhash.Sum64(origin) | 1

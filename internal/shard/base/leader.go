@@ -51,7 +51,7 @@ type leader struct {
 	scanners                  []*scanner
 	defining, trimming, aging bool
 	putOff                    putOff
-	// fencing says that the fence has been proposed, or logged. pulls holds those that wait for it.
+	// fencing says that other shards have the records, by the log or by the view. pulls holds those that wait for the fence.
 	fencing bool
 	pulls   []*shard.Request
 	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
@@ -208,17 +208,18 @@ func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
 func (l *leader) followCatalog() {
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
-	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.forgetsFence(table) || l.putsOff(table) {
+	l.fencing = l.fenced || l.disowned()
+	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.contradicts(table) || l.putsOff(table) {
 		return
 	}
 	l.defining, l.putOff = true, putOff{}
-	l.fencing = !topology.Has(table.Ranges, l.id)
 	wasFenced := l.fenced
 	table = table.CloneVT()
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
 	l.propose(&wire.BaseCommand{Define: table, Vouch: l.firstEra(table)}, func(any) {
 		l.defining, l.definedAt = false, l.state.Lsn
 		if l.fenced && !wasFenced {
+			l.fencing = true
 			l.announceFence()
 		}
 		l.forgetRemovedBuilds()

@@ -46,11 +46,11 @@
 //	rescan.go    scanning again once unindexable records are mended
 //	sample.go    finding the values that a new index should spread
 //	verify.go    what an index should hold, and repairing it
-//	parent.go    being split or merged: the dirty log, the fence, and answering children's pulls
+//	parent.go    being split or merged: the dirty log, and answering children's pulls
+//	fence.go     giving the records up to those children for good
 //	rows.go      which rows go to a child, and in what form
 //	child.go     filling a new shard from its parents, until it can serve
 //	earlyreads.go  answering reads while a merge waits for some other parent
-//	salvage.go   going on with an unfinished copy, by an operator's word
 //	capture.go   keeping whole changes, with commit times, for a change feed or a backup
 //	watch.go     reading those, and the snapshot that may come first
 //	load.go      filling a table that is being restored
@@ -194,7 +194,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
-	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) && !m.fenced {
+	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
 		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}
@@ -239,7 +239,7 @@ func (m *machine) Apply(data []byte) any {
 		m.ageIdempotencyRecords()
 	case len(c.Purge) > 0:
 		m.purge(c.Purge)
-	case len(c.Fill) > 0:
+	case c.Fill != nil:
 		m.fill(c.Fill)
 	case c.Advance != nil:
 		m.advance(c.Advance)
@@ -314,11 +314,11 @@ func (m *machine) define(table *api.Table) {
 	if m.table == nil {
 		m.state.WrittenIn = m.state.Resolved.GetTerm()
 	}
+	if m.replacesChildren(table) {
+		m.state.EraDue = true
+	}
 	m.set([]byte{tablePrefix}, table)
 	m.adopt(table)
-	if len(m.state.Copies) > 0 && !table.Dropping {
-		m.salvage()
-	}
 	m.skipOldVersions()
 	m.keepDirtyLog(topology.ParentIn(table, m.id) != nil)
 	m.keepChanges(changefeed.Retention(table) != nil)

@@ -3,7 +3,6 @@ package base
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,7 +12,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
-	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -21,14 +19,14 @@ import (
 // while those go on serving. A parent notes which rows each commit touches in a dirty log, and sends those again as they
 // are by then. It keeps nothing about a child: each pull says how far that has come, so any leader can answer it.
 //
-// Once the children have caught up, the catalog gives them the parents' ranges. To log that definition is the parent's
-// fence. No attempt under way applies after it, since each was worked out by an older definition, so its rows and its
-// LSN are final. It then only tells its children and its index shards so. docs/design.md has the whole protocol.
+// That ends with its fence (fence.go). docs/design-splits.md has the whole protocol.
 
 const (
 	// A child applies a pull in one go, so it is small enough not to hold up a lane.
 	defaultPullRows = 1024
 	maxPullBytes    = 128 << 10
+	// pullCopies is how many times over a parent holds the rows of a pull: as they are read, and as they are sent.
+	pullCopies = 2
 	// The pulls of a child that stays behind double in size after every few, up to a bound on the bytes from all its parents.
 	pullsPerDoubling, maxPullDoublings = 4, 4
 	// Writes add rows ahead of the scan, results above all. So the scan owes more rows than that for each commit, and always ends.
@@ -86,57 +84,9 @@ func (m *machine) logDirtyRows() (end func()) {
 	}
 }
 
-// outlastsFence reports whether a fenced parent still takes a request. Those are from its children and its index shards, and none reads a record as it is now.
-func outlastsFence(req *shard.Request) bool {
-	switch req.Op.(type) {
-	case *wire.Request_Pull, *wire.Request_Fetch, *wire.Request_Aggregate, *wire.Request_Refreshes, *wire.Request_AwaitIntents:
-		return true
-	}
-	return false
-}
-
-// forgetsFence reports whether a definition is from a catalog that has lost this shard's cutover, because it was set back
-// or its majority was given up. The children may be serving, so the fence stays. The catalog hears of it, and cuts over again.
-func (l *leader) forgetsFence(table *api.Table) bool {
-	step := topology.ParentIn(table, l.id)
-	return l.fenced && !table.Dropping && step != nil && step.Cutover == 0
-}
-
-// Heirs makes a base shard a shard.Parent. Its own definition may be from long before its step.
-func (m *machine) Heirs(view *topology.View) (heirs []api.ShardID) {
-	table := view.Table(m.table.GetId())
-	if m.table == nil || table == nil || table.Dropping {
-		return nil
-	}
-	first, last := uint64(0), uint64(math.MaxUint64)
-	if at := topology.Position(m.table.Ranges, m.id); at >= 0 {
-		first, last = m.table.Ranges[at].Start, topology.LastHash(m.table.Ranges, at)
-	} else if step := topology.ParentIn(m.table, m.id); step != nil {
-		first, last = step.Parents[0].Start, step.Last
-	}
-	for _, r := range table.Ranges[topology.Locate(table.Ranges, first) : topology.Locate(table.Ranges, last)+1] {
-		heirs = append(heirs, r.Shard)
-	}
-	return heirs
-}
-
-// announceFence spares the index shards and the children the wait for their next question, since writes to these records stand still until both know.
-func (l *leader) announceFence() {
-	failpoint.Hit("parent-fenced")
-	for _, b := range l.builds {
-		for _, r := range b.Ranges {
-			if f := l.feeds[r.Shard]; f != nil && f.subscriber.Node != 0 {
-				feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Fence: topology.ParentIn(l.table, l.id), Prompt: true}
-				l.nameTimeline(feed)
-				l.term.Tell(f.subscriber, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
-			}
-		}
-	}
-	l.releasePulls()
-}
-
 // final reports whether children may serve from the rows as they are. A hidden change must not be shown by them either.
-func (l *leader) final() bool { return l.fenced && len(l.hidden) == 0 }
+// Nor is it known whether they owe an era while a new crash vector is on its way through the log.
+func (l *leader) final() bool { return l.fenced && len(l.hidden) == 0 && !l.vouching }
 
 func (l *leader) pull(req *shard.Request, pull *wire.Pull) {
 	if !pull.Wait || l.final() {
@@ -187,21 +137,27 @@ func (l *leader) answerPull(req *shard.Request) {
 		if child+1 < len(step.Children) {
 			e.last = step.Children[child+1].Start - 1
 		}
+		if !req.Reserve(l.term.Rand(), pullCopies*e.bytes) {
+			return
+		}
 		final := l.final()
 		l.term.ReadAside(e.read, func() {
 			if l.state.Dirty != dirty {
 				req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has dropped its dirty log", l.id))
 				return
 			}
-			to.ReadAt, to.Exact = l.position(), !e.pulled.More
+			to.ReadAt = l.position()
 			to.Expired, to.Kept = idtime.Union(l.state.Expired), nil
 			for _, epoch := range l.state.Epochs {
 				to.Kept = append(to.Kept, idtime.Union(epoch.Spans)...)
 			}
-			if final && to.Exact {
+			if final && !e.pulled.More {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
+				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
 			}
-			req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: e.pulled}})
+			if req.Reserve(l.term.Rand(), pullCopies*e.pulled.SizeVT()) {
+				req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: e.pulled}})
+			}
 		})
 	})
 }
@@ -243,38 +199,48 @@ func (e *export) wants(key []byte) bool {
 	return e.first <= hash && hash <= e.last
 }
 
+// readChanged stops after the commit that fills the pull, since a single one may have touched megabytes.
 func (e *export) readChanged(space kv.Reader) (commits int) {
 	to, size := e.pulled.To, 0
 	sent := map[string]bool{}
-	for more := true; more; {
-		var keys []byte
-		more = false
-		space.Scan(dirtyKey(to.Followed+1), []byte{dirtyPrefix + 1}, false, func(key, value []byte) bool {
-			to.Followed, keys = api.LSN(binary.BigEndian.Uint64(key[1:])), append(keys, value...)
-			commits++
-			more = commits%dirtyCommitsPerRead == 0 || commits == e.rows
-			return !more
-		})
-		for len(keys) > 0 {
-			key, n := protowire.ConsumeBytes(keys)
-			keys = keys[n:]
-			if (to.Scanned || bytes.Compare(key, to.Cursor) < 0) && !sent[string(key)] && e.wants(key) {
-				sent[string(key)] = true
-				row := rowForChild(key, space.Get(key), to)
-				e.pulled.Changed, size = append(e.pulled.Changed, row), size+row.SizeVT()
+	for batch := readDirtyLog(space, to.Followed); len(batch) > 0; batch = readDirtyLog(space, to.Followed) {
+		for _, commit := range batch {
+			if commits >= e.rows || size > e.bytes {
+				e.pulled.More = true
+				return commits
 			}
-		}
-		if more && (commits >= e.rows || size > e.bytes) {
-			e.pulled.More = true
-			return commits
+			for keys := commit.keys; len(keys) > 0; {
+				key, n := protowire.ConsumeBytes(keys)
+				keys = keys[n:]
+				if (to.Scanned || bytes.Compare(key, to.Cursor) < 0) && !sent[string(key)] && e.wants(key) {
+					sent[string(key)] = true
+					row := rowForChild(key, space.Get(key), to)
+					e.pulled.Changed, size = append(e.pulled.Changed, row), size+row.SizeVT()
+				}
+			}
+			to.Followed = commit.lsn
+			commits++
 		}
 	}
 	to.Followed = max(to.Followed, e.lsn)
 	return commits
 }
 
-// dirtyCommitsPerRead bounds by how much a pull of the largest records can pass its size.
-const dirtyCommitsPerRead = 8
+// dirtyCommit is an entry of the dirty log.
+type dirtyCommit struct {
+	lsn  api.LSN
+	keys []byte
+}
+
+// readDirtyLog returns the next few entries after an LSN. They are copied, since no row may be read during a scan.
+func readDirtyLog(space kv.Reader, after api.LSN) (batch []dirtyCommit) {
+	const most = 64
+	space.Scan(dirtyKey(after+1), []byte{dirtyPrefix + 1}, false, func(key, value []byte) bool {
+		batch = append(batch, dirtyCommit{api.LSN(binary.BigEndian.Uint64(key[1:])), bytes.Clone(value)})
+		return len(batch) < most
+	})
+	return batch
+}
 
 // readScanned returns the key of the first row that it has not looked at, or nil, and how many it has.
 func (e *export) readScanned(space kv.Reader, cursor []byte) (next []byte, rows int) {

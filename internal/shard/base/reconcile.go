@@ -42,6 +42,11 @@ func (l *leader) reconcile() {
 	if r == nil {
 		return
 	}
+	if l.fenced { // It answers no client again, and its children reconcile in its place.
+		l.reconciling = nil
+		l.serveEarly()
+		return
+	}
 	r.holding, r.unique = false, nil
 	table, leasesOver := view.Table(view.Shard(l.id).GetTable()), l.term.Now() >= l.electedAt+leaseWait
 	for _, x := range table.GetIndexes() {

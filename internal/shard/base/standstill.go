@@ -23,7 +23,7 @@ type standstill struct {
 
 // ReadBeside makes a base shard a shard.Standstill. An era that is due or unreconciled needs commits before any answer.
 func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
-	if m.table == nil || m.table.Dropping || m.table.Restoring || m.fenced {
+	if m.table == nil || m.table.Dropping || m.table.Restoring || m.fenced || m.state.EraDue {
 		return nil
 	}
 	if m.state.Unreconciled || shard.Era(term.Number()) > shard.Era(m.state.Resolved.GetTerm()) {
@@ -64,6 +64,7 @@ func (s *standstill) Answer(req *shard.Request) {
 		req.Fail(s.refusal())
 		return
 	}
+	s.fencing = s.disowned()
 	// Commands may be applied between two answers, and no cache would hear of it.
 	s.records, s.oversize = cache.New(nil), oversize{}
 	s.answerRead(req)

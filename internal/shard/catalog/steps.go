@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,11 +12,12 @@ import (
 
 // The life of a step that splits or merges base shards:
 //
-//	listed ─▶ cut over ─▶ gone, with its parents
-//	   └─ the children cannot keep up, or are lost ─▶ gone, with its children
+//	listed ─▶ cut over ─▶ its parents are inherited ─▶ gone, with its parents
+//	   └─ the children cannot keep up, have no room, or are lost ─▶ gone, with its children
 //
-// The catalog only says when. Which shard serves a record is decided by the parents' own logs (base/parent.go), so an
-// old copy of the catalog can only cause a refusal.
+// The catalog only says when. Which shard serves a record is decided by the parents' own logs (base/fence.go), so an
+// old copy of the catalog can only cause a refusal. A catalog that has lost its latest changes may not know that it
+// has cut over. So it never takes children away until a parent has shown that they cannot have served since.
 
 const (
 	// Every node and client gets each change to a table. So the steps go in waves, this far apart at least.
@@ -32,53 +32,121 @@ const (
 	maxWaves = 4
 )
 
+// verdict is what is to become of a step.
+type verdict int
+
+const (
+	keepCopying verdict = iota
+	cutOver
+	linger
+	endStep
+	cancelStep
+	replaceChildren
+)
+
+// judgeStep must be called for every step in every tick.
+func (l *leader) judgeStep(t *api.Table, step *api.ReshardStep) verdict {
+	parents, children := l.roll.heard.reports(l.ahead, step.Parents), l.roll.heard.reports(l.ahead, step.Children)
+	lost, someFenced := anyAbandoned(l.ahead, step.Children), slices.ContainsFunc(parents, isFenced)
+	switch {
+	case step.Cutover != 0:
+		if l.childrenAreWhole(step, children) && len(l.roll.heard.cutoverAwaits(l.ahead, t, step)) == 0 {
+			return endStep
+		}
+		return linger
+
+	// In these three cases the catalog has lost a cutover.
+	case every(parents, isFenced):
+		return cutOver
+	case slices.ContainsFunc(children, hasDefinition), someFenced && lost:
+		// A parent that has lost its fence too may have taken writes since, which a filled child would never pull.
+		if slices.ContainsFunc(parents, l.isOpen) && l.canPlace(api.Shard_BASE, t.WantedReplicas()) {
+			return replaceChildren
+		}
+	case someFenced:
+		if !slices.Contains(children, nil) {
+			return cutOver
+		}
+
+	case lost, slices.ContainsFunc(parents, outranChildren), len(l.roll.heard.fullNodes(l.ahead, step.Children)) > 0:
+		if every(parents, l.isOpen) {
+			return cancelStep
+		}
+	case every(children, hasCaughtUp) && holdsUpCutovers(t) == nil && l.parentsAreSound(step, parents):
+		return cutOver
+	}
+	return keepCopying
+}
+
+// isOpen reports whether a parent has no fence, and has logged a definition of the
+// catalog's present era. No cutover that the catalog has lost can fence it any more.
+func (l *leader) isOpen(parent *wire.Report) bool {
+	eras := l.ahead.History().Eras
+	return hasDefinition(parent) && !isFenced(parent) &&
+		(len(eras) == 0 || parent.Base.TableVersion >= eras[len(eras)-1].First)
+}
+
 // tendSteps takes a table's steps further, and begins the next.
 func (l *leader) tendSteps(e *edit, t *api.Table) {
 	if t.WantedShards == 0 && len(t.Steps) == 0 {
 		return
 	}
-	var ended, ready, cancelled []*api.ReshardStep
-	copying := 0
+	steps := map[verdict][]*api.ReshardStep{}
 	for _, step := range t.Steps {
-		parents, children := l.roll.heard.reports(l.ahead, step.Parents), l.roll.heard.reports(l.ahead, step.Children)
-		switch {
-		case step.Cutover != 0:
-			if l.childrenAreWhole(step, children) && len(l.roll.heard.cutoverAwaits(l.ahead, t, step)) == 0 {
-				ended = append(ended, step)
-			}
-		case slices.ContainsFunc(parents, isFenced) || slices.ContainsFunc(children, hasDefinition): // This catalog has lost the cutover.
-			ready = append(ready, step)
-		case slices.ContainsFunc(parents, func(r *wire.Report) bool { return r.GetBase().GetDirtyLogFull() }), anyAbandoned(l.ahead, step.Children):
-			cancelled = append(cancelled, step)
-		case every(children, func(r *wire.Report) bool { return r.GetBase().GetCaughtUp() }) && holdsUpCutovers(t) == nil && l.parentsAreSound(step, parents):
-			ready = append(ready, step)
-		default:
-			copying++
-		}
+		l.noteInherited(e, step)
+		v := l.judgeStep(t, step)
+		steps[v] = append(steps[v], step)
 	}
 	if l.timers.elapsed("wave", api.ReplicaID(t.Version)) < waveInterval {
 		return
 	}
 
-	for _, step := range ended {
+	for _, step := range steps[endStep] {
 		e.removeShards(step.Parents)
 		removeStep(e.table(t.Id), step)
 	}
-	for _, step := range cancelled {
-		l.term.Log().Warn("new shards cannot keep up with the writes, or are lost; beginning again", "table", t.Name, "parent", step.Parents[0].Shard)
+	for _, step := range steps[cancelStep] {
+		l.term.Log().Warn("new shards cannot keep up with the writes, have no room, or are lost; beginning again",
+			"table", t.Name, "parent", step.Parents[0].Shard)
+		for _, node := range l.roll.heard.fullNodes(l.ahead, step.Children) {
+			l.roll.restIfFull(node)
+		}
 		e.removeShards(step.Children)
 		removeStep(e.table(t.Id), step)
 	}
-	if len(cancelled) > 0 {
+	if len(steps[cancelStep]) > 0 {
 		e.table(t.Id).RestartedSteps++
 	}
-	for _, step := range ready {
+	for _, step := range steps[replaceChildren] {
+		e.removeShards(step.Children)
+		l.createChildren(e, t, topology.ParentIn(e.table(t.Id), step.Parents[0].Shard).Children)
+	}
+	for _, step := range steps[cutOver] {
 		next := e.table(t.Id)
 		next.Ranges = topology.CutOver(next.Ranges, step)
 		topology.ParentIn(next, step.Parents[0].Shard).Cutover = e.version
 	}
-	wave := l.waveOf(t)
-	l.beginSteps(e, cmp.Or(e.tables[t.Id], t), min(wave-copying, maxWaves*wave-len(t.Steps)+len(ended)+len(cancelled)))
+	wave, next := l.waveOf(t), cmp.Or(e.tables[t.Id], t)
+	l.beginSteps(e, next, min(wave-len(steps[keepCopying]), maxWaves*wave-len(next.Steps)))
+}
+
+// noteInherited records that a step's children have all the records of its parents.
+func (l *leader) noteInherited(e *edit, step *api.ReshardStep) {
+	if step.Cutover == 0 || l.ahead.Shard(step.Parents[0].Shard).Inherited {
+		return
+	}
+	if every(l.roll.heard.reports(l.ahead, step.Children), hasDefinition) {
+		for _, parent := range step.Parents {
+			e.shard(parent.Shard).Inherited = true
+		}
+	}
+}
+
+// createChildren makes a new shard for each of some ranges, and puts its id there.
+func (l *leader) createChildren(e *edit, t *api.Table, children []*api.Range) {
+	for i, made := range l.createShards(e, t, 0, uint32(len(children))) {
+		children[i].Shard, e.shards[made.Shard].Child = made.Shard, true
+	}
 }
 
 // waveOf returns how many steps of a table begin at once.
@@ -101,13 +169,14 @@ func (l *leader) beginSteps(e *edit, t *api.Table, most int) {
 	if len(steps) == 0 || holdsUpCutovers(t) != nil || !l.canPlace(api.Shard_BASE, t.WantedReplicas()) {
 		return
 	}
+	if !l.hasRoomForChildren(t) {
+		return
+	}
 	var children []*api.Range
 	for _, step := range steps {
 		children = append(children, step.Children...)
 	}
-	for i, made := range l.createShards(e, t, 0, uint32(len(children))) {
-		children[i].Shard, e.shards[made.Shard].Child = made.Shard, true
-	}
+	l.createChildren(e, t, children)
 	next := e.table(t.Id)
 	next.Steps = append(next.Steps, steps...)
 	slices.SortFunc(next.Steps, func(a, b *api.ReshardStep) int { return cmp.Compare(a.Last, b.Last) })
@@ -118,6 +187,35 @@ func removeStep(t *api.Table, step *api.ReshardStep) {
 }
 
 func isFenced(r *wire.Report) bool { return r.GetBase().GetFenced() }
+
+func outranChildren(r *wire.Report) bool { return r.GetBase().GetDirtyLogFull() }
+
+func hasCaughtUp(r *wire.Report) bool { return r.GetBase().GetCaughtUp() }
+
+// fullNodes returns the nodes that have a replica of some shards, and no room.
+func (c census) fullNodes(view *topology.View, ranges []*api.Range) (full []api.NodeID) {
+	for _, r := range ranges {
+		for _, m := range view.Shard(r.Shard).Members {
+			if c[m.Node].Disk.GetState() != api.Disk_OK {
+				full = append(full, m.Node)
+			}
+		}
+	}
+	return full
+}
+
+// hasRoomForChildren reports whether a new shard of a table can have all its replicas on nodes with room.
+func (l *leader) hasRoomForChildren(t *api.Table) bool {
+	pool, nodes, roomy := poolOf(l.ahead, api.Shard_BASE), 0, 0
+	for _, n := range l.ahead.Nodes() {
+		if pool.nodes[n.Id] && n.State == api.Node_ACTIVE && l.roll.heard.up(n.Id) {
+			if nodes++; !l.roll.lacksRoom(n.Id) {
+				roomy++
+			}
+		}
+	}
+	return roomy >= min(nodes, t.WantedReplicas())
+}
 
 func hasDefinition(r *wire.Report) bool { return r.GetBase().GetTableVersion() > 0 }
 
@@ -136,10 +234,12 @@ func anyAbandoned(view *topology.View, ranges []*api.Range) bool {
 }
 
 // staying returns the members of a shard that are worth waiting for. Those on a node that is away may have nowhere else to go.
+// Those on a full disk are sent nothing, and may get their room only once the parents have gone.
 func (l *leader) staying(shard api.ShardID) []*api.Member {
 	return slices.DeleteFunc(slices.Clone(l.ahead.Shard(shard).Members), func(m *api.Member) bool {
 		state := l.ahead.Node(m.Node).GetState()
-		return m.Leaving || state == api.Node_AWAY || state == api.Node_REPLACED
+		full := l.roll.heard[m.Node].Disk.GetState() != api.Disk_OK
+		return m.Leaving || full || state == api.Node_AWAY || state == api.Node_REPLACED
 	})
 }
 
@@ -180,34 +280,4 @@ func (c census) cutoverAwaits(view *topology.View, t *api.Table, step *api.Resha
 		}
 	}
 	return shards
-}
-
-// reshardProblems names what an operator must know of the tables that are being resharded.
-func (c census) reshardProblems(view *topology.View) (all []string) {
-	for _, t := range view.Tables() {
-		if x := holdsUpCutovers(t); t.WantedShards != 0 && x.GetPaused() {
-			all = append(all, fmt.Sprintf("Table %s cannot be resharded while the build of its index %s is paused.", t.Name, x.Name))
-		}
-		for _, r := range t.Ranges {
-			if c.orphan(view, r.Shard) {
-				all = append(all, fmt.Sprintf("Shard %d of table %s has been set back to before it had all its records, and the shards that it was made from are gone. "+
-					"It refuses requests until all machines are restored from backups of one time. To go on with the records that it has: ledgerline give-up --shard %[1]d --accept-data-loss", r.Shard, t.Name))
-			}
-		}
-		for _, step := range t.Steps {
-			children := c.reports(view, step.Children)
-			if silent := slices.Index(c.reports(view, step.Parents), nil); silent >= 0 && step.Cutover != 0 && !every(children, hasDefinition) {
-				all = append(all, fmt.Sprintf("Shard %d of table %s has no leader, and is half way through a split or a merge. The records of shard %d wait for it.",
-					step.Parents[silent].Shard, t.Name, step.Children[0].Shard))
-			}
-		}
-	}
-	return all
-}
-
-// orphan reports whether a shard is a child that waits for parents which have been removed.
-func (c census) orphan(view *topology.View, id api.ShardID) bool {
-	s := view.Shard(id)
-	_, r := c.leader(s)
-	return s.GetChild() && r != nil && !hasDefinition(r) && topology.ChildIn(view.Table(s.Table), id) == nil
 }

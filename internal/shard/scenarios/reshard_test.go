@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -190,24 +189,6 @@ func TestAChildBeginsAgainIfItsParentIsSetBack(t *testing.T) {
 	s.expect(s.rows() == 1, "the table counts %d records", s.rows())
 }
 
-func TestAMergeGoesOnWithoutAParentThatIsGivenUp(t *testing.T) {
-	s := begin(t)
-	put := func(retry bool) *call { return s.write("ann", try(putOf("ann", `"n":1`), retry)) }
-	first, lost := put(false).version(), s.home("ann")
-	r := s.mergeAll().catchesUp()
-	s.Hold(of(lost, sent(pull)))
-	s.Run(time.Second)
-	s.put("ann", `"n":2`).succeeds()
-	last := s.put("bob", `"n":2`).version()
-	r.cutsOver()
-	waiting := s.get("ann").waits(2 * time.Second)
-	s.Change(lost.ID, func(listed *api.Shard) { listed.Members[0].GivenUp = true })
-	s.expect(waiting.succeeds().reply.GetGet().Version == first, "the read that waited gets the last version that was copied")
-	s.expect(s.get("bob").succeeds().reply.GetGet().Version == last, "the other parents lose nothing")
-	s.expect(put(true).version() == first, "a retry finds its result")
-	s.expect(s.put("ann", `"n":3`).version() > first+1, "no lost version is used again")
-}
-
 func TestAMergeThatWaitsForOneParentAnswersReadsOfTheOthers(t *testing.T) {
 	s := begin(t)
 	x := s.ready(unique("email"))
@@ -228,36 +209,6 @@ func TestAMergeThatWaitsForOneParentAnswersReadsOfTheOthers(t *testing.T) {
 	held.Release()
 	read.succeeds()
 	s.expect(write.version() == s.get("bob").succeeds().reply.GetGet().Version, "a get misses the child's first write")
-}
-
-// The child has every patch but only some records, and no entry of the local index.
-func TestAnUnfinishedCopyGoesOnByTheOperatorsWord(t *testing.T) {
-	s := begin(t, func(s *scenario) {
-		s.baseOptions.PullRows, s.baseOptions.PatchBytes = 2, 1
-		s.table.PartitionFields, s.table.LocalIndexes = 1, []*api.Index{{Name: "by_n", Definition: &api.IndexDefinition{Partition: []string{"id"}, Sort: []string{"n"}}}}
-	})
-	ids, note := s.neighbours("ann", 8), strings.Repeat("long enough to be patched ", 8)
-	for _, id := range ids {
-		s.write(id, try(putOf(id, `"n":0,"note":%q`, note), false)).succeeds()
-		s.put(id, `"n":1,"note":%q`, note).succeeds()
-	}
-	at := topology.Locate(s.table.Ranges, s.hash("ann"))
-	r := s.reshard(at, at+1)
-	child := s.Shard(r.Children[0].Shard)
-	s.RunUntil(func() bool { return child.Stored('r') >= 3 })
-	restore, copied := child.BackUp(), child.Stored('r')
-	s.expect(child.Stored('p') == len(ids) && copied < len(ids), "the child has %d patches and %d records", child.Stored('p'), copied)
-	r.completes()
-	restore()
-	s.get(ids[0]).waits(2 * time.Second)
-	s.Change(child.ID, func(listed *api.Shard) { listed.Child = false })
-	found := 0
-	for _, id := range ids {
-		page := s.submit(child, &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Index: "by_n", Match: keyOf(id)}}}).succeeds()
-		found += len(page.ids())
-		s.write(id, try(putOf(id, `"n":0,"note":%q`, note), true)).gets(api.Error_INVALID)
-	}
-	s.expect(found == copied && int(child.Report().Base.Rows) == copied, "it had %d records, and lists %d", copied, found)
 }
 
 func TestAParentStaysFencedIfTheCatalogLosesItsCutover(t *testing.T) {

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// The catalog removes a shard that has been split or merged once its children have all its records. But a node may hear
+// of that much later, because it was away or has been restored. If the children have been set back meanwhile, its
+// replica may be the last copy of those records. So the catalog's word alone does not delete it.
+//
+// The replica is closed, and asks its heirs, which are the shards that have its hashes now. It is deleted once each of
+// them has all its writes, and shelved if one has gone on without some. A restart finds it again, and asks again.
+
+const (
+	heirTimeout = time.Second
+	heirPause   = heirTimeout / 4
+)
+
+// outliveShard deals with a replica whose shard the saved view has removed. After a restart the replica must
+// first apply its log, which says what records it has. Until then this does nothing, and each tick tries again.
+func (s *Set) outliveShard(r *replica) {
+	parent, mayHaveHeirs := r.machine.(shard.Parent)
+	if !mayHaveHeirs {
+		s.remove(r)
+		return
+	}
+	if r.outlived = r.applied.Index < r.raft.BasicStatus().GetCommit() && !r.meta.Damaged; r.outlived {
+		return
+	}
+	if heirs, _ := parent.Heirs(s.saved); len(heirs) == 0 {
+		s.remove(r)
+		return
+	}
+	r.save()
+	s.takeOut(r)
+	s.awaitingHeirs = append(s.awaitingHeirs, r)
+	s.askHeirs(r, nil)
+}
+
+func (s *Set) tickOutlived() {
+	for i := len(s.replicas) - 1; i >= 0; i-- {
+		if r := s.replicas[i]; r.outlived {
+			s.outliveShard(r)
+		}
+	}
+}
+
+// askHeirs asks the next heir that has not confirmed. It looks them up each time, since they may be replaced in turn.
+func (s *Set) askHeirs(r *replica, confirmed []api.ShardID) {
+	if !slices.Contains(s.awaitingHeirs, r) {
+		return
+	}
+	heirs, question := r.machine.(shard.Parent).Heirs(s.saved)
+	heirs = slices.DeleteFunc(heirs, func(heir api.ShardID) bool { return slices.Contains(confirmed, heir) })
+	if len(heirs) == 0 {
+		s.endWaitForHeirs(r)
+		s.erase(r)
+		return
+	}
+	s.Caller.Call(r.shard, heirs[0], question, heirTimeout, func(reply *wire.Reply) {
+		switch {
+		case reply.Error == nil:
+			s.askHeirs(r, append(confirmed, heirs[0]))
+		case reply.Error.Code == api.Error_INVALID && s.endWaitForHeirs(r):
+			s.putOnShelf(r)
+		default:
+			s.Lane.After(heirPause, func() { s.askHeirs(r, confirmed) })
+		}
+	})
+}
+
+// endWaitForHeirs reports whether the replica was still waiting.
+func (s *Set) endWaitForHeirs(r *replica) bool {
+	at := slices.Index(s.awaitingHeirs, r)
+	if at >= 0 {
+		s.awaitingHeirs = slices.Delete(s.awaitingHeirs, at, at+1)
+	}
+	return at >= 0
+}
+
+// reopenListedParents takes back those whose shard is listed again, because the catalog has lost its removal.
+func (s *Set) reopenListedParents() {
+	for _, r := range slices.Clone(s.awaitingHeirs) {
+		if s.saved.Shard(r.shard) != nil {
+			s.endWaitForHeirs(r)
+			s.add(r.log, r.meta)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package base
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Once the children have caught up, the catalog gives them the parents' ranges. To log that definition is the parent's
+// fence. No attempt under way applies after it, since each was worked out by an older definition. So the parent's rows
+// and its last LSN are final, and all that it still does is to tell its children and its index shards so.
+//
+// A fence is never lifted, since the children may have taken writes. model/reshard_eras.pml checks these rules.
+
+// outlastsFence reports whether a fenced parent still takes a request.
+// Those are from its children and its index shards, and none reads a record as it is now.
+func outlastsFence(req *shard.Request) bool {
+	switch req.Op.(type) {
+	case *wire.Request_Pull, *wire.Request_Fetch, *wire.Request_Aggregate, *wire.Request_Refreshes,
+		*wire.Request_AwaitIntents:
+		return true
+	}
+	return false
+}
+
+// disowned reports whether a later definition than the logged one gives this shard's records to others. The shard
+// then turns clients away at once. It may have logged that fence before and lost it, so that its children serve.
+// Or it is a child whose cutover the catalog has lost, so that its parent may.
+func (l *leader) disowned() bool {
+	table := l.term.View().Table(l.table.GetId())
+	return table.GetVersion() > l.table.GetVersion() && !topology.Has(table.Ranges, l.id)
+}
+
+// contradicts reports whether a definition would lift this shard's fence, or take its records away without naming
+// children. Both come from a catalog that has lost a cutover, and which learns of that from the shard's report.
+func (l *leader) contradicts(table *api.Table) bool {
+	if table.Dropping {
+		return false
+	}
+	if topology.Has(table.Ranges, l.id) {
+		return l.fenced
+	}
+	return topology.ParentIn(table, l.id) == nil
+}
+
+// replacesChildren reports whether a definition gives a fenced parent other children than it had.
+// The former ones may have given out the versions that follow the parent's last.
+func (m *machine) replacesChildren(table *api.Table) bool {
+	had, has := topology.ParentIn(m.table, m.id), topology.ParentIn(table, m.id)
+	return m.fenced && !slices.EqualFunc(had.GetChildren(), has.GetChildren(), (*api.Range).EqualVT)
+}
+
+// announceFence spares the index shards and the children the wait for their next question,
+// since writes to these records stand still until both know.
+func (l *leader) announceFence() {
+	failpoint.Hit("parent-fenced")
+	for _, b := range l.builds {
+		for _, r := range b.Ranges {
+			if f := l.feeds[r.Shard]; f != nil && f.subscriber.Node != 0 {
+				feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Fence: topology.ParentIn(l.table, l.id), Prompt: true}
+				l.nameTimeline(feed)
+				l.term.Tell(f.subscriber, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
+			}
+		}
+	}
+	l.releasePulls()
+}
+
+// Heirs makes a base shard a shard.Parent. This replica's own definition may be from long before its step.
+func (m *machine) Heirs(view *topology.View) (heirs []api.ShardID, question *wire.Request) {
+	table := view.Table(m.table.GetId())
+	if m.table == nil || m.table.Dropping || table == nil || table.Dropping {
+		return nil, nil
+	}
+	first, last := m.hashes()
+	for _, r := range table.Ranges[topology.Locate(table.Ranges, first) : topology.Locate(table.Ranges, last)+1] {
+		heirs = append(heirs, r.Shard)
+	}
+	read := &wire.Read{TokenAncestors: []*wire.Written{m.lastWrite()}}
+	return heirs, &wire.Request{Op: &wire.Request_Read{Read: read}}
+}
+
+// hashes returns the range that the shard has, or had until its fence.
+func (m *machine) hashes() (first, last uint64) {
+	ranges, end := m.table.Ranges, ^uint64(0)
+	if step := topology.ParentIn(m.table, m.id); step != nil {
+		ranges, end = step.Parents, step.Last
+	}
+	at := topology.Position(ranges, m.id)
+	return ranges[at].Start, min(topology.LastHash(ranges, at), end)
+}
+
+// lastWrite returns a position that stands for all the writes that this replica has.
+func (m *machine) lastWrite() *wire.Written {
+	return &wire.Written{Shard: m.id, Era: wire.EraOf(m.timelines.Eras, m.state.Lsn), Lsn: m.state.Lsn}
+}

@@ -169,12 +169,12 @@ func (l *leader) beginSteps(e *edit, t *api.Table, most int) {
 	if len(steps) == 0 || holdsUpCutovers(t) != nil || !l.canPlace(api.Shard_BASE, t.WantedReplicas()) {
 		return
 	}
-	if !l.hasRoomForChildren(t) {
-		return
-	}
 	var children []*api.Range
 	for _, step := range steps {
 		children = append(children, step.Children...)
+	}
+	if !l.hasRoomForChildren(t, len(children)) {
+		return
 	}
 	l.createChildren(e, t, children)
 	next := e.table(t.Id)
@@ -204,17 +204,20 @@ func (c census) fullNodes(view *topology.View, ranges []*api.Range) (full []api.
 	return full
 }
 
-// hasRoomForChildren reports whether a new shard of a table can have all its replicas on nodes with room.
-func (l *leader) hasRoomForChildren(t *api.Table) bool {
-	pool, nodes, roomy := poolOf(l.ahead, api.Shard_BASE), 0, 0
-	for _, n := range l.ahead.Nodes() {
-		if pool.nodes[n.Id] && n.State == api.Node_ACTIVE && l.roll.heard.up(n.Id) {
-			if nodes++; !l.roll.lacksRoom(n.Id) {
-				roomy++
-			}
+// hasRoomForChildren reports whether so many new shards of a table would all be placed on nodes with room.
+// To find out is costly in a large cluster, so a refusal holds for a while.
+func (l *leader) hasRoomForChildren(t *api.Table, count int) bool {
+	if l.term.Now() < l.noRoomUntil[t.Id] {
+		return false
+	}
+	delete(l.noRoomUntil, t.Id)
+	for _, placed := range l.plan(poolOf(l.ahead, api.Shard_BASE)).Place(l.last.Shard+1, count, t.WantedReplicas()) {
+		if slices.ContainsFunc(placed.Staying, l.roll.lacksRoom) {
+			l.noRoomUntil[t.Id] = l.term.Now() + planInterval
+			return false
 		}
 	}
-	return roomy >= min(nodes, t.WantedReplicas())
+	return true
 }
 
 func hasDefinition(r *wire.Report) bool { return r.GetBase().GetTableVersion() > 0 }

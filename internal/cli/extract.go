@@ -100,6 +100,9 @@ func extractTable(ctx context.Context, table *extract.Table, dir string, notes i
 			if distinct[s.ID] {
 				name += " (another copy, so a key may have two lines)"
 			}
+			if s.Overlaps {
+				name += " (it overlaps another, so a key may have two lines)"
+			}
 			shards, distinct[s.ID] = append(shards, name), true
 		}
 		return out.Flush()

@@ -55,8 +55,13 @@ type Shard struct {
 	ID api.ShardID
 	// Damaged says that it has lost entries or state, and so may lack records, or have some as they were earlier.
 	Damaged bool
+	// Overlaps says that another shard of the table may have some of its keys. The two are from
+	// both sides of a split or a merge, and the later one lacks writes of the earlier.
+	Overlaps bool
 	// Records are valid only during their turn.
 	Records iter.Seq[record.Doc]
+
+	machine shard.Machine
 }
 
 // Read passes the tables to a function, by their ids. Their records can be read until that returns.
@@ -101,7 +106,26 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 		}
 	}
 	slices.SortFunc(r.tables, func(a, b *Table) int { return cmp.Or(cmp.Compare(a.Id, b.Id), a.Remains-b.Remains) })
+	for _, t := range r.tables {
+		t.divideRecords()
+	}
 	return use(r.tables)
+}
+
+// divideRecords takes each record from the latest shard that has it. A store may hold a parent beside its children,
+// and the parent's records are then outdated, or have been deleted since. A damaged child takes nothing from its parent.
+func (t *Table) divideRecords() {
+	var whole []shard.Machine
+	for _, s := range t.Shards {
+		if !s.Damaged {
+			whole = append(whole, s.machine)
+		}
+	}
+	for i := range t.Shards {
+		s := &t.Shards[i]
+		_, s.Records = base.Records(s.machine, whole...)
+		s.Overlaps = slices.ContainsFunc(t.Shards, func(other Shard) bool { return base.Rivals(s.machine, other.machine) })
+	}
 }
 
 // A reader gathers the tables of one store.
@@ -126,7 +150,7 @@ func (r *reader) replay(s stored, remains int) error {
 	if r.spaces = append(r.spaces, space); err != nil {
 		return err
 	}
-	table, records := base.Records(machine)
+	table, _ := base.Records(machine)
 	if table == nil { // If it is whole, it has yet to get its first snapshot, or to take a write.
 		if !whole {
 			r.log.Warn("a copy of a shard is damaged, and none of its records can be read", "shard", s.meta.Shard)
@@ -137,7 +161,7 @@ func (r *reader) replay(s stored, remains int) error {
 	if at < 0 {
 		at, r.tables = len(r.tables), append(r.tables, &Table{Table: table, Remains: remains})
 	}
-	r.tables[at].Shards = append(r.tables[at].Shards, Shard{s.meta.Shard, !whole, records})
+	r.tables[at].Shards = append(r.tables[at].Shards, Shard{ID: s.meta.Shard, Damaged: !whole, machine: machine})
 	return nil
 }
 

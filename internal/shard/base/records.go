@@ -292,12 +292,16 @@ func (l *leader) remember(c *wire.Commit) {
 	l.storeRows(c, l.records.Set, l.records.Forget)
 }
 
-// Records returns the table that a base shard's machine has logged, or nil, and its records, which are valid only during their turn.
-func Records(of shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
+// Records returns the table that a base shard's machine has logged, or nil, and its records, which are valid only
+// during their turn. It leaves out those that have passed to one of some other machines, by splits or merges.
+func Records(of shard.Machine, others ...shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
 	m := of.(*machine)
 	return m.table, func(yield func(record.Doc) bool) {
+		passedOn := m.passedTo(others)
 		// Damage may have taken the counts of patches and tombstones.
-		recordReader{m.space, true, true}.scan(nil, nil, func(_ []byte, stored *wire.Stored) bool { return stored.Version == 0 || yield(stored.Record) })
+		recordReader{m.space, true, true}.scan(nil, nil, func(key []byte, stored *wire.Stored) bool {
+			return stored.Version == 0 || passedOn(key) || yield(stored.Record)
+		})
 	}
 }
 

@@ -82,6 +82,7 @@ func (m *machine) countRow(key []byte, change int) {
 		m.state.Patches += uint64(change)
 	case tombstonePrefix:
 		m.state.Tombstones += uint64(change)
+		m.state.Rows -= uint64(change) // The row that it hides is no record.
 	case idempotencyPrefix:
 		m.newestEpoch().Records += uint64(change)
 	}

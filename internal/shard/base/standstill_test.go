@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -15,11 +16,12 @@ type laterTerm struct {
 	forgotten bool
 }
 
+func (laterTerm) View() *topology.View                        { return &topology.View{} }
 func (t laterTerm) Number() api.Term                          { return t.number }
 func (t laterTerm) MayHaveForgotten([]*wire.Incarnation) bool { return t.forgotten }
 
 func TestWhatALeaderAtAStandstillReads(t *testing.T) {
-	table := &api.Table{Name: "t", Version: 1}
+	table := &api.Table{Name: "t", Version: 1, Ranges: []*api.Range{{Shard: 1}}}
 	closing := &wire.BaseCommand{Commit: &wire.Commit{
 		Op: wire.Commit_CREATE, Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Key: []byte("key"), Record: []byte("record"),
 		Mutations: []*wire.Mutation{{Shard: 9, Key: []byte("key"), Invalidates: true}},

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// merging is a table of two shards that are being merged. The test says how far each shard has come.
+type merging struct {
+	*world
+	first, second, child api.ShardID
+	fenced, filled       map[api.ShardID]bool
+	// logged, unless 0, is the version of the table that the parents have logged.
+	logged   uint64
+	caughtUp bool
+	outrun   bool
+}
+
+func beginMerging(t *testing.T, nodes int) *merging {
+	m := &merging{world: newWorld(t, nodes), fenced: map[api.ShardID]bool{}, filled: map[api.ShardID]bool{}}
+	m.do(m.createTable("orders", 2))
+	m.tamper = func(s *api.Shard, r *wire.Report) {
+		switch {
+		case r.Base == nil:
+		case s.Child && !m.filled[s.Id]:
+			r.Base = &wire.BaseReport{CaughtUp: m.caughtUp}
+		case !s.Child:
+			r.Base.Fenced, r.Base.DirtyLogFull = m.fenced[s.Id], m.outrun
+			if m.logged != 0 {
+				r.Base.TableVersion = m.logged
+			}
+		}
+	}
+	m.do(m.reshard("", 1))
+	m.until("a step", func() bool { return m.step() != nil })
+	m.first, m.second, m.child = m.step().Parents[0].Shard, m.step().Parents[1].Shard, m.step().Children[0].Shard
+	return m
+}
+
+func (m *merging) step() *api.ReshardStep {
+	if steps := m.orders().GetSteps(); len(steps) > 0 {
+		return steps[0]
+	}
+	return nil
+}
+
+func (m *merging) cutsOver() {
+	m.Helper()
+	m.caughtUp = true
+	m.until("the cutover", func() bool { return m.step().GetCutover() != 0 })
+}
+
+func (m *merging) giveUpWhole(id api.ShardID) (risk *api.Risk) {
+	lost := &wire.Lost{}
+	for _, member := range m.view().Shard(id).Members {
+		lost.Replicas = append(lost.Replicas, member.Replica)
+	}
+	risk = Risks(m.view(), lost)[0]
+	m.do(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	return risk
+}
+
+func TestACatalogThatHasLostACutoverMakesItAgain(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.fenced[m.first], m.fenced[m.second] = true, true
+	m.until("the cutover", func() bool { return topology.Has(m.orders().Ranges, m.child) })
+}
+
+// One parent has lost its fence, and may have taken writes since.
+func TestAFilledChildIsReplacedIfItsParentServes(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.filled[m.child] = true
+	m.until("another child", func() bool { return m.view().Shard(m.child) == nil })
+	if m.step().GetCutover() != 0 || !topology.Has(m.orders().Ranges, m.second) {
+		t.Errorf("the catalog has cut over: %v", m.orders())
+	}
+	m.cutsOver()
+}
+
+func TestAStepIsCancelledOnlyOnceNoLostCutoverCanFenceItsParents(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.logged = m.orders().Version
+	l := m.leader.(*leader)
+	l.beginEra(l.ahead)
+	m.outrun = true
+	if m.run(10 * time.Second); m.view().Shard(m.child) == nil {
+		t.Fatal("the child is removed, although its parents have logged nothing of this era")
+	}
+	m.logged = 0
+	m.until("the child to go", func() bool { return m.view().Shard(m.child) == nil })
+}
+
+func TestAParentsLastCopiesAreGivenUpOnlyOnceItsChildIsFilled(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.cutsOver()
+	if risk := m.giveUpWhole(m.first); len(risk.NoneLeft) != 1 || topology.Abandoned(m.view().Shard(m.first)) {
+		t.Fatalf("the only shard that has the records is given up, at the risk %v", risk)
+	}
+	m.filled[m.child] = true
+	m.run(3 * time.Second)
+	if risk := m.giveUpWhole(m.first); len(risk.NoneLeft) != 0 || !topology.Abandoned(m.view().Shard(m.first)) {
+		t.Fatalf("a parent whose child has its records is not given up, at the risk %v", risk)
+	}
+}
+
+func TestAStepThatFillsADiskIsCancelledAndWaitsForRoom(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.nodes[2].disk = &api.Disk{State: api.Disk_FULL}
+	m.until("the child to go", func() bool { return m.view().Shard(m.child) == nil })
+	if m.run(time.Minute); m.step() != nil || m.orders().RestartedSteps != 1 {
+		t.Fatalf("the step has begun again on a full disk: %v", m.orders())
+	}
+	m.hasProblem("have room for its new shards")
+	m.nodes[2].disk = nil
+	m.cutsOver()
+}
+
+func TestStatusNamesAShardThatWasSetBackIntoAStepThatIsOver(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createTable("orders", 1))
+	w.tamper = func(_ *api.Shard, r *wire.Report) {
+		if r.Base != nil {
+			r.Base.Fenced = true
+		}
+	}
+	w.run(3 * time.Second)
+	w.hasProblem("the catalog has been set back to before that")
+}

@@ -8,6 +8,7 @@ cd "$(dirname "$0")"
 export AWS_EC2_METADATA_DISABLED=true
 
 all=(generated lint models fuzz simulation tests python dynamodb openapi)
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
   local before
@@ -22,7 +23,7 @@ check_lint() { # and gofmt
 }
 
 check_models() {
-  model/check quick
+  JOBS=${JOBS:-$(((cores + 3) / 4 + 1))} model/check quick
 }
 
 # Bounded by a count of inputs, so that a slow machine does the same work.
@@ -49,7 +50,7 @@ check_planted() {
 # Every package but the simulation. Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
   go list ./... | grep -v '/internal/lab/sim$' |
-    xargs go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))"
+    xargs go test -race -timeout 30m -p $(((cores + 3) / 4))
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.

@@ -74,7 +74,7 @@ func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 			// Now and then a client loses a good answer, and asks again.
 			again := asRefusal(err).GetCode() == api.Error_OUTCOME_UNKNOWN || err == nil && c.chance(3)
 			if !again || hopeless || left == 0 {
-				if c.resharding != nil && err == nil {
+				if c.resharding != nil && err == nil && len(req.RequestId) > 0 {
 					c.resharding.keep(c.schedule, souvenir{req, reply.GetWrite(), shard()})
 				}
 				done(reply.GetWrite())

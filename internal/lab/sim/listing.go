@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -26,8 +27,10 @@ type listing struct {
 	given  map[placedVersion]bool
 }
 
+// placedVersion is a version of a shard, or of an order, which may have had several shards.
 type placedVersion struct {
 	shard   api.ShardID
+	order   int
 	version api.LSN
 }
 
@@ -104,16 +107,18 @@ func (l *listing) close(order int) {
 
 func (l *listing) write(op api.WriteRequest_Op, order int, set fields, then func(*api.WriteReply)) {
 	l.running++
-	table, req := l.view.TableNamed(orders), l.newWrite(op, orders, listed(order), set)
+	req := l.newWrite(op, orders, listed(order), set)
 	l.by.write(req, func(reply *api.WriteReply) {
 		if l.running--; reply == nil {
 			return
 		}
-		at := placedVersion{schema.RecordShard(table, must(schema.WriteKey(table, req))), reply.Version}
-		if l.given[at] {
-			l.fail("after a loss, shard %d gives out version %d again", at.shard, at.version)
+		shard := must(token.Parse(reply.Token)).Positions[0].Shard
+		for _, at := range []placedVersion{{shard: shard, version: reply.Version}, {order: order, version: reply.Version}} {
+			if l.given[at] {
+				l.fail("after a loss, shard %d gives out version %d again", shard, at.version)
+			}
+			l.given[at] = true
 		}
-		l.given[at] = true
 		then(reply)
 	})
 }

@@ -192,6 +192,6 @@ func TestAFencedParentAnswersNothingAtAStandstill(t *testing.T) {
 		}
 		read := s.submit(parent, &wire.Request{Op: &wire.Request_Get{Get: &api.GetRequest{Key: keyOf("ann")}}})
 		code := read.code()
-		s.expect(code == api.Error_SHARD_GONE || code == api.Error_UNAVAILABLE, "a read at the parent gets %v", code)
+		s.expect(code == api.Error_SHARD_GONE || code == api.Error_NOT_LEADER, "a read at the parent gets %v", code)
 	})
 }

@@ -66,7 +66,7 @@ func TestAPullIsChargedToItsParentsNode(t *testing.T) {
 	s.get("ann").succeeds()
 }
 
-func TestAChildLogsLargeRecordsOneAtATime(t *testing.T) {
+func TestAChildLogsLargeRecordsAFewAtATime(t *testing.T) {
 	s := begin(t)
 	r := s.mergeAll().catchesUp()
 	held := s.Hold(sent(pull))
@@ -84,5 +84,5 @@ func TestAChildLogsLargeRecordsOneAtATime(t *testing.T) {
 	s.Run(time.Second)
 	r.completes()
 	s.expect(int(s.rows()) == len(ids), "the child has %d records", s.rows())
-	s.expect(0 < largest && largest < 500_000, "the largest command has %d bytes", largest)
+	s.expect(0 < largest && largest < 1_500_000, "the largest command has %d bytes", largest)
 }

@@ -45,7 +45,9 @@ type IndexCommand struct {
 	// So many suspicions have proved groundless.
 	Cleared uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// The step's children take the place of its parents, whose checkpoints have reached their fences.
-	Cutover       *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
+	Cutover *api.ReshardStep `protobuf:"bytes,42,opt,name=cutover,proto3" json:"cutover,omitempty"`
+	// With `retired`: another build of the index enforces all that this one does.
+	Redundant     bool `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *IndexCommand) GetCutover() *api.ReshardStep {
 	return nil
 }
 
+func (x *IndexCommand) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
+}
+
 type IndexState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each for every source, in the order of their hashes.
@@ -204,6 +213,7 @@ type IndexState struct {
 	Suspicions uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
 	// No value that is free here was let go at a later commit time.
 	ReleasedUs    int64 `protobuf:"varint,50,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
+	Redundant     bool  `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +367,13 @@ func (x *IndexState) GetReleasedUs() int64 {
 	return 0
 }
 
+func (x *IndexState) GetRedundant() bool {
+	if x != nil {
+		return x.Redundant
+	}
+	return false
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +440,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xa9\x04\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xc8\x04\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -438,7 +455,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x126\n" +
 	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
-	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\"\xa1\x05\n" +
+	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xc0\x05\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -461,7 +479,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"suspicions\x18\x14 \x01(\x04R\n" +
 	"suspicions\x12\x1f\n" +
 	"\vreleased_us\x182 \x01(\x03R\n" +
-	"releasedUs\"\x88\x01\n" +
+	"releasedUs\x12\x1d\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +

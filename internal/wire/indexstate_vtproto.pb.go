@@ -36,6 +36,7 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 	r.Retired = m.Retired
 	r.Vacant = m.Vacant
 	r.Cleared = m.Cleared
+	r.Redundant = m.Redundant
 	if rhs := m.Define; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Define = vtpb.CloneVT()
@@ -86,6 +87,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Changes = m.Changes
 	r.Suspicions = m.Suspicions
 	r.ReleasedUs = m.ReleasedUs
+	r.Redundant = m.Redundant
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -257,6 +259,9 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 	} else if !proto.Equal(this.Cutover, that.Cutover) {
 		return false
 	}
+	if this.Redundant != that.Redundant {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -426,6 +431,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.ReleasedUs != that.ReleasedUs {
 		return false
 	}
+	if this.Redundant != that.Redundant {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -490,6 +498,18 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redundant {
+		i--
+		if m.Redundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Cutover != nil {
 		if vtmsg, ok := interface{}(m.Cutover).(interface {
@@ -692,6 +712,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Redundant {
+		i--
+		if m.Redundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ReleasedUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedUs))
@@ -1064,6 +1096,9 @@ func (m *IndexCommand) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Redundant {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1166,6 +1201,9 @@ func (m *IndexState) SizeVT() (n int) {
 	}
 	if m.ReleasedUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
+	}
+	if m.Redundant {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1631,6 +1669,26 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2451,6 +2509,26 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

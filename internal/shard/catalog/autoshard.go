@@ -50,7 +50,7 @@ func (l *leader) autoshard(e *edit) {
 			if !still || !e.empty() {
 				continue
 			}
-			if subject, known := l.subject(t, x, lanes); known {
+			if subject, known := l.subject(t, x, lanes[kindOf(x)]); known {
 				if advice, due := watch.Look(options.Sizing, subject); due {
 					l.follow(e, t, x, advice)
 					delete(l.watches.all, key)
@@ -60,17 +60,26 @@ func (l *leader) autoshard(e *edit) {
 	}
 }
 
-// lanesIfWell counts the cluster's lanes, and reports whether every node is up and has room, and no replica is on the move.
-func (l *leader) lanesIfWell() (lanes int, well bool) {
+// lanesIfWell counts the lanes that each kind of shard can use. It reports whether
+// every node is up and has room, and no replica is on the move.
+func (l *leader) lanesIfWell() (lanes map[api.Shard_Kind]int, well bool) {
+	lanes = map[api.Shard_Kind]int{}
+	pools := pools(l.ahead)
 	for _, n := range l.ahead.Nodes() {
 		if n.State != api.Node_ACTIVE {
 			continue
 		}
 		h, up := l.roll.heard[n.Id]
 		if !up || h.Disk.GetState() != api.Disk_OK {
-			return 0, false
+			return nil, false
 		}
-		lanes += max(h.Lanes, 1)
+		for _, p := range pools {
+			for _, kind := range p.kinds {
+				if p.nodes[n.Id] {
+					lanes[kind] += max(h.Lanes, 1)
+				}
+			}
+		}
 	}
 	return lanes, every(l.ahead.Shards(), func(s *api.Shard) bool { return len(s.Joining) == 0 })
 }
@@ -90,6 +99,14 @@ func rangesOf(t *api.Table, x *api.Index) []*api.Range {
 	return x.Ranges
 }
 
+// kindOf returns the kind of those ranges' shards.
+func kindOf(x *api.Index) api.Shard_Kind {
+	if x == nil {
+		return api.Shard_BASE
+	}
+	return api.Shard_INDEX
+}
+
 // subject is not known while some shard lacks a replica, or has a leader that is too new to tell its load and size.
 func (l *leader) subject(t *api.Table, x *api.Index, lanes int) (s sizing.Subject, known bool) {
 	var given resharded = t
@@ -101,6 +118,9 @@ func (l *leader) subject(t *api.Table, x *api.Index, lanes int) (s sizing.Subjec
 	}
 	ranges := rangesOf(t, x)
 	s = sizing.Subject{Least: int(cmp.Or(given.GetMinShards(), given.GetCreatedShards())), Most: schema.MaxShards, Chosen: given.GetMinShards() != 0, Lanes: lanes}
+	if s.Least == 0 { // It is from data format 3: see wantTableShards.
+		s.Least, s.Chosen = len(ranges), true
+	}
 	reports := l.roll.heard.reports(l.ahead, ranges)
 	for i, r := range reports {
 		if r.GetBytes() == 0 || r.Load == nil || int(r.HealthyReplicas) < len(l.ahead.Shard(ranges[i].Shard).Members) {
@@ -140,7 +160,7 @@ func (l *leader) follow(e *edit, t *api.Table, x *api.Index, advice sizing.Advic
 	}
 	log.Info("resharding automatically", "to", shards)
 	if x == nil {
-		e.table(t.Id).WantedShards = shards
+		wantTableShards(e, t, shards)
 		return
 	}
 	frozen := slices.DeleteFunc(spreads(x, l.roll.heard.reports(l.ahead, x.Ranges)), func(s *api.Spread) bool { return slices.Contains(advice.Narrow, string(s.Value)) })

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,5 +81,42 @@ func TestACoolSpreadEndsUnlessItWasDeclared(t *testing.T) {
 	}
 	if values := narrowable(&api.Index{Declared: spreads[:1]}, &wire.IndexReport{Cool: spreads}); len(values) != 1 || values[0] != "hot" {
 		t.Errorf("%q would be narrowed", values)
+	}
+}
+
+// Data format 3 did not record who chose a number of shards, so it is taken to have been a user.
+func TestATableAndAnIndexFromFormat3NeverShrinkBelowTheirFirstShards(t *testing.T) {
+	bytes := uint64(0)
+	var w *world
+	w = impatientWorld(t, func(s *api.Shard, r *wire.Report) {
+		r.Bytes = max(bytes/uint64(len(topology.Build(w.orders(), s.Build).GetRanges())+1), 1)
+	})
+	w.leader.(*leader).change(func(e *edit) {
+		old := e.table(w.orders().Id)
+		old.CreatedShards, old.MinShards, old.Indexes[0].CreatedShards, old.Indexes[0].MinShards = 0, 0, 0, 0
+	})
+	if w.run(30 * time.Second); w.named().Build != 1 || len(w.orders().Ranges) != 12 || w.orders().WantedShards != 0 {
+		t.Fatalf("it went on to %v", w.orders())
+	}
+	bytes = 300 << 30
+	w.reaches(16)
+	bytes = 0
+	w.reaches(8)
+	if w.run(30 * time.Second); len(w.named().Ranges) != 8 {
+		t.Errorf("it went on to %v", w.named())
+	}
+}
+
+func TestBusyValuesGetShardsOfTheirOwnOnlyWhileTheirBytesFit(t *testing.T) {
+	w := worldWithIndex(t, false)
+	var values [][]byte
+	for i := range byte(16) {
+		values = append(values, slices.Repeat([]byte{i}, 1000))
+	}
+	l := w.leader.(*leader)
+	l.change(func(e *edit) { l.addShadow(e, w.orders(), w.named(), 64, nil, values) })
+	w.reaches(64)
+	if kept := len(w.named().Isolated); kept != 8 {
+		t.Errorf("%d values of 1,000 bytes are kept", kept)
 	}
 }

@@ -65,3 +65,24 @@ func TestATableThatTakesAllItCanLeavesRoomForAnother(t *testing.T) {
 	w.must(w.ask(w.createTable("orders", 16)).Error)
 	w.must(w.indexOrders("x", 8))
 }
+
+func TestEveryPartOfADefinitionIsCharged(t *testing.T) {
+	large := make([]byte, 4000)
+	spreads := []*api.Spread{{Value: large}}
+	for name, change := range map[string]func(*api.Table, *api.Index){
+		"labels":          func(t *api.Table, _ *api.Index) { t.Labels = []*api.Label{{Value: string(large)}} },
+		"a local index":   func(t *api.Table, x *api.Index) { t.LocalIndexes = []*api.Index{x} },
+		"sampled":         func(_ *api.Table, x *api.Index) { x.Sampled = spreads },
+		"declared":        func(_ *api.Table, x *api.Index) { x.Declared = spreads },
+		"isolated":        func(_ *api.Table, x *api.Index) { x.Isolated = [][]byte{large} },
+		"a coming shadow": func(_ *api.Table, x *api.Index) { x.WantedShards = 1 },
+	} {
+		x := &api.Index{State: api.Index_READY, Build: 1, Definition: &api.IndexDefinition{Shards: 2, Where: large}}
+		table := &api.Table{Ranges: make([]*api.Range, 4), Indexes: []*api.Index{x}}
+		before := new(leader).layoutOf(table)
+		change(table, x)
+		if after := new(leader).layoutOf(table); min(after.atBaseShard-before.atBaseShard, after.inCatalog-before.inCatalog) < len(large) {
+			t.Errorf("%s: %+v became %+v", name, before, after)
+		}
+	}
+}

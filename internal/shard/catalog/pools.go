@@ -14,6 +14,8 @@ import (
 type pool struct {
 	kinds []api.Shard_Kind
 	nodes map[api.NodeID]bool
+	// shared says that some of the nodes are in the other pool too.
+	shared bool
 }
 
 // pools returns the one pool of a cluster without index nodes, or else two. If the nodes of one
@@ -23,16 +25,19 @@ func pools(view *topology.View) []pool {
 	if !slices.ContainsFunc(all, (*api.Node).GetIndexNode) {
 		return []pool{newPool(all, api.Shard_CATALOG, api.Shard_BASE, api.Shard_INDEX)}
 	}
-	replicas := view.MostReplicas()
+	replicas, everywhere := view.MostReplicas(), usableZones(all)
 	choose := func(indexNodes bool) []*api.Node {
 		some := slices.DeleteFunc(slices.Clone(all), func(n *api.Node) bool { return n.IndexNode != indexNodes })
-		nodes, zones := room(some)
-		if _, allZones := room(all); nodes < replicas || zones < min(allZones, replicas) {
+		z := usableZones(some)
+		if z.nodes() < replicas || len(z) < min(len(everywhere), replicas) || z.crowd(replicas) {
 			return all
 		}
 		return some
 	}
-	return []pool{newPool(choose(false), api.Shard_CATALOG, api.Shard_BASE), newPool(choose(true), api.Shard_INDEX)}
+	base, index := newPool(choose(false), api.Shard_CATALOG, api.Shard_BASE), newPool(choose(true), api.Shard_INDEX)
+	base.shared = len(base.nodes)+len(index.nodes) > len(all)
+	index.shared = base.shared
+	return []pool{base, index}
 }
 
 func newPool(nodes []*api.Node, kinds ...api.Shard_Kind) pool {
@@ -43,15 +48,22 @@ func newPool(nodes []*api.Node, kinds ...api.Shard_Kind) pool {
 	return p
 }
 
-// room counts the nodes that can take replicas, and their zones.
-func room(nodes []*api.Node) (count, zones int) {
-	seen := map[string]bool{}
+// usableZones counts those of some nodes that can take replicas.
+func usableZones(nodes []*api.Node) zones {
+	z := zones{}
 	for _, n := range nodes {
 		if n.State == api.Node_ACTIVE && !n.GivenUp {
-			count, seen[n.Zone] = count+1, true
+			z[n.Zone]++
 		}
 	}
-	return count, len(seen)
+	return z
+}
+
+func (z zones) nodes() (sum int) {
+	for _, nodes := range z {
+		sum += nodes
+	}
+	return sum
 }
 
 func (p pool) holds(kind api.Shard_Kind) bool { return slices.Contains(p.kinds, kind) }

@@ -78,6 +78,12 @@ func (l *leader) setLabels(e *edit, c *api.SetLabels) *api.Error {
 	if err := schema.CheckLabels(labels); err != nil {
 		return shard.AsError(err)
 	}
+	labelled := t.CloneVT()
+	if labelled.Labels = labels; labelled.SizeVT() > t.SizeVT() {
+		if err := l.checkCapacity(t.Id, l.layoutOf(labelled)); err != nil {
+			return err
+		}
+	}
 	if !slices.EqualFunc(labels, t.Labels, (*api.Label).EqualVT) {
 		e.table(t.Id).Labels = labels
 	}

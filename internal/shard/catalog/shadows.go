@@ -43,11 +43,20 @@ func awaitsShadow(t *api.Table, x *api.Index) bool {
 
 func (l *leader) addShadow(e *edit, t *api.Table, x *api.Index, shards uint32, frozen []*api.Spread, isolated [][]byte) {
 	l.term.Log().Info("resharding index", "table", t.Name, "index", x.Name, "from", x.Definition.Shards, "to", shards)
-	e.index(t.Id, x.Build).WantedShards = shards
-	addBuild(e, t, &api.Index{
+	x = wantIndexShards(e, t, x, shards)
+	addBuild(e, t, shadowOf(x, shards, frozen, isolated))
+}
+
+// shadowOf returns a shadow that has no id yet. The values that get shards of their own are kept like its definition, so their bytes are bounded.
+func shadowOf(x *api.Index, shards uint32, frozen []*api.Spread, isolated [][]byte) *api.Index {
+	isolated = isolated[:min(len(isolated), sizing.MostIsolated(int(shards)))]
+	for !sizing.IsolatedFit(isolated) {
+		isolated = isolated[:len(isolated)-1]
+	}
+	return &api.Index{
 		Name: x.Name, Definition: withShards(x.Definition, shards), State: api.Index_SAMPLING, Replaces: x.Build,
-		Frozen: frozen, Declared: x.Declared, Isolated: isolated[:min(len(isolated), sizing.MostIsolated(int(shards)))],
-	})
+		Frozen: widestWithin(frozen, maxFrozenBytes), Declared: x.Declared, Isolated: isolated,
+	}
 }
 
 func withShards(definition *api.IndexDefinition, shards uint32) *api.IndexDefinition {

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -38,7 +40,7 @@ func (l *leader) reshard(e *edit, c *api.Reshard) *api.Error {
 		if err := l.checkChange(t, nil, t.WantedShards, c.Shards); err != nil {
 			return err
 		}
-		e.table(t.Id).WantedShards = c.Shards
+		wantTableShards(e, t, c.Shards)
 	}
 	e.table(t.Id).MinShards = c.Shards
 	return nil
@@ -55,11 +57,29 @@ func (l *leader) reshardIndex(e *edit, c *api.Reshard) *api.Error {
 		if err := l.checkChange(t, x, x.WantedShards, c.Shards); err != nil {
 			return err
 		}
-		e.index(t.Id, x.Build).WantedShards = c.Shards
+		wantIndexShards(e, t, x, c.Shards)
 	}
 	next := e.index(t.Id, x.Build)
 	next.MinShards, next.Failure = c.Shards, ""
 	return nil
+}
+
+// wantTableShards begins a table's resharding. One from data format 3 has yet to record how many shards it began with.
+// Nobody knows whether a user chose that number, so it is taken to be a user's.
+func wantTableShards(e *edit, t *api.Table, shards uint32) {
+	next := e.table(t.Id)
+	if next.WantedShards = shards; next.CreatedShards == 0 {
+		next.CreatedShards, next.MinShards = uint32(len(t.Ranges)), uint32(len(t.Ranges))
+	}
+}
+
+// wantIndexShards is the same for an index. It returns the build as it is to be logged.
+func wantIndexShards(e *edit, t *api.Table, x *api.Index, shards uint32) *api.Index {
+	next := e.index(t.Id, x.Build)
+	if next.WantedShards = shards; next.CreatedShards == 0 {
+		next.CreatedShards, next.MinShards = x.Definition.Shards, x.Definition.Shards
+	}
+	return next
 }
 
 // checkChange never refuses a repeat of the request that is being worked on, nor one that calls it off.
@@ -80,16 +100,14 @@ func (l *leader) checkShards(t *api.Table, x *api.Index, shards uint32) *api.Err
 	if int(shards) <= (len(rangesOf(t, x))+1)/2 {
 		return nil
 	}
-	wanted := l.layoutOf(t)
-	switch {
-	case x == nil:
-		wanted.baseShards = len(t.Ranges) + int(shards)
-	case awaitsShadow(t, x):
-		wanted.indexShards += int(shards) - int(x.WantedShards)
-	default:
-		wanted.indexShards += int(shards) - int(topology.Shadow(t, x).GetDefinition().GetShards())
+	wanted := t.CloneVT()
+	if x == nil {
+		wanted.WantedShards = shards
+	} else {
+		topology.Build(wanted, x.Build).WantedShards = shards
+		wanted.Indexes = slices.DeleteFunc(wanted.Indexes, func(other *api.Index) bool { return other.Replaces == x.Build })
 	}
-	refusal := l.checkCapacity(t.Id, wanted)
+	refusal := l.checkCapacity(t.Id, l.layoutOf(wanted))
 	if refusal != nil {
 		refusal.Message = "the old shards stay until the new ones serve, and " + refusal.Message
 	}
@@ -106,8 +124,11 @@ func (l *leader) checkDisks(t *api.Table, x *api.Index) *api.Error {
 	if atOnce := maxWaves * l.waveOf(t); x == nil && atOnce < len(t.Ranges) {
 		needed = needed / uint64(len(t.Ranges)) * uint64(atOnce)
 	}
-	known := false
-	for _, h := range l.roll.heard {
+	known, pool := false, poolOf(l.ahead, kindOf(x))
+	for node, h := range l.roll.heard {
+		if !pool.nodes[node] {
+			continue
+		}
 		known = known || h.Disk.GetSizeBytes() != 0
 		free += h.Disk.GetFreeBytes() - min(h.Disk.GetReserveBytes(), h.Disk.GetFreeBytes())
 	}

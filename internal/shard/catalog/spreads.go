@@ -90,19 +90,23 @@ func spreads(x *api.Index, reports []*wire.Report) []*api.Spread {
 
 // freeze gives a new build of a table the widest of some spreads. Any of the others that is still hot is found again.
 func (l *leader) freeze(t *api.Table, x *api.Index, spreads []*api.Spread) {
-	slices.SortStableFunc(spreads, func(a, b *api.Spread) int { return cmp.Compare(b.Width, a.Width) })
 	for room := maxFrozenBytes; room >= minFrozenBytes; room /= 2 {
-		kept, left := []*api.Spread(nil), room
-		for _, s := range spreads {
-			if size := s.SizeVT(); size <= left {
-				kept = append(kept, s)
-				left -= size
-			}
-		}
-		if x.Frozen = widest(x.Definition.Shards, kept); l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
+		x.Frozen, x.Sampled = widest(x.Definition.Shards, widestWithin(spreads, room)), widestWithin(x.Sampled, room)
+		if l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
 			return
 		}
 	}
+}
+
+// widestWithin returns the widest of some spreads that together have at most so many bytes.
+func widestWithin(spreads []*api.Spread, room int) (kept []*api.Spread) {
+	for _, s := range slices.SortedStableFunc(slices.Values(spreads), func(a, b *api.Spread) int { return cmp.Compare(b.Width, a.Width) }) {
+		if size := s.SizeVT(); size <= room {
+			kept = append(kept, s)
+			room -= size
+		}
+	}
+	return kept
 }
 
 // widest merges lists of spreads for an index of so many shards. The result is in order of value.
@@ -152,11 +156,12 @@ func (l *leader) recordSpread(e *edit, name *api.IndexName, taker *api.Index, sp
 		return
 	}
 	declared := widest(schema.MaxShards, x.Declared, []*api.Spread{spread})
+	fits := len(declared) <= maxDeclared && (&api.Index{Declared: declared}).SizeVT() <= maxFrozenBytes
 	for _, other := range []*api.Index{x, topology.Shadow(t, x)} {
 		if other == nil {
 			continue
 		}
-		if len(declared) <= maxDeclared && !slices.EqualFunc(declared, other.Declared, (*api.Spread).EqualVT) {
+		if fits && !slices.EqualFunc(declared, other.Declared, (*api.Spread).EqualVT) {
 			e.index(t.Id, other.Build).Declared = declared
 		}
 		if other.Build != taker.Build && active(other) {

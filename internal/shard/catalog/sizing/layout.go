@@ -11,6 +11,18 @@ const ShardsPerIsolated = 2
 // MostIsolated returns how many values of an index may have a shard of their own. At least half of its shards are left for the rest.
 func MostIsolated(shards int) int { return shards / (2 * ShardsPerIsolated) }
 
+// maxIsolatedBytes bounds an index's isolated values together, since every copy of the catalog has them.
+const maxIsolatedBytes = 8 << 10
+
+// IsolatedFit reports whether some values are short enough for each to have a shard of its own.
+func IsolatedFit[Value string | []byte](values []Value) bool {
+	size := 0
+	for _, value := range values {
+		size += len(value)
+	}
+	return size <= maxIsolatedBytes
+}
+
 // Starts returns where each of so many shards begins. Each isolated hash is alone in its range, and the rest is divided evenly.
 func Starts(shards int, isolated []uint64) []uint64 {
 	even := uint64(shards - ShardsPerIsolated*len(isolated))

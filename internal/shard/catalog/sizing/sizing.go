@@ -194,7 +194,7 @@ func grant(s Subject, wishes []wish) (advice Advice, due bool) {
 		switch half := max((before+1)/2, s.Least-ShardsPerIsolated*isolated); {
 		case w.kind <= splitForLoad && before*w.factor > even && fits(before*w.factor, isolated):
 			even = before * w.factor
-		case w.kind == isolate && fits(even, isolated+1):
+		case w.kind == isolate && fits(even, isolated+1) && IsolatedFit(append(advice.Isolated, w.value)):
 			advice.Isolated = append(advice.Isolated, w.value)
 		case w.kind == merge && half < even && fits(half, isolated):
 			even = half

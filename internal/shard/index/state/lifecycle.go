@@ -51,6 +51,10 @@ func (s *State) Redundant(catalog *topology.View) bool {
 	return x.GetReplaces() != 0 || x.GetSuperseded()
 }
 
+// RetiredAsRedundant reports whether the build was redundant by the copy of the catalog that retired it. That is logged,
+// since a later leader's copy may be older, and show as a shadow a build that has since been the only one to enforce the rule.
+func (s *State) RetiredAsRedundant() bool { return s.saved.Redundant }
+
 // HoldsUpBuild reports whether the index cannot be ready because of this shard. After a barrier that is so whatever
 // the age of the copy: the catalog waits until the shard has logged that it is validated or, for a later build, retired.
 func (s *State) HoldsUpBuild(catalog *topology.View) bool {

@@ -100,7 +100,7 @@ func (m *Machine) Apply(command []byte) any {
 	case c.Cleared != 0:
 		m.saved.Suspicions -= c.Cleared
 	case c.Retired:
-		m.saved.Retired = true
+		m.saved.Retired, m.saved.Redundant = true, c.Redundant
 	default:
 		panic(fmt.Errorf("a command of index shard %d is %w", m.ID, wire.ErrUnknown))
 	}

@@ -56,7 +56,7 @@ func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest In
 func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 	switch {
 	case req.Answered():
-	case c.state.Retired() && c.state.Redundant(c.env.View()):
+	case c.state.RetiredAsRedundant():
 		// It answers no more lookups, so it need not know the holders. Nor could it judge a rival, once that one's source has let the build go.
 		req.Reply(&wire.Reply{})
 	case c.state.Claims() >= state.MaxIntents:

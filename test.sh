@@ -4,7 +4,11 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-all=(generated lint models fuzz simulation tests python openapi)
+# AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
+export AWS_EC2_METADATA_DISABLED=true
+
+all=(generated lint models fuzz simulation tests python dynamodb openapi)
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
   local before
@@ -19,7 +23,7 @@ check_lint() { # and gofmt
 }
 
 check_models() {
-  model/check quick
+  JOBS=${JOBS:-$(((cores + 3) / 4 + 1))} model/check quick
 }
 
 # Bounded by a count of inputs, so that a slow machine does the same work.
@@ -46,7 +50,7 @@ check_planted() {
 # Every package but the simulation. Many tests start clusters of processes, so few packages run at once on a small machine.
 check_tests() {
   go list ./... | grep -v '/internal/lab/sim$' |
-    xargs go test -race -timeout 30m -p "$((($(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 3) / 4))"
+    xargs go test -race -timeout 30m -p $(((cores + 3) / 4))
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.
@@ -58,8 +62,15 @@ use_python() {
 
 check_python() {
   use_python
-  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests
+  ruff check .
+  ruff format --check .
+  mypy --strict --cache-dir .data/mypy clients/python/src clients/python/tests bench/*.py
   tools/with-cluster python -m unittest discover clients/python/tests
+}
+
+check_dynamodb() {
+  use_python
+  tools/with-cluster python -m unittest discover test/dynamodb
 }
 
 check_openapi() {
@@ -73,7 +84,7 @@ install_for() {
   [[ $checks != *" models "* ]] || command -v spin >/dev/null || missing+=(spin)
   # Spin's verifiers and the race detector need a C compiler.
   [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
-  [[ ! $checks =~ \ (python|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
+  [[ ! $checks =~ \ (python|dynamodb|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
   ((${#missing[@]})) || return 0
   echo "=== installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)

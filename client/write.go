@@ -32,6 +32,7 @@ func option(set func(*api.WriteRequest)) WriteOption {
 }
 
 // IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
+// Version 0 is that of an absent record. A [Row] without a version has 0 too, so it never passes for a record that exists.
 // It keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from an
 // earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md says how far it holds
 // after a restore.

@@ -10,44 +10,41 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/sigv4"
+	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
-	"github.com/ledgerline/ledgerline/internal/network/certs"
 )
 
 // serveDynamo is guard for DynamoDB's protocol. A signature covers the body, and a stranger may send only a little. So
 // the caller is let in by its access key id, and the signature is checked once the body has been read, before anything is done.
 func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 	signature, secret := s.signer(r)
-	ctx := s.withCaller(withOrigin(r.Context(), r.RemoteAddr, r.Header.Get("X-Amz-Target"), r.TLS), certs.RoleOf(r.TLS), secret)
-	ctx, err := s.enter(ctx, connOf(r), api.Grant_NONE)
-	if err == nil {
-		defer limits.ReservationOf(ctx).Release()
-		w.Header().Del("Connection")
-		ctx, err = s.admitBody(ctx, r, dynamo.MaxBodyBytes, dynamo.IsWrite(r))
+	call := httpCall{
+		name: r.Header.Get("X-Amz-Target"), secret: secret, maxBytes: dynamo.MaxBodyBytes, write: dynamo.IsWrite(r),
 	}
-	var body []byte
-	if err == nil {
-		body, err = readDynamoBody(r)
+	refuse := func(err error) {
+		httpapi.Drain(r)
+		dynamo.Refuse(w, limits.TurnAway(err, func() bool { return call.write && dynamo.IsRetry(r) }))
 	}
-	if err == nil && signature != nil {
-		if err = signature.Verify(r, body, dynamo.Service, secret, time.Now()); err != nil {
+	backend := dynamoBackend{httpBackend{records{Server: s}, audited{admin{Server: s}}}, s}
+	s.serveCall(w, r, call, func(ctx context.Context) {
+		body, err := readDynamoBody(r)
+		if err != nil {
+			refuse(err)
+			return
+		}
+		if signature != nil {
+			err = signature.Verify(r, body, dynamo.Service, secret, backend.ClusterTime())
+		}
+		if err != nil {
 			_ = s.refuse(ctx, api.Errorf(api.Error_UNAUTHENTICATED, "%v", err))
 			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
 			w.Header().Set("Connection", "close")
-			err = dynamo.BadSignature(err)
+			refuse(dynamo.BadSignature(err))
+		} else if bad := dynamo.Serve(ctx, backend, s.turns, w, r, body); bad {
+			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
 		}
-	}
-	if err != nil {
-		_, _ = io.CopyN(io.Discard, r.Body, dynamo.MaxBodyBytes) // A client that is cut off while it sends never sees the reason.
-		dynamo.Refuse(w, limits.TurnAway(err, func() bool { return dynamo.IsWrite(r) && dynamo.IsRetry(r) }))
-		return
-	}
-	s.calls.Add(1)
-	defer s.calls.Add(-1)
-	if bad := dynamo.Serve(ctx, dynamoBackend{httpBackend{records{Server: s}, audited{admin{Server: s}}}, s}, w, r, body); bad {
-		s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
-	}
+	}, refuse)
 }
 
 // signer returns the secret that a request claims, and the signature that must prove it, if any. Without TLS no caller needs either.
@@ -100,3 +97,5 @@ func (d dynamoBackend) Cluster() uint64 { return d.server.Transport.Identity().C
 func (d dynamoBackend) ClusterTime() time.Time { return d.server.backend.Load().Gateway.TimeForIDs() }
 
 func (d dynamoBackend) RequestRetention() time.Duration { return d.server.RequestRetention }
+
+func (d dynamoBackend) CatalogVersion() uint64 { return d.server.backend.Load().Gateway.View().Version }

@@ -29,6 +29,9 @@ func TestHTTPHeadersAreCountedWhileTheyAreKept(t *testing.T) {
 		"after the answer":      {start + padding + "Content-Length: 0\r\n\r\n", true},
 		"before their end":      {start + padding, false},
 		"while the body stalls": {start + padding + "Content-Length: 9\r\n\r\n", false},
+		"while the body of a call to DynamoDB stalls": {
+			"POST / HTTP/1.1\r\nHost: localhost\r\nX-Amz-Target: x\r\n" + padding + "Content-Length: 9\r\n\r\n", false,
+		},
 	} {
 		for who, known := range map[string]bool{"a stranger": false, "an account": true} {
 			t.Run(name+" from "+who, func(t *testing.T) {

@@ -42,7 +42,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
-	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(httpBackend{records{Server: s}, audited{admin{Server: s}}}).ServeHTTP))
+	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(httpBackend{records{Server: s}, audited{admin{Server: s}}}, s.turns).ServeHTTP))
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, report(pprof.Index)))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))

@@ -32,14 +32,19 @@ func (r records) BatchGet(ctx context.Context, req *api.BatchGetRequest) (*api.B
 	if err := beginBatch(ctx, len(req.Gets)); err != nil {
 		return nil, err
 	}
-	return dispatch.BatchGet(ctx, req, r.Get)
+	return dispatch.BatchGet(ctx, req, r.Get, uncharge(ctx))
 }
 
 func (r records) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
 	if err := beginBatch(ctx, len(req.Writes)); err != nil {
 		return nil, limits.TurnAway(err, func() bool { return slices.ContainsFunc(req.Writes, (*api.WriteRequest).GetRetry) })
 	}
-	return dispatch.BatchWrite(ctx, req, r.Write)
+	return dispatch.BatchWrite(ctx, req, r.Write, uncharge(ctx))
+}
+
+// uncharge gives back what a batch's calls were charged for the records that its reply leaves out.
+func uncharge(ctx context.Context) func(bytes int) {
+	return func(bytes int) { limits.ReservationOf(ctx).Shrink(limits.Copies * bytes) }
 }
 
 // beginBatch makes room for a batch's goroutines.
@@ -153,6 +158,8 @@ func pass[Request interface {
 	}
 	cost := s.throttle.CostOf(quota.FromContext(ctx), o)
 	switch {
+	case len(o.Err.GetRecord()) > 0:
+		limits.ReservationOf(ctx).Overdraw(limits.Copies * len(o.Err.Record))
 	case err != nil:
 	case o.Write:
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())

@@ -113,6 +113,8 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("an increment whose replies are lost", r.lostReplies)
 	t.Run("a late try of DeleteTable", r.lateDelete)
 	t.Run("late tries for a table that is gone", r.lateForNoTable)
+	t.Run("a late write to a table that is made again", r.lateWrite)
+	t.Run("a revoked key", r.revokedKey)
 	t.Run("tokens and lag", r.tokens)
 	t.Run("the largest items", r.largestItems)
 	t.Run("increments while nodes fail", r.incrementsThroughFaults)
@@ -128,8 +130,23 @@ func (r *rig) signatures(t *testing.T, admin aws.Credentials) {
 		_, err := r.PutItem(t.Context(), put, signedBy(credentials))
 		wantCode(t, err, code)
 	}
-	_, err := r.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: new("other")}, signedBy(reader))
-	wantCode(t, err, "AccessDeniedException")
+	ctx, shop, writer := t.Context(), put.TableName, signedBy(r.credentials(t, "writer", "shop:write"))
+	arn := must(r.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: shop})).Table.TableArn
+	denied := func(_ any, err error) {
+		t.Helper()
+		wantCode(t, err, "AccessDeniedException")
+	}
+	denied(r.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: new("other")}, signedBy(reader)))
+	puts := map[string][]types.WriteRequest{"shop": {{PutRequest: &types.PutRequest{Item: put.Item}}}}
+	denied(r.BatchWriteItem(ctx, &dynamodb.BatchWriteItemInput{RequestItems: puts}, signedBy(reader)))
+	gets := map[string]types.KeysAndAttributes{"other": {Keys: []item{put.Item}}}
+	denied(r.BatchGetItem(ctx, &dynamodb.BatchGetItemInput{RequestItems: gets}, writer))
+	denied(r.CreateTable(ctx, plainTable("other"), writer))
+	denied(r.DeleteTable(ctx, &dynamodb.DeleteTableInput{TableName: shop}, writer))
+	tags := []types.Tag{{Key: new("a"), Value: new("b")}}
+	denied(r.TagResource(ctx, &dynamodb.TagResourceInput{ResourceArn: arn, Tags: tags}, writer))
+	expiry := &types.TimeToLiveSpecification{AttributeName: new("until"), Enabled: new(true)}
+	denied(r.UpdateTimeToLive(ctx, &dynamodb.UpdateTimeToLiveInput{TableName: shop, TimeToLiveSpecification: expiry}, writer))
 	if got := must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: put.TableName, Key: put.Item}, signedBy(reader))); got.Item != nil {
 		t.Errorf("a refused write made %v", got.Item)
 	}
@@ -219,6 +236,41 @@ func (r *rig) lateDelete(t *testing.T) {
 	first.deliver(t, http.StatusOK)
 	if _, err := r.DescribeTable(t.Context(), &dynamodb.DescribeTableInput{TableName: create.TableName}); err != nil {
 		t.Errorf("the second table is gone: %v", err)
+	}
+}
+
+func (r *rig) lateWrite(t *testing.T) {
+	create, first, key := plainTable("again"), &heldBack{rig: r}, item{"pk": s("ann")}
+	must(r.CreateTable(t.Context(), create))
+	must(r.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: create.TableName, Item: key}, first.hold))
+	must(r.DeleteTable(t.Context(), &dynamodb.DeleteTableInput{TableName: create.TableName}))
+	must(r.CreateTable(t.Context(), create))
+	must(r.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: create.TableName, Item: item{"pk": s("bob")}}))
+	first.deliver(t, http.StatusServiceUnavailable)
+	if got := must(r.GetItem(t.Context(), &dynamodb.GetItemInput{TableName: create.TableName, Key: key})); got.Item != nil {
+		t.Errorf("the new table has the old one's %v", got.Item)
+	}
+}
+
+func (r *rig) revokedKey(t *testing.T) {
+	// A revoked key loses its connections, so it gets some of its own.
+	own := &http.Client{Transport: r.web.Transport.(*http.Transport).Clone()}
+	defer own.CloseIdleConnections()
+	key := signedBy(r.credentials(t, "leaked", "shop:write"))
+	get := func(node int) error {
+		input := &dynamodb.GetItemInput{TableName: new("shop"), Key: item{"pk": s("ann"), "sk": n(0)}}
+		_, err := r.GetItem(t.Context(), input, key, func(o *dynamodb.Options) {
+			o.BaseEndpoint, o.HTTPClient = new(r.URL(r.Nodes()[node])), own
+		})
+		return err
+	}
+	for node := range r.Nodes() {
+		must(0, get(node))
+	}
+	must(exec.CommandContext(t.Context(), localtest.Binary(t), "api-key", "revoke", "leaked",
+		"--addr", r.Addresses()[0], "--certs", r.CertsDir(), "--timeout", "1m").Output())
+	for node := range r.Nodes() {
+		wantCode(t, get(node), "UnrecognizedClientException")
 	}
 }
 

@@ -20,7 +20,7 @@ const maxBatchGets, maxBatchWrites = 100, 25
 // postponed reports whether a call of a batch did nothing, and may succeed later.
 func postponed(err *api.Error) bool {
 	code := err.GetCode()
-	return code == api.Error_OVERLOADED || code == api.Error_UNAVAILABLE || code == api.Error_INDEX_NOT_READY
+	return untimely(err) || code == api.Error_OVERLOADED || code == api.Error_UNAVAILABLE || code == api.Error_INDEX_NOT_READY
 }
 
 // batchFailure returns the error of the whole batch, if it has one. One that has the SDK send the batch again comes first.
@@ -111,6 +111,13 @@ type batchGetRequest struct {
 	}
 }
 
+func (r *batchGetRequest) expressionBytes() (size int) {
+	for _, wanted := range r.RequestItems {
+		size += wanted.expressionBytes()
+	}
+	return size
+}
+
 func (r *batchGetRequest) check() error {
 	var k constraints
 	r.constrain(&k)
@@ -167,13 +174,13 @@ func (c *call) batchGetItem(r *batchGetRequest) error {
 		for _, result := range results[p.start:p.end] {
 			item := record.Doc(result.Reply.GetRecord())
 			if result.Error == nil {
-				items = append(items, projections[p.given].Apply(item))
+				items = append(items, item)
 			}
 			if !postponed(result.Error) && r.wantsCapacity() {
 				p.used.table += readUnits(item.Size(), r.RequestItems[p.given].ConsistentRead)
 			}
 		}
-		c.answerItems(p.given, items)
+		c.answerItems(p.given, items, projections[p.given])
 	})
 	c.answerByTable("UnprocessedKeys", parts, func(p *part) {
 		var keys []record.Doc
@@ -222,7 +229,7 @@ func (c *call) getAll(gets []*api.GetRequest) ([]*api.GetResult, error) {
 func (c *call) answerUnprocessedKeys(name string, r getting, keys []record.Doc) (err error) {
 	c.member(name)
 	c.reply = append(c.reply, '{')
-	c.answerItems("Keys", keys)
+	c.answerItems("Keys", keys, nil)
 	for _, p := range []struct {
 		parameter
 		value any

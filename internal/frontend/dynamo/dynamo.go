@@ -34,6 +34,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -68,6 +70,8 @@ type Backend interface {
 	// Table returns a table from the node's copy of the catalog, or nil. With fresh, that first gets every earlier change.
 	Table(ctx context.Context, name string, fresh bool) (*api.Table, error)
 	Cluster() uint64
+	// CatalogVersion is that of the copy which Table reads.
+	CatalogVersion() uint64
 	ClusterTime() time.Time
 	// RequestRetention is how long shards keep the results of writes, or 0 for the default.
 	RequestRetention() time.Duration
@@ -122,18 +126,24 @@ func IsShort(r *http.Request) bool { return operations[Operation(r)].timeout == 
 type call struct {
 	ctx     context.Context
 	backend Backend
+	turns   limits.Turns
 	request *http.Request
 	body    []byte
+	writes  bool
 	// requestID is for the call's writes, if it has any.
 	requestID []byte
 
 	header http.Header
 	// reply is a JSON object that has not been closed.
 	reply []byte
+	// overdrawn says that the reply has outgrown its caller's memory, and so lacks some items.
+	overdrawn bool
 }
 
 // Serve answers a call whose caller has been let in, and whose body has been read. It reports whether the call was bad in itself.
-func Serve(ctx context.Context, backend Backend, w http.ResponseWriter, r *http.Request, body []byte) (bad bool) {
+func Serve(
+	ctx context.Context, backend Backend, turns limits.Turns, w http.ResponseWriter, r *http.Request, body []byte,
+) (bad bool) {
 	op, known := operations[Operation(r)]
 	if !known || !strings.HasPrefix(r.Header.Get(targetHeader), targetPrefix) {
 		Refuse(w, unknownOperation(r.Header.Get(targetHeader)))
@@ -143,7 +153,8 @@ func Serve(ctx context.Context, backend Backend, w http.ResponseWriter, r *http.
 	defer cancel()
 	buffer := bufpool.Pool.Get(usualReplyBytes)
 	defer bufpool.Pool.Put(buffer)
-	c := &call{ctx: ctx, backend: backend, request: r, body: body, header: w.Header(), reply: append((*buffer)[:0], '{')}
+	c := &call{ctx: ctx, backend: backend, turns: turns, request: r, body: body, writes: op.writes, header: w.Header()}
+	c.reply = append((*buffer)[:0], '{')
 	var err error
 	if op.writes {
 		c.requestID, err = stamp(r, backend.ClusterTime(), backend.RequestRetention())
@@ -151,8 +162,11 @@ func Serve(ctx context.Context, backend Backend, w http.ResponseWriter, r *http.
 	if err == nil {
 		err = op.serve(c)
 	}
+	if err == nil && c.overdrawn {
+		err = limits.NoMemory()
+	}
 	if err != nil {
-		Refuse(w, err)
+		refuse(w, turns, err)
 		name := translate(err).name
 		return name == "ValidationException" || name == "SerializationException"
 	}
@@ -179,16 +193,36 @@ func (c *call) member(name string) {
 
 func (c *call) answerItem(name string, doc record.Doc) {
 	c.member(name)
-	c.reply = attribute.AppendItem(c.reply, doc)
+	c.turns.Do(len(doc), func() { c.appendItem(doc) })
 }
 
-func (c *call) answerItems(name string, docs []record.Doc) {
+// appendItem reports whether the caller has room for more. The charge for a record allows for JSON of twice its size,
+// but this protocol's can take six times as much.
+func (c *call) appendItem(doc record.Doc) bool {
+	start := len(c.reply)
+	c.reply = attribute.AppendItem(c.reply, doc)
+	excess := len(c.reply) - start - (limits.Copies-1)*len(doc)
+	return excess <= 0 || len(c.reply) <= usualReplyBytes || limits.ReservationOf(c.ctx).Overdraw(excess)
+}
+
+// answerItems is only for reads, since it fails the call if the caller runs out of room. The projection may be nil.
+func (c *call) answerItems(name string, docs []record.Doc, projection *expression.Projection) {
 	c.member(name)
 	c.reply = append(c.reply, '[')
-	for _, doc := range docs {
-		c.reply = attribute.AppendItem(attribute.Separate(c.reply), doc)
-	}
+	c.turns.Do(sizeOf(docs), func() {
+		for i := 0; i < len(docs) && !c.overdrawn; i++ {
+			c.reply = attribute.Separate(c.reply)
+			c.overdrawn = !c.appendItem(projection.Apply(docs[i]))
+		}
+	})
 	c.reply = append(c.reply, ']')
+}
+
+func sizeOf[Doc ~[]byte](docs []Doc) (size int) {
+	for _, doc := range docs {
+		size += len(doc)
+	}
+	return size
 }
 
 func (c *call) answerNumber(name string, n int) {

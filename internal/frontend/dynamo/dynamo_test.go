@@ -112,12 +112,14 @@ func (f *fake) Table(_ context.Context, name string, _ bool) (*api.Table, error)
 func (f *fake) Cluster() uint64        { return 1 }
 func (f *fake) ClusterTime() time.Time { return time.Now() }
 
+func (f *fake) CatalogVersion() uint64 { return 7 }
+
 func (f *fake) RequestRetention() time.Duration { return 0 }
 
 func (f *fake) call(operation, body string) (status int, reply string) {
 	r, w := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 	r.Header.Set(targetHeader, targetPrefix+operation)
-	Serve(r.Context(), f, w, r, []byte(body))
+	Serve(r.Context(), f, nil, w, r, []byte(body))
 	return w.Code, w.Body.String()
 }
 
@@ -193,7 +195,7 @@ func takenOnlyWithin(t *testing.T, retention, within time.Duration) {
 	}
 	early, _ := try("1", -within)
 	late, _ := try("2", within-1)
-	if _, err := schema.ParseRequestID(late); err != nil || string(early[6:]) != string(late[6:]) {
+	if _, err := schema.ParseRequestID(late); err != nil || string(early) != string(late) {
 		t.Errorf("two tries have the ids %x and %x: %v", early, late, err)
 	}
 	for _, off := range []time.Duration{-within - 1, within + 1, time.Hour} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -104,6 +105,10 @@ func translate(err error) *exception {
 	switch message, worded := messagesByReason[cause.GetReason()]; {
 	case e.name == "":
 		e.name, e.message = "InternalServerError", err.Error()
+	case untimely(cause): // The SDK will sign another try, at a later time.
+		e.name = "ServiceUnavailable"
+		e.message = "The request was signed before the table was made, or too long ago to tell whether it has been " +
+			"carried out already. Send it again, and if that does not help, check the caller's clock"
 	case worded:
 		e.message = message
 	case cause.Code == api.Error_CONDITION_FAILED:
@@ -121,7 +126,9 @@ func translate(err error) *exception {
 }
 
 // Refuse answers with an error in DynamoDB's form.
-func Refuse(w http.ResponseWriter, err error) {
+func Refuse(w http.ResponseWriter, err error) { refuse(w, nil, err) }
+
+func refuse(w http.ResponseWriter, turns limits.Turns, err error) {
 	e := translate(err)
 	namespace, status := namespaces[e.name], statuses[e.name]
 	if namespace == "" {
@@ -135,7 +142,7 @@ func Refuse(w http.ResponseWriter, err error) {
 	}
 	body := attribute.AppendString(fmt.Appendf(nil, `{"__type":"%s#%s","message":`, namespace, e.name), e.message)
 	if len(e.item) > 0 {
-		body = attribute.AppendItem(append(body, `,"Item":`...), e.item)
+		turns.Do(len(e.item), func() { body = attribute.AppendItem(append(body, `,"Item":`...), e.item) })
 	}
 	send(w, status, append(body, '}'))
 }

@@ -16,6 +16,8 @@ type getting struct {
 	ConsistentRead           bool
 }
 
+func (r getting) expressionBytes() int { return parsedBytes(r.ProjectionExpression) }
+
 func (r getting) parse() (*expression.Projection, error) {
 	names := placeholders{ExpressionAttributeNames: r.ExpressionAttributeNames}
 	s, err := names.scope([]parameter{{"ProjectionExpression", r.ProjectionExpression != nil}}, []parameter{{"AttributesToGet", r.AttributesToGet != nil}})
@@ -78,6 +80,8 @@ type writing struct {
 	ReturnValues                        *string
 	ReturnValuesOnConditionCheckFailure *string
 }
+
+func (r *writing) expressionBytes() int { return parsedBytes(r.ConditionExpression) }
 
 // check makes the first checks, given the item or the key.
 func (r *writing) check(k constraints, item attribute.Item, path string) error {
@@ -214,6 +218,10 @@ type updateItemRequest struct {
 	Key              attribute.Item
 	UpdateExpression *string
 	AttributeUpdates map[string]attributeUpdate
+}
+
+func (r *updateItemRequest) expressionBytes() int {
+	return parsedBytes(r.ConditionExpression, r.UpdateExpression)
 }
 
 func (c *call) updateItem(r *updateItemRequest) error {

@@ -61,6 +61,10 @@ func (r *paging) constrain(k *constraints, filterName string, filter map[string]
 	}
 }
 
+func (r *paging) expressionBytes() int {
+	return parsedBytes(r.FilterExpression, r.ProjectionExpression)
+}
+
 // parse must be the last to use the scope.
 func (r *paging) parse(s *expression.Scope, legacyFilter map[string]comparison) (read *reading, err error) {
 	read = &reading{paging: r}
@@ -148,6 +152,29 @@ type page struct {
 	last          record.Doc // the row that was read last, unless none is left
 	scanned, size int
 	lag           *uint32
+	evaluator     expr.Evaluator
+}
+
+// add reads some rows, keeps those that pass the filter, and reports whether the page is full.
+func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
+	for _, row := range rows {
+		item := record.Doc(row)
+		if r.global() && r.index.Definition.Unique && r.projected != nil {
+			item = pick(item, r.projected)
+		}
+		passes, err := pg.evaluator.Holds(r.filter, item)
+		if err != nil {
+			return false, err
+		}
+		if passes {
+			pg.items = append(pg.items, item)
+		}
+		pg.last, pg.scanned, pg.size = item, pg.scanned+1, pg.size+item.Size()
+		if pg.scanned == limit || pg.size >= pageBytes || pg.evaluator.Work > 8*expr.MaxWork {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // readPage takes a function that returns the next rows.
@@ -156,7 +183,6 @@ func (c *call) readPage(r *reading, next func(limit, maxBytes uint32) (rows, err
 	if r.Limit != nil {
 		limit = int(*r.Limit)
 	}
-	var evaluator expr.Evaluator
 	// A page may end anywhere after its first row, and does so rather than run out of time.
 	enoughAt := time.Now().Add(dataTimeout / 2)
 	for pg.lag = new(uint32); ; {
@@ -167,22 +193,10 @@ func (c *call) readPage(r *reading, next func(limit, maxBytes uint32) (rows, err
 		if part.lag == nil || pg.lag != nil && *part.lag > *pg.lag {
 			pg.lag = part.lag
 		}
-		for _, row := range part.records {
-			item := record.Doc(row)
-			if r.global() && r.index.Definition.Unique && r.projected != nil {
-				item = pick(item, r.projected)
-			}
-			passes, err := evaluator.Holds(r.filter, item)
-			if err != nil {
-				return page{}, err
-			}
-			if passes {
-				pg.items = append(pg.items, item)
-			}
-			pg.last, pg.scanned, pg.size = item, pg.scanned+1, pg.size+item.Size()
-			if pg.scanned == limit || pg.size >= pageBytes || evaluator.Work > 8*expr.MaxWork {
-				return pg, nil
-			}
+		var full bool
+		c.turns.Do(sizeOf(part.records), func() { full, err = pg.add(r, part.records, limit) })
+		if full || err != nil {
+			return pg, err
 		}
 		if !part.more {
 			pg.last = nil
@@ -207,10 +221,7 @@ func (c *call) answerPage(r *reading, next func(limit, maxBytes uint32) (rows, e
 		if projection == nil && r.whole() && selected != "ALL_ATTRIBUTES" {
 			projection = projectionOf(r.projected)
 		}
-		for i, item := range pg.items {
-			pg.items[i] = projection.Apply(item)
-		}
-		c.answerItems("Items", pg.items)
+		c.answerItems("Items", pg.items, projection)
 	}
 	if pg.last != nil {
 		c.answerItem("LastEvaluatedKey", r.placeOf(pg.last))
@@ -256,6 +267,10 @@ type queryRequest struct {
 	KeyConditions          map[string]comparison
 	QueryFilter            map[string]comparison
 	ScanIndexForward       *bool
+}
+
+func (r *queryRequest) expressionBytes() int {
+	return r.paging.expressionBytes() + parsedBytes(r.KeyConditionExpression)
 }
 
 func (c *call) query(r *queryRequest) error {

@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -29,21 +31,50 @@ const (
 // decoded makes an operation of a function of its request. Unknown members are ignored, as DynamoDB ignores them.
 func decoded[Request any](serve func(*call, *Request) error) func(*call) error {
 	return func(c *call) error {
-		var req Request
-		var options []json.Options
-		if values := 0; len(c.body) > fewBytes {
-			options = append(options, json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, any) error {
-				if values++; values > maxValues {
-					return invalid("The request has more than %d parameters and elements of lists", maxValues)
-				}
-				return errors.ErrUnsupported
-			})))
+		req := new(Request)
+		if err := c.decode(req); err != nil {
+			return err
 		}
-		if err := json.Unmarshal(c.body, &req, options...); err != nil {
-			return explain(err)
-		}
-		return serve(c, &req)
+		return serve(c, req)
 	}
+}
+
+// decode charges the call for what its request will be made into, before it is made.
+func (c *call) decode(req any) (err error) {
+	if err := limits.ReserveFields(c.ctx, min(bytes.Count(c.body, []byte(",")), maxValues)); err != nil {
+		return c.turnAway(err)
+	}
+	var options []json.Options
+	if values := 0; len(c.body) > fewBytes {
+		options = append(options, json.WithUnmarshalers(json.UnmarshalFromFunc(func(*jsontext.Decoder, any) error {
+			if values++; values > maxValues {
+				return invalid("The request has more than %d parameters and elements of lists", maxValues)
+			}
+			return errors.ErrUnsupported
+		})))
+	}
+	if c.turns.Do(len(c.body), func() { err = json.Unmarshal(c.body, req, options...) }); err != nil {
+		return explain(err)
+	}
+	// An expression's tree has about a node for each byte, at most.
+	if r, ok := req.(interface{ expressionBytes() int }); ok {
+		if err := limits.ReserveFields(c.ctx, r.expressionBytes()); err != nil {
+			return c.turnAway(err)
+		}
+	}
+	return nil
+}
+
+// parsedBytes returns how much of some expressions will be parsed. One that is too long is refused unread.
+func parsedBytes(expressions ...*string) (size int) {
+	for _, e := range expressions {
+		size += min(len(text(e)), expression.MaxBytes)
+	}
+	return size
+}
+
+func (c *call) turnAway(err error) error {
+	return limits.TurnAway(err, func() bool { return c.writes && IsRetry(c.request) })
 }
 
 // explain says what is wrong with a body in the caller's terms instead of Go's.

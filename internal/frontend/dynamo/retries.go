@@ -10,17 +10,13 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/sigv4"
+	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
-// All the tries of an SDK's call have one invocation id. It is random, where a request id needs a time, so each try is stamped
-// with the time at which it is read. But a try can lie in a socket or a frozen node for longer than results are kept, and would
-// then look new. So a try is taken only within maxStampError of the time at which the SDK signed it. The stamps of two tries then differ by
-// at most twice that, plus the time between their signings, whatever any clock says. Up to schema.StampSpread, the shard does the rest.
-// So it shrinks with the time for which results are kept.
-func maxStampError(retention time.Duration) time.Duration {
-	return min(schema.StampSpread(retention), schema.StampSpread(0)) / 4
-}
+// All the tries of an SDK's call have one invocation id. That is random, where a request id needs a time, so each try is
+// stamped with the time at which the SDK signed it. The stamps of two tries come from one clock, so however late either
+// arrives, they differ only by the time between the signings. Up to schema.StampSpread, the shard does the rest.
 
 const invocationHeader = "Amz-Sdk-Invocation-Id"
 
@@ -38,9 +34,10 @@ func stamp(r *http.Request, now time.Time, retention time.Duration) ([]byte, err
 	if err != nil {
 		return nil, nil //nolint:nilerr // The header is optional.
 	}
-	switch err := sigv4.CheckTime(r, now, maxStampError(retention)); {
+	switch err := sigv4.CheckTime(r, now, schema.MaxStampError(retention)); {
 	case err == nil:
-		return schema.StampRequestID(now, invocation).Bytes(), nil
+		signed, _ := sigv4.SignedAt(r) // That has just been checked.
+		return schema.StampRequestID(signed, invocation).Bytes(), nil
 	case IsRetry(r): // An earlier try may have taken effect. The SDK will sign another.
 		return nil, api.Errorf(api.Error_OUTCOME_UNKNOWN, "%v", err)
 	default:
@@ -56,18 +53,42 @@ func (c *call) identify(w *api.WriteRequest) *api.WriteRequest {
 	return w
 }
 
-// identifyChange gives a change to the catalog an id that it has in every try of its call, so that a late DeleteTable cannot take a later
-// table of the name. The catalog keeps the time apart from the id. That of the signing has it refuse a try which is older than all that it remembers.
-func (c *call) identifyChange(req *api.AlterRequest) *api.AlterRequest {
+// alter gives a change to the catalog an id that it has in every try of its call, so that a late DeleteTable cannot take
+// a later table of the name. The catalog keeps an id's time apart from the id. With the time of the signing, it refuses
+// a try that is older than all that it remembers.
+func (c *call) alter(req *api.AlterRequest) error {
+	// Every change but a creation follows a fresh reading of its table. Creations must not share
+	// an outcome, since of two callers who create one table, one is to hear that it exists.
+	if req.GetCreateTable() == nil {
+		req.SeenVersion = c.backend.CatalogVersion()
+	}
 	invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader))
 	if err != nil {
-		return req
+		_, err := c.backend.Alter(c.ctx, req)
+		return err
 	}
-	at := c.backend.ClusterTime()
-	if signed, err := sigv4.SignedAt(c.request); err == nil && signed.Before(at) {
-		at = signed
+	now := c.backend.ClusterTime()
+	signed, err := sigv4.SignedAt(c.request)
+	if err != nil || signed.After(now) {
+		signed = now
 	}
 	// A call may make several changes, so the id also says which this is.
-	req.RequestId, req.RequestMs = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], schema.AlterFingerprint(req))), at.UnixMilli()
-	return req
+	req.RequestId = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], schema.AlterFingerprint(req)))
+	req.RequestMs = signed.UnixMilli()
+	_, err = c.backend.Alter(c.ctx, req)
+	// If clocks were once ahead, the catalog has forgotten ids of the present itself. A try that is not late may then
+	// take the time which the catalog names. It keeps its id, by which the catalog finds any recent try's outcome.
+	usable, refused := idtime.Refused(err)
+	if refused && usable.After(c.backend.ClusterTime().Add(time.Second)) && now.Sub(signed) <= schema.MaxClockLead {
+		req = req.CloneVT()
+		req.RequestMs = usable.UnixMilli()
+		_, err = c.backend.Alter(c.ctx, req)
+	}
+	return err
+}
+
+// untimely reports whether a try was refused for the time of its signing.
+func untimely(err *api.Error) bool {
+	_, refused := idtime.Refused(err)
+	return refused
 }

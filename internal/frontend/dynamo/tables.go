@@ -11,11 +11,6 @@ import (
 
 const maxListedTables = 100
 
-func (c *call) alter(req *api.AlterRequest) error {
-	_, err := c.backend.Alter(c.ctx, c.identifyChange(req))
-	return err
-}
-
 func (c *call) setLabels(t table, set []*api.Label, remove []string) error {
 	if set == nil && remove == nil {
 		return nil

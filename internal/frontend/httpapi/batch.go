@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -27,14 +26,56 @@ type batchGetBody struct {
 
 type batchWriteBody struct {
 	sending
-	Writes []batchedWrite `json:"writes"`
+	Writes batchedWrites `json:"writes"`
 }
+
+// batchedWrites stops decoding as soon as there is too much. Each write's lists are bounded, but not so all of them together.
+type batchedWrites []batchedWrite
+
+func (all *batchedWrites) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() != '[' {
+		return json.UnmarshalDecode(d, (*[]batchedWrite)(all))
+	}
+	_, err := d.ReadToken()
+	*all = batchedWrites{}
+	for elements := 0; err == nil && d.PeekKind() != ']'; {
+		var w batchedWrite
+		err = json.UnmarshalDecode(d, &w)
+		*all, elements = append(*all, w), elements+w.elements()
+		switch {
+		case len(*all) > api.MaxBatch:
+			return invalid("a batch may have at most %d gets or writes", api.MaxBatch)
+		case elements > maxBatchNodes:
+			return errBatchNodes
+		}
+	}
+	if err == nil {
+		_, err = d.ReadToken()
+	}
+	return err
+}
+
+var errBatchNodes = invalid("a batch's conditions and actions may have at most %d parts together", maxBatchNodes)
 
 // batchedWrite has one of its fields.
 type batchedWrite struct {
 	Put    *put      `json:"put"`
 	Update *update   `json:"update"`
 	Delete *deletion `json:"delete"`
+}
+
+// elements counts what the write's lists hold.
+func (w batchedWrite) elements() (n int) {
+	if w.Put != nil {
+		n += len(w.Put.Condition)
+	}
+	if w.Update != nil {
+		n += len(w.Update.Condition) + len(w.Update.Remove)
+	}
+	if w.Delete != nil {
+		n += len(w.Delete.Condition)
+	}
+	return n
 }
 
 func (w batchedWrite) request(t target, retry bool) (*api.WriteRequest, error) {
@@ -71,10 +112,13 @@ func (s server) batchWrite(ctx context.Context, t target, b batchWriteBody) (bat
 		if err != nil {
 			return batchWriteReply{}, within(fmt.Sprint("writes.", i), err)
 		}
-		if nodes += expr.Nodes(write.Condition, write.Actions); nodes > maxBatchNodes {
-			return batchWriteReply{}, invalid("a batch's conditions and actions may have at most %d parts together", maxBatchNodes)
+		if nodes += partsOf(write); nodes > maxBatchNodes {
+			return batchWriteReply{}, errBatchNodes
 		}
 		req.Writes = append(req.Writes, write)
+	}
+	if err := reserveParts(ctx, nodes, b.Retry); err != nil {
+		return batchWriteReply{}, err
 	}
 	reply, err := s.backend.BatchWrite(ctx, req)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 )
 
 // Backend carries out requests. Its errors are *api.Error.
@@ -35,8 +36,8 @@ type Backend interface {
 type server struct{ backend Backend }
 
 // New returns the handler for all paths under /v1/. Serve it behind [Guard].
-func New(backend Backend) http.Handler {
-	s, t := server{backend}, newTurns()
+func New(backend Backend, t limits.Turns) http.Handler {
+	s := server{backend}
 	const table, index = "/v1/tables/{table}", "/v1/tables/{table}/indexes/{index}"
 	mux := http.NewServeMux()
 	for path, handler := range map[string]methods{

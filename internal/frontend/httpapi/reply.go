@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -58,13 +59,22 @@ func describeError(e *api.Error) errorReply {
 }
 
 // Refuse answers with an error in the API's form.
-func Refuse(w http.ResponseWriter, err error) {
+func Refuse(w http.ResponseWriter, err error) { refuse(w, nil, err) }
+
+func refuse(w http.ResponseWriter, large limits.Turns, err error) {
 	e := public(err, api.Error_UNAVAILABLE)
 	if e.RetryAfterMs > 0 {
 		w.Header().Set("Retry-After", strconv.Itoa((int(e.RetryAfterMs)+999)/1000))
 	}
-	send(w, nil, statuses[e.Code], describeError(e))
+	send(w, large, statuses[e.Code], failure{e})
 }
+
+// failure is an error as a reply. It may be large, since it can have the record that failed a condition.
+type failure struct{ cause *api.Error }
+
+func (f failure) size() int { return len(f.cause.Record) }
+
+func (f failure) appendJSON(dst []byte) []byte { return appendError(dst, f.cause) }
 
 // public gives a code of the HTTP contract to an error that has none.
 func public(err error, otherwise api.Error_Code) *api.Error {
@@ -87,13 +97,13 @@ var _ = []appender{writeReply{}, row{}, page{}, batchGetReply{}, batchWriteReply
 // All replies share these header values.
 var jsonType, noSniffing = []string{"application/json"}, []string{"nosniff"}
 
-func send(w http.ResponseWriter, large turns, status int, reply any) {
+func send(w http.ResponseWriter, large limits.Turns, status int, reply any) {
 	buffer := bufpool.Pool.Get(usualReplyBytes)
 	defer bufpool.Pool.Put(buffer)
 	var body []byte
 	var err error
 	if a, ok := reply.(appender); ok {
-		large.do(a.size(), func() { body = a.appendJSON((*buffer)[:0]) })
+		large.Do(a.size(), func() { body = a.appendJSON((*buffer)[:0]) })
 	} else if body, err = json.Marshal(reply, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)); err != nil { // A message may quote bad bytes.
 		// The caller sees a lost reply, which claims nothing about a write.
 		panic(http.ErrAbortHandler)

@@ -64,7 +64,7 @@ type timed interface {
 
 // endpoint makes a handler from a function of the decoded body.
 func endpoint[Body timed, Reply any](
-	large turns, usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
+	large limits.Turns, usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
 ) http.HandlerFunc {
 	handle := func(r *http.Request) (any, error) {
 		var body Body
@@ -86,7 +86,7 @@ func endpoint[Body timed, Reply any](
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		if reply, err := handle(r); err != nil {
-			Refuse(w, err)
+			refuse(w, large, err)
 		} else {
 			send(w, large, http.StatusOK, reply)
 		}
@@ -107,7 +107,7 @@ func timeoutParameter(r *http.Request) (uint32, error) {
 
 // decode reads the body as JSON whatever its content type, so that a plain
 // `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
-func decode(r *http.Request, large turns, into any) error {
+func decode(r *http.Request, large limits.Turns, into any) error {
 	text, err := io.ReadAll(io.LimitReader(r.Body, MaxBodyBytes+1))
 	switch {
 	case err != nil:
@@ -120,13 +120,13 @@ func decode(r *http.Request, large turns, into any) error {
 	case string(bytes.TrimSpace(text)) == "null":
 		return invalid("the body must be a JSON object")
 	}
-	// A write's one list is of names, for which the charge for its bytes has room.
+	// Most of a write's commas lie in its record, and cost nothing. It is charged once its trees have been counted.
 	if !IsWrite(r) {
 		if err := limits.ReserveFields(r.Context(), min(bytes.Count(text, []byte(",")), maxLists*maxElements)); err != nil {
 			return err
 		}
 	}
-	large.do(len(text), func() { err = json.Unmarshal(text, into, strictly) })
+	large.Do(len(text), func() { err = json.Unmarshal(text, into, strictly) })
 	return explain(err)
 }
 

@@ -9,13 +9,14 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestLargeTextsTakeTurnsAndSmallOnesDoNot(t *testing.T) {
-	for _, c := range []struct{ body, reply int }{{1, 1}, {largeBytes, 1}, {1, largeBytes}} {
+	for _, c := range []struct{ body, reply int }{{1, 1}, {limits.LargeMessage, 1}, {1, limits.LargeMessage}} {
 		synctest.Test(t, func(t *testing.T) {
-			taken := make(turns, 1)
+			taken := make(limits.Turns, 1)
 			taken <- struct{}{}
 			handler := endpoint(taken, dataTimeout, func(context.Context, target, getBody) (row, error) {
 				return row{record: record.Doc{}.With("a", record.Text(strings.Repeat("x", c.reply)))}, nil
@@ -26,7 +27,7 @@ func TestLargeTextsTakeTurnsAndSmallOnesDoNot(t *testing.T) {
 				handler(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader("{}"+strings.Repeat(" ", c.body))))
 				sent.Store(true)
 			}()
-			if synctest.Wait(); sent.Load() != (c.body+c.reply < largeBytes) {
+			if synctest.Wait(); sent.Load() != (c.body+c.reply < limits.LargeMessage) {
 				t.Errorf("%+v: while another had the turn, sent is %v", c, sent.Load())
 			}
 			<-taken

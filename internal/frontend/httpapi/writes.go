@@ -4,9 +4,11 @@ import (
 	"context"
 	"strconv"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -20,11 +22,23 @@ type sending struct {
 // write is what all writes share.
 type write struct {
 	RequestID       string    `json:"request_id"`
-	IfVersion       *api.LSN  `json:"if_version"`
+	IfVersion       version   `json:"if_version"`
 	IfAbsent        bool      `json:"if_absent"`
 	Condition       condition `json:"condition"`
 	ReturnOld       bool      `json:"return_old"`
 	ReturnOnFailure bool      `json:"return_on_failure"`
+}
+
+// version is the one optional field that may not be null. A row of an ordinary index has no version, and most languages
+// would send that as null. Taking it for no condition would make a write that its caller meant to guard.
+type version struct{ given *api.LSN }
+
+func (v *version) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() == 'n' {
+		return invalid(`null is no version. A row of an index has one only with "full": true. ` +
+			`To write whatever the version is, leave the field out`)
+	}
+	return json.UnmarshalDecode(d, &v.given)
 }
 
 type put struct {
@@ -97,7 +111,7 @@ func (b write) complete(t target, retry bool, req *api.WriteRequest) (_ *api.Wri
 		return nil, invalid("retry needs the request_id of the earlier try")
 	}
 	req.Table, req.RequestId, req.Retry = t.table, []byte(b.RequestID), retry
-	req.IfVersion, req.IfAbsent, req.ReturnOld, req.ReturnOnFailure = b.IfVersion, b.IfAbsent, b.ReturnOld, b.ReturnOnFailure
+	req.IfVersion, req.IfAbsent, req.ReturnOld, req.ReturnOnFailure = b.IfVersion.given, b.IfAbsent, b.ReturnOld, b.ReturnOnFailure
 	req.Condition, err = b.Condition.tree("condition")
 	return req, err
 }
@@ -137,9 +151,22 @@ func (s server) write(ctx context.Context, req *api.WriteRequest, malformed erro
 	if malformed != nil {
 		return writeReply{}, malformed
 	}
+	if err := reserveParts(ctx, partsOf(req), req.Retry); err != nil {
+		return writeReply{}, err
+	}
 	reply, err := s.backend.Write(ctx, req)
 	if err != nil {
 		return writeReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
 	}
 	return writeReply{reply}, nil
+}
+
+// partsOf counts those parts of a write that take far more memory than their JSON.
+func partsOf(w *api.WriteRequest) int { return expr.Nodes(w.Condition, w.Actions) }
+
+func reserveParts(ctx context.Context, parts int, retry bool) error {
+	if err := limits.ReserveFields(ctx, parts); err != nil {
+		return limits.TurnAway(err, func() bool { return retry })
+	}
+	return nil
 }

@@ -35,6 +35,8 @@ const (
 	freeFields = 64
 	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
 	MaxFields = 8192
+	// maxBatchFields takes its place in a batch of writes, so that each of them may have a condition and a few actions.
+	maxBatchFields = 48 * api.MaxBatch
 
 	// MaxRecordBytes is about the size of the largest request that is usual.
 	MaxRecordBytes = record.MaxBytes
@@ -115,18 +117,24 @@ func NoMemory() *api.Error {
 // CheckSize refuses a request that has too many bytes.
 func CheckSize(size int) *api.Error {
 	if size > MaxRequestBytes {
-		return api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", size)
+		return api.Errorf(api.Error_INVALID, "the request has %d bytes: it may have 2 MiB, and a record 400 KB at most", size)
 	}
 	return nil
 }
 
+var batchWrite = new(api.BatchWriteRequest).ProtoReflect().Descriptor()
+
 // CountFields refuses a serialized request that has more than MaxFields, or whose fields cannot be counted.
 func CountFields(data []byte, of protoreflect.MessageDescriptor) (int, *api.Error) {
-	switch fields, err := grpcutil.CountFields(data, of, MaxFields); {
+	most := MaxFields
+	if of == batchWrite {
+		most = maxBatchFields
+	}
+	switch fields, err := grpcutil.CountFields(data, of, most); {
 	case err != nil:
 		return 0, Malformed(err)
-	case fields > MaxFields:
-		return 0, api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", MaxFields)
+	case fields > most:
+		return 0, api.Errorf(api.Error_INVALID, "the request has over %d fields and elements of lists", most)
 	default:
 		return fields, nil
 	}

@@ -47,15 +47,31 @@ func CheckActions(actions []*api.Action) error {
 }
 
 // Nodes returns about how many messages a condition and some actions are made of, which is what they take in memory.
-func Nodes(c *api.Condition, actions []*api.Action) int {
-	var k checker
+func Nodes(c *api.Condition, actions []*api.Action) (nodes int) {
 	if c != nil {
-		_ = k.condition(c, 1) // A tree that is refused is not kept.
+		nodes = 1 + operandNodes(c.Operands...)
+	}
+	for _, term := range c.GetTerms() {
+		nodes += Nodes(term, nil)
 	}
 	for _, a := range actions {
-		_ = k.action(a)
+		nodes += 1 + pathNodes(a.GetPath()) + operandNodes(a.GetOperand())
 	}
-	return k.nodes
+	return nodes
+}
+
+func operandNodes(operands ...*api.Operand) (nodes int) {
+	for _, o := range operands {
+		nodes += 1 + pathNodes(o.GetPath()) + operandNodes(o.GetOperands()...)
+	}
+	return nodes
+}
+
+func pathNodes(p *api.Path) int {
+	if p == nil {
+		return 0
+	}
+	return 1 + len(p.Steps)
 }
 
 type checker struct{ nodes int }

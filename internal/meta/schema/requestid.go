@@ -36,9 +36,14 @@ func NewRequestID(now time.Time, random uint64) (id RequestID) {
 const DefaultRequestRetention = 10 * time.Minute
 
 // StampSpread is how far apart the stamps of one write's tries may be, where results are kept for so long, or for 0, the default.
-// It must be less than that time, or the ids that have expired would cover the present.
 func StampSpread(retention time.Duration) time.Duration {
-	return cmp.Or(retention, DefaultRequestRetention) / 5 * 4
+	return cmp.Or(retention, DefaultRequestRetention) / 2
+}
+
+// MaxStampError is how far a new stamp may be from the present. Twice that and the spread must be less than the
+// retention, or the stamps of one caller, once they had expired, would have those of another refused.
+func MaxStampError(retention time.Duration) time.Duration {
+	return min(cmp.Or(retention, DefaultRequestRetention), DefaultRequestRetention) / 5
 }
 
 // StampRequestID makes an id for one try of a write whose tries have nothing in common but a random UUID, as those of

@@ -4,11 +4,13 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 )
 
-// A batch is its calls, all made at once. It is no transaction and has no order, and no shard knows of it: each
+// A batch is its calls, made side by side. It is no transaction and has no order, and no shard knows of it: each
 // call is routed, retried and answered as if it were alone. What it saves is a round trip for each from a caller
 // that cannot have many under way, and the calls that share a node still share its frames and its log's syncs.
 
@@ -24,57 +26,106 @@ func CheckBatch(calls int) error {
 }
 
 // BatchGet makes each of a batch's gets by a function such as Dispatcher.Get.
-func BatchGet(ctx context.Context, req *api.BatchGetRequest, get func(context.Context, *api.GetRequest) (*api.GetReply, error)) (*api.BatchGetReply, error) {
-	results, err := fanOut(req.Gets, func(req *api.GetRequest, fits func(int) bool) *api.GetResult {
-		reply, err := get(ctx, req)
-		switch {
-		case err != nil:
-			return &api.GetResult{Error: asError(err)}
-		case !fits(len(reply.Record)):
-			return &api.GetResult{Error: api.Errorf(api.Error_OVERLOADED, "the reply to the batch is full; ask for this record again")}
+// It tells dropped the size of each record that it has read and then leaves out.
+func BatchGet(
+	ctx context.Context, req *api.BatchGetRequest,
+	get func(context.Context, *api.GetRequest) (*api.GetReply, error), dropped func(bytes int),
+) (*api.BatchGetReply, error) {
+	room := replyRoom{dropped: dropped}
+	results, err := fanOut(req.Gets, getWindow, func(req *api.GetRequest) *api.GetResult {
+		if !room.isFull() {
+			reply, err := contained(ctx, get, req, api.Error_UNAVAILABLE)
+			if err != nil || room.take(len(reply.Record)) {
+				return &api.GetResult{Reply: reply, Error: err}
+			}
 		}
-		return &api.GetResult{Reply: reply}
+		return &api.GetResult{Error: api.Errorf(api.Error_OVERLOADED, "the reply to the batch is full; ask for this record again")}
 	})
 	return &api.BatchGetReply{Results: results}, err
 }
 
-// BatchWrite makes each of a batch's writes by a function such as Dispatcher.Write.
-func BatchWrite(ctx context.Context, req *api.BatchWriteRequest, write func(context.Context, *api.WriteRequest) (*api.WriteReply, error)) (*api.BatchWriteReply, error) {
-	results, err := fanOut(req.Writes, func(req *api.WriteRequest, fits func(int) bool) *api.WriteResult {
-		reply, err := write(ctx, req)
-		result := &api.WriteResult{Reply: reply}
-		if err != nil {
-			result = &api.WriteResult{Error: asError(err)}
-		}
-		if result.Cut = !fits(len(reply.GetRecord()) + len(reply.GetOld()) + len(result.Error.GetRecord())); !result.Cut {
-			return result
-		}
-		if err != nil {
-			result.Error.Record = nil
-		} else {
+// BatchWrite is BatchGet for writes.
+func BatchWrite(
+	ctx context.Context, req *api.BatchWriteRequest,
+	write func(context.Context, *api.WriteRequest) (*api.WriteReply, error), dropped func(bytes int),
+) (*api.BatchWriteReply, error) {
+	room := replyRoom{dropped: dropped}
+	results, err := fanOut(req.Writes, api.MaxBatch, func(req *api.WriteRequest) *api.WriteResult {
+		reply, err := contained(ctx, write, req, api.Error_OUTCOME_UNKNOWN)
+		cut := !room.take(len(reply.GetRecord()) + len(reply.GetOld()) + len(err.GetRecord()))
+		switch {
+		case cut && err != nil:
+			err.Record = nil
+		case cut:
 			reply.Record, reply.Old = nil, nil
 		}
-		return result
+		return &api.WriteResult{Reply: reply, Error: err, Cut: cut}
 	})
 	return &api.BatchWriteReply{Results: results}, err
 }
 
-// fanOut gives each call a goroutine, so that those for a shard that is down hold up no others.
-func fanOut[Request, Result any](requests []*Request, call func(req *Request, fits func(bytes int) bool) *Result) ([]*Result, error) {
+// contained makes one call of a batch. If that panics, it alone fails, with some code.
+func contained[Request, Reply any](
+	ctx context.Context, call func(context.Context, *Request) (*Reply, error), req *Request, onBug api.Error_Code,
+) (_ *Reply, failure *api.Error) {
+	defer contain.Panic(func(bug error) { failure = api.Errorf(onBug, "%v", bug) })
+	reply, err := call(ctx, req)
+	if err != nil {
+		return nil, asError(err)
+	}
+	return reply, nil
+}
+
+// replyRoom counts the records in the reply to a batch.
+type replyRoom struct {
+	dropped func(bytes int)
+	// offered includes those that did not fit.
+	offered atomic.Int64
+}
+
+func (r *replyRoom) isFull() bool { return r.offered.Load() > MaxBatchReplyBytes }
+
+// take reports whether some records fit.
+func (r *replyRoom) take(bytes int) bool {
+	if bytes == 0 || r.offered.Add(int64(bytes)) <= MaxBatchReplyBytes {
+		return true
+	}
+	r.dropped(bytes)
+	return false
+}
+
+const (
+	// A batch has so many gets under way. With all at once, it might read 400 MB to find that 3 fill its reply.
+	getWindow = 64
+	// If no call has ended for so long, those under way are taken to wait for a shard that is down, and others begin.
+	windowPatience = 50 * time.Millisecond
+)
+
+// fanOut gives each call a goroutine, and has a window of them under way.
+func fanOut[Request, Result any](requests []*Request, window int, call func(*Request) *Result) ([]*Result, error) {
 	if err := CheckBatch(len(requests)); err != nil {
 		return nil, err
 	}
-	var (
-		calls sync.WaitGroup
-		size  atomic.Int64
-	)
-	fits := func(bytes int) bool { return bytes == 0 || size.Add(int64(bytes)) <= MaxBatchReplyBytes }
-	results := make([]*Result, len(requests))
+	var calls sync.WaitGroup
+	results, places := make([]*Result, len(requests)), make(chan struct{}, window)
+	patience := time.NewTimer(windowPatience)
+	defer patience.Stop()
 	for i, req := range requests {
 		if req == nil {
 			req = new(Request)
 		}
-		calls.Go(func() { results[i] = call(req, fits) })
+		patience.Reset(windowPatience)
+		select {
+		case places <- struct{}{}:
+		case <-patience.C:
+			places = make(chan struct{}, window)
+			places <- struct{}{}
+		}
+		taken := places
+		calls.Go(func() {
+			results[i] = call(req)
+			<-taken
+		})
 	}
 	calls.Wait()
 	return results, nil

@@ -40,7 +40,7 @@ func (l *leader) foreseeRoom(w *write, concerns func(*build) bool) *api.Error {
 			continue
 		}
 		for _, b := range l.builds {
-			if !b.Definition.Unique && b.schema.Uses(name) && concerns(b) {
+			if !b.Definition.Unique && (b.Definition.IncludeAll || b.schema.Uses(name)) && concerns(b) {
 				size += len(v)
 			}
 		}
@@ -51,7 +51,7 @@ func (l *leader) foreseeRoom(w *write, concerns func(*build) bool) *api.Error {
 // memory returns what an attempt holds beyond its request, which has been charged.
 func (w *write) memory(refusal *api.Error) int {
 	if refusal != nil {
-		return 0
+		return commitCopies * len(refusal.Record)
 	}
 	return min(commitCopies*max(w.commit.SizeVT()-len(w.Fields), 0)+len(w.returned)+len(w.returnedOld), maxCharge)
 }

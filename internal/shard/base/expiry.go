@@ -30,6 +30,9 @@ const (
 	minTimers, maxTimers = 1 << 10, 1 << 17
 	// timerBytes is about what a timer takes. One with a longer key counts as several.
 	timerBytes = 64
+	// Whatever the shard's size, its timers take at most the room of its cache, divided by this.
+	// That room shrinks as a node gets more replicas, so all timers together fit the node's memory.
+	timersShare = 2
 	// expiryBatch is how many deletes a shard has under way at most.
 	expiryBatch = 128
 	// Deletes that take longer than this wait for some other shard, and let the lane's other background work go on.
@@ -80,6 +83,7 @@ func (l *leader) setTimer(e *expiry, t timer) {
 	heap.Push(&e.timers, t)
 	e.weight += t.weight()
 	most := min(max(int(l.state.Rows/rowsPerTimer), cmp.Or(l.options.Timers, minTimers)), maxTimers)
+	most = min(most, l.options.CacheBytes.Bytes()/timersShare/(2*timerBytes))
 	if e.weight <= 2*most {
 		return
 	}

@@ -36,9 +36,12 @@ func (m *machine) hasTombstone(key []byte, get func(rowKey []byte) []byte) bool 
 
 // replaceTombstone makes a commit that creates a record take the place of a hidden one.
 func (l *leader) replaceTombstone(c *wire.Commit) {
+	// The tombstone says for how long the record is needed, since its delete may have answered with it too.
+	var t wire.Tombstone
+	wire.MustReread(&t, l.load(l.rowKey(tombstonePrefix, c.Key)))
 	hidden := &wire.Stored{}
 	c.HadTombstone, c.HadPatch = true, l.readRows(hidden, c.Key) != nil
-	if l.needsUndo(hidden) {
+	if hidden.UndoBeforeEpoch = t.UndoBeforeEpoch; l.needsUndo(hidden) {
 		c.Undo = &wire.Undo{Version: hidden.Version, Record: hidden.Record}
 	}
 }

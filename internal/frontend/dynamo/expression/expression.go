@@ -22,7 +22,10 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-const maxBytes, maxOperators = 4 << 10, 300
+// MaxBytes bounds the text of an expression.
+const MaxBytes = 4 << 10
+
+const maxOperators = 300
 
 // Scope is a request's names and values, which its expressions share.
 type Scope struct {
@@ -70,7 +73,7 @@ func parse[Tree any](s *Scope, parameter, text string, rule func(*parser) Tree) 
 	p := &parser{Scope: s, text: text}
 	var tree Tree
 	switch {
-	case len(text) > maxBytes:
+	case len(text) > MaxBytes:
 		p.refuse("Expression size has exceeded the maximum allowed size; expression size: %d", len(text))
 	case strings.TrimSpace(text) == "":
 		p.refuse("The expression can not be empty;")

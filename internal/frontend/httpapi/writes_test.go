@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+func TestAVersionThatIsNullIsRefused(t *testing.T) {
+	// A write that reaches this backend is answered with another status.
+	backend := &failing{err: api.Errorf(api.Error_DUPLICATE, "it was sent")}
+	for op, body := range map[string]string{
+		"put":         `{"record":{"id":1},"if_version":null}`,
+		"update":      `{"key":{"id":1},"if_version":null}`,
+		"delete":      `{"key":{"id":1},"if_version":null}`,
+		"batch_write": `{"writes":[{"put":{"record":{"id":1}}},{"delete":{"key":{"id":2},"if_version":null}}]}`,
+	} {
+		w := post(backend, "/v1/tables/t/"+op, body)
+		if w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "if_version: null is no version") {
+			t.Errorf("%s: got %d %s", op, w.Code, w.Body)
+		}
+	}
+}
+
+func TestABatchThatIsTooLargeIsNotDecodedToItsEnd(t *testing.T) {
+	long := `{"delete":{"condition":[` + strings.Repeat("1,", maxElements-1) + `1]}},`
+	for want, writes := range map[string]string{
+		"at most 1000 gets or writes": strings.Repeat("{},", api.MaxBatch+1),
+		"at most 16000 parts":         strings.Repeat(long, 3),
+	} {
+		w := post(&failing{}, "/v1/tables/t/batch_write", `{"writes":[`+writes+"malformed")
+		if !strings.Contains(w.Body.String(), want) {
+			t.Errorf("got %s, want %q", w.Body, want)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+func TestNoStampedTryOfADroppedTablesWriteReachesTheNext(t *testing.T) {
+	for answered := range 2 {
+		s := begin(t)
+		s.Run(time.Second)
+		tries := []*api.WriteRequest{s.stamped(1, false)}
+		s.Run(90 * time.Second)
+		tries = append(tries, s.stamped(1, true))
+		s.write("ann", tries[answered].CloneVT()).succeeds()
+		s.createAgain("id")
+		s.Run(time.Second) // The catalog would wait so long.
+		for _, late := range tries {
+			s.isUntimely(s.write("ann", late), "created again")
+		}
+		s.write("ann", s.stamped(2, true)).succeeds()
+	}
+}
+
+func TestTheOrdinaryIDsOfClocksThatWereAheadHaveNoStampRefused(t *testing.T) {
+	s := begin(t, shortRetention)
+	s.ClockError = time.Hour
+	id := s.newID(time.Hour)
+	s.write("ann", under(id, putOf("ann", `"n":1`), false)).succeeds()
+	late := s.stamped(1, false)
+	copy(late.RequestId, id[:6])
+	s.Run(expiry)
+	s.isUntimely(s.write("ann", under(id, putOf("ann", `"n":1`), false)), "too old")
+	s.write("ann", late).succeeds()
+}

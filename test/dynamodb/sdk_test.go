@@ -127,7 +127,9 @@ func (r *rig) signatures(t *testing.T, admin aws.Credentials) {
 		"InvalidSignatureException":   {AccessKeyID: admin.AccessKeyID, SecretAccessKey: reader.SecretAccessKey},
 		"UnrecognizedClientException": {AccessKeyID: "AKIAIOSFODNN7EXAMPLE", SecretAccessKey: admin.SecretAccessKey},
 	} {
-		_, err := r.PutItem(t.Context(), put, signedBy(credentials))
+		// A client keeps its last signing key by the access key id alone, so ours might sign with the right secret.
+		options := dynamodb.Options{Region: "eu-west-1", BaseEndpoint: r.Options().BaseEndpoint, HTTPClient: r.web}
+		_, err := dynamodb.New(options, signedBy(credentials)).PutItem(t.Context(), put)
 		wantCode(t, err, code)
 	}
 	ctx, shop, writer := t.Context(), put.TableName, signedBy(r.credentials(t, "writer", "shop:write"))

@@ -8,19 +8,21 @@ import (
 )
 
 func TestNoStampedTryOfADroppedTablesWriteReachesTheNext(t *testing.T) {
-	for answered := range 2 {
-		s := begin(t)
-		s.Run(time.Second)
-		tries := []*api.WriteRequest{s.stamped(1, false)}
-		s.Run(90 * time.Second)
-		tries = append(tries, s.stamped(1, true))
-		s.write("ann", tries[answered].CloneVT()).succeeds()
-		s.createAgain("id")
-		s.Run(time.Second) // The catalog would wait so long.
-		for _, late := range tries {
-			s.isUntimely(s.write("ann", late), "created again")
-		}
-		s.write("ann", s.stamped(2, true)).succeeds()
+	for answered, name := range []string{"the first try was answered", "the retry was"} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.Run(time.Second)
+			tries := []*api.WriteRequest{s.stamped(1, false)}
+			s.Run(90 * time.Second)
+			tries = append(tries, s.stamped(1, true))
+			s.write("ann", tries[answered].CloneVT()).succeeds()
+			s.createAgain("id")
+			s.Run(time.Second) // The catalog would wait so long.
+			for _, late := range tries {
+				s.isUntimely(s.write("ann", late), "created again")
+			}
+			s.write("ann", s.stamped(2, true)).succeeds()
+		})
 	}
 }
 

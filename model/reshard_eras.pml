@@ -43,6 +43,7 @@ typedef Shard {
 Shard s[3], backup[3];
 bool rebooted[3];
 byte writes, restores, jumps, version[WRITES];
+byte unnamed[3];  /* the writes that each shard took before it had an era, and whose tokens so name none */
 byte safe;       /* the writes since the last restore */
 byte indexHas;
 
@@ -68,6 +69,9 @@ end:
        s[i].lsn++;
        for (w : 0 .. WRITES - 1) { assert(version[w] != s[i].lsn) };
        w = 1 << writes; version[writes] = s[i].lsn; writes++;
+#ifdef NO_ERA_AT_BIRTH
+       if :: s[i].lsn < JUMP -> unnamed[i] = unnamed[i] | w :: else fi;
+#endif
        s[i].has = s[i].has | w; s[i].covers = s[i].covers | w; safe = safe | w; indexHas = indexHas | w; w = 0 }
   :: answers(i) && (s[i].covers != s[i].has || (safe | indexHas) & ~s[i].has) -> assert(false)
 
@@ -102,6 +106,7 @@ end:
 }
 
 active proctype resharding() {
+  byte w;
   atomic { s[PARENT].defined = true; backup[PARENT].defined = true; run shard(0); run shard(1); run shard(2) };
 end:
   do
@@ -121,6 +126,11 @@ end:
 #else
        s[child].covers = s[PARENT].covers;
 #endif
+       /* A token that names no era passes if the shard has reached its LSN before its first era. */
+       for (w : 0 .. WRITES - 1) {
+         if :: version[w] <= s[child].lsn -> s[child].covers = s[child].covers | unnamed[child] & 1 << w :: else fi
+       };
+       w = 0;
 #ifndef NO_INHERITED_ERA
        s[child].eraDue = s[child].eraDue || s[PARENT].eraDue;
 #endif

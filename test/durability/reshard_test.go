@@ -38,11 +38,17 @@ func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
 	l.verify()
 	l.kill(append(catalog[1:], others...)...)
 	l.restart(survivor)
-	if _, err := l.giveUp(survivor, lost...); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), l.Nodes()[others[0]].Name) {
-		t.Fatalf("while the nodes that know better were down, the give-up got %v", err)
+	reply, err := l.giveUp(survivor, lost...)
+	if must(t, err); reply.Recorded {
+		t.Fatal("the catalog has gone on while the nodes that know better were down")
 	}
 	l.restart(others...)
-	l.mustGiveUp(survivor, lost...)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !status.CatalogUp {
+			return errors.New("the catalog is down")
+		}
+		return nil
+	})
 	if lost := l.writeOffLosses(); lost > 0 {
 		t.Errorf("%d records were lost", lost)
 	}
@@ -93,4 +99,37 @@ func TestAChildWhoseParentsAreGoneWaitsForTheLaterDisks(t *testing.T) {
 	l.awaitStatus(healthy)
 	l.write(30)
 	l.verify()
+}
+
+// While one node is down the parents stay beside their children, and keep the records as they were.
+func TestExtractTakesEachRecordFromTheLatestShardThatHasIt(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(settled)
+	whole, err := l.client.Catalog(t.Context())
+	must(t, err)
+	doubled := 2 * len(whole.Tables[0].Ranges)
+	l.kill(c)
+	must(t, l.table.Reshard(t.Context(), doubled))
+	eventually(t, func() error {
+		whole, err := l.client.Catalog(t.Context())
+		if err == nil && len(whole.Tables[0].Ranges) != doubled {
+			return errors.New("the table has not been split")
+		}
+		return err
+	})
+	const kept = 20
+	l.verify()
+	for _, id := range l.acknowledged()[kept:] {
+		_, err := l.table.Delete(t.Context(), client.Fields{"id": id})
+		must(t, err)
+	}
+	l.kill(a, b)
+
+	dir := t.TempDir()
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/*.jsonl > all"))
+	all, err := os.ReadFile(filepath.Join(dir, "all"))
+	must(t, err)
+	if lines := strings.Count(string(all), "\n"); lines != kept {
+		t.Errorf("the table has %d records, and %d were extracted", kept, lines)
+	}
 }

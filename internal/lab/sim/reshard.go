@@ -228,7 +228,7 @@ func (l *workload) ambush(table *api.Table, step *api.ReshardStep, shard api.Sha
 	}
 	d := oneOf(l.schedule, l.upTo(longest), between(l.schedule, time.Second, 4*time.Second))
 	l.faultsUntil = max(l.faultsUntil, l.now+d)
-	switch l.rand.IntN(13) {
+	switch l.rand.IntN(14) {
 	case 0, 1:
 		at.keepDown(l.upTo(time.Second), l.chance(50))
 	case 2:
@@ -254,6 +254,8 @@ func (l *workload) ambush(table *api.Table, step *api.ReshardStep, shard api.Sha
 		l.fetchesHeldUntil, l.losingPushes = l.now+d, true
 		l.during(d, func() { l.losingPushes = false })
 	case 11:
+		l.fillDisks()
+	case 12:
 		l.note("for %v: marks are acknowledged late", d)
 		l.holdingGrants = true
 		l.during(d, func() { l.holdingGrants = false })

@@ -25,13 +25,14 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 	var strike func(*contest)
 	switch n := l.rand.IntN(100); {
 	case n < 30 && len(l.machines) > 3:
-		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart)
+		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart,
+			(*contest).forgetFence)
 	case n < 45:
 		strike = oneOf(l.schedule, (*contest).giveUpMidStep, (*contest).giveUpMidStep, (*contest).giveUpWholeShard)
 	case n < 50 && len(l.machines) > 3:
 		strike = (*contest).orphanChild
 	case n < 65:
-		strike = (*contest).restoreMidStep
+		strike = oneOf(l.schedule, (*contest).restoreMidStep, (*contest).restoreAroundCutover)
 	case n < 80 || l.reshardsIntoLoss:
 		strike = (*contest).loseTwoMidStep
 	default:
@@ -219,6 +220,55 @@ func (c *contest) forgetStart() {
 		c.sleep(c.upTo(4 * time.Second))
 		return served
 	})
+}
+
+// forgetFence sets a parent back to before its fence, while its children may serve.
+func (c *contest) forgetFence() {
+	r, table := c.resharding, oneOf(c.schedule, users, orders)
+	if l := c.newListing(merchants); l != nil {
+		l.step()
+	}
+	r.holdingCutovers = true
+	defer func() { r.holdingCutovers = false }()
+	step := c.awaitStage(table, filled, anyShard)
+	if step == nil {
+		return
+	}
+	parent := oneOf(c.schedule, step.Parents...).Shard
+	c.forgetAcrossChanges(parent, func() bool {
+		r.holdingCutovers = false
+		return c.awaitStage(table, fenced, func(at api.ShardID) bool { return at == parent }) != nil
+	})
+}
+
+// restoreAroundCutover sets the catalog's machines back to before a cutover, and the others to the moment at which
+// some shard had acted on it. Those may not yet have saved the news, and the catalog then loses its cutover.
+func (c *contest) restoreAroundCutover() {
+	table := oneOf(c.schedule, users, orders)
+	if l := c.newListing(merchants); l != nil {
+		l.step()
+	}
+	if c.awaitStage(table, filled, anyShard) == nil {
+		return
+	}
+	early := c.copyDisks(c.holders(api.CatalogShard))
+	unaware := c.copyDisks(c.machines)
+	if c.awaitStage(table, oneOf(c.schedule, fenced, serving), anyShard) == nil {
+		return
+	}
+	backups := c.copyDisks(c.machines)
+	for m, d := range backups {
+		// A node may be slow to save a view, as long as it has made and removed no replica by that.
+		if slices.EqualFunc(d.view.GetShards(), unaware[m].view.GetShards(), (*api.Shard).EqualVT) {
+			d.view = unaware[m].view
+		}
+	}
+	maps.Copy(backups, early)
+	c.sleep(c.upTo(time.Second))
+	c.stats.Reshards.Disasters++
+	c.putBack(backups)
+	c.bootAll(backups)
+	c.sleep(3 * time.Second)
 }
 
 // giveUpMidStep lets one replica of a parent or a child fall behind before the cutover, and gives up the rest after it.

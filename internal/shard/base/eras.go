@@ -66,7 +66,17 @@ func (l *leader) drawEra() *wire.Vouch {
 }
 
 // eraCount counts the jumps that have led to this shard's LSNs, so that those go on shrinking after a split.
-func (m *machine) eraCount() int { return int(m.state.EarlierEras) + len(m.timelines.Eras) }
+func (m *machine) eraCount() int {
+	count := int(m.state.EarlierEras) + len(m.timelines.Eras)
+	if len(m.timelines.Ancestors) > 0 {
+		count-- // The era of a child's birth has no jump.
+	}
+	return count
+}
+
+// birthEra returns a child's first era, which is named after where its parents ended. If a restore undoes the cutover,
+// the same child is filled again, and may then start beyond the LSNs of its own lost writes. Their tokens must not pass.
+func birthEra(first *wire.Position) *wire.Era { return &wire.Era{Id: first.Timeline, After: first.Lsn} }
 
 func jumpRange(earlierEras int) uint64 { return randomLSNs / uint64(earlierEras+1) }
 

@@ -83,6 +83,27 @@ func TestAChildThatLosesItsStartGivesOutNoVersionAgain(t *testing.T) {
 	s.expect(s.put("ann", `"n":2`).version() > lost, "a version is given out again")
 }
 
+// The parent begins an era after the restore, so the child now starts beyond the LSN of its own lost write.
+func TestTheTokenOfAChildsLostWriteIsRefusedWhenItIsFilledAgain(t *testing.T) {
+	s := begin(t)
+	x, parent := s.ready(openOrders()), s.home("ann")
+	r := s.split("ann").catchesUp()
+	restores := []func(){parent.BackUp(), x.shard().BackUp()}
+	for _, child := range r.Children {
+		restores = append(restores, s.Shard(child.Shard).BackUp())
+	}
+	r.cutsOver()
+	lost := s.open("ann", 1).token()
+	r.isForgotten()
+	for _, restore := range restores {
+		restore()
+	}
+	s.Run(time.Second)
+	r.completes()
+	x.list(lost).gets(api.Error_INVALID)
+	x.list(s.open("ann", 2).token()).shows("ann")
+}
+
 // The replicas that were given up may have been filled, and have taken writes.
 func TestAGiveUpInTheMiddleOfAStepBeginsAnEraInTheChild(t *testing.T) {
 	bothWays(t, func(s *scenario, ofParent bool) {

@@ -1,4 +1,4 @@
-# A node that was drained while it was off vouched for a revoked key (a remainder is open)
+# A node that was drained while it was off vouched for a revoked key
 
 **How it showed.** By reading bug 9's rule. A revocation did not wait for a drained node that was silent. If that returned without a reboot, its copy still had the key, and listed the node as active.
 It accepted the key, and confirmed it to a node with an old disk. A node that knew of its drain accepted the key too.
@@ -25,3 +25,5 @@ We considered letting only a node with a working shard vouch. That leaves the ke
 **Cost.** A dead node that is drained must also be given up, or revocations fail and name it, though all other nodes refuse the key. For `certs revoke` that holds of every drained node that is off. A given-up node that returns vouches for nobody until the catalog has heard it. A drained node takes no key while the catalog is down.
 A revocation may wait 3.5 s for one after the catalog's election, and `drain` a second longer. A field of a node, in format 3.
 While the catalog is down, calls with a key may wait a round trip for a node's copy to catch up, or 2 s if the later copy has died with its node.
+
+**Later.** The argument under "What cannot be fixed" was wrong. The two histories differ in how long the node was off, once the word has to wait. [long-absence](long-absence.md) has the fix.

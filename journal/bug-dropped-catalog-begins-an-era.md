@@ -18,3 +18,5 @@ A table's replicas [now withdraw in the same way](bug-given-up-majority-returns.
 They also acknowledged a write, which was shelved once the links were mended. `TestATablesMajorityThatWasGivenUpServesNobody` shows both, and is expected to fail. After a power cut of the two, the wrong read does not show.
 
 The test has two cases. In one the pair's views list them as written off, and that passes. In the other they have heard nothing, and are like nodes that were given up while they were only cut off, against which the guide warns.
+
+This was later [fixed](long-absence.md) for nodes that were really off, and both cases of the test pass.

@@ -19,12 +19,18 @@ have rebooted together. So does a shard that has lost a
 node while another was long absent. If the disks that are left are those that the
 nodes stopped with, and undamaged, giving up the missing node loses nothing.
 
+Nodes that were stopped or paused together for over ten seconds wait likewise for a
+missing member of the catalog, which may have given them up meanwhile.
+
 Or a shard has lost most of its copies. It then goes on with the best that is left.
 Indexes that no longer agree with their tables are rebuilt.
 
 In the second case, or if a disk is damaged or restored, ACKNOWLEDGED WRITES
 MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
-A node that returns after it was given up is filled again from the others.`
+A node that returns after it was given up is filled again from the others.
+
+The command first watches the nodes stay silent for 12.5 s, on top of its --timeout.
+A node that was off for that long asks before it serves again.`
 
 func giveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -126,6 +126,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// --index-rate-limit makes a value hot at a rate that one machine can offer. It gains no speed, and no gain was measured. It is off
 	// since it only slows indexes. Turn it on for experiments such as "bench hot". See journal/hot-values.md.
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
+	// --give-up-watch saves a test up to 12 s at each give-up or replaced disk. It is hidden and off since a node that
+	// returns after a shorter watch may serve its old shards. Turn it on only in tests. See journal/long-absence.md.
+	f.DurationVar(&cfg.GiveUpWatch, "give-up-watch", 0, "for tests: how long a node must be silent to be given up")
+	_ = f.MarkHidden("give-up-watch") // The flag exists.
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	// --log-json: programs can parse such a log. The gain was not measured. It is off since people read text more easily. Turn it on if a
 	// collector takes the log. No journal entry treats it.

@@ -67,6 +67,64 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	eventually(t, "the good key to work on the node alone", func() bool { return ask(good) == http.StatusOK })
 }
 
+// No revocation waits for such a node. It returns without a reboot, and finds only a disk from before the revocation.
+func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
+	t.Parallel()
+	for name, paused := range map[string]bool{"stopped": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const restored, lost = 2, 3
+			realWatch := func(int) []string { return []string{"--give-up-watch", "0"} }
+			s, _ := startApart(t, local.Config{Nodes: 4, Args: realWatch})
+			key := s.cli(t, "api-key", "create", "stolen", "*:admin")
+			ask := func(node int) int {
+				code, _ := s.http(s.anonymous, node, "GET /metrics", "", "Authorization", "Bearer "+key)
+				return code
+			}
+			for _, node := range []int{restored, lost} {
+				eventually(t, "the key to be saved", func() bool {
+					view, _ := os.ReadFile(filepath.Join(s.Nodes()[node].Dir, "view"))
+					return strings.Contains(string(view), "stolen") && ask(node) == http.StatusOK
+				})
+			}
+			dir, backup := s.Nodes()[restored].Dir, filepath.Join(t.TempDir(), "backup")
+			s.Kill(restored)
+			must(t, os.CopyFS(backup, os.DirFS(dir)))
+			restart(t, s.Cluster, restored)
+			awaitHealth(t, connect(t, s.Cluster), 4)
+
+			leave, comeBack := s.Kill, func(node int) { restart(t, s.Cluster, node) }
+			if paused {
+				leave, comeBack = s.Freeze, s.Thaw
+			}
+			leave(lost)
+			s.cli(t, "give-up", s.Nodes()[lost].Name, "--accept-data-loss")
+			s.cli(t, "drain", s.Nodes()[lost].Name)
+			s.cli(t, "api-key", "revoke", "stolen")
+
+			s.Kill(0)
+			s.Kill(1)
+			s.PowerOff(restored)
+			must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+			restart(t, s.Cluster, restored)
+			comeBack(lost)
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				for _, node := range []int{lost, restored} {
+					if ask(node) == http.StatusOK {
+						t.Fatalf("%s accepts the revoked key", s.Nodes()[node].Name)
+					}
+				}
+			}
+
+			restart(t, s.Cluster, 0)
+			restart(t, s.Cluster, 1)
+			eventually(t, "both to know that the key is revoked", func() bool {
+				return ask(lost) == http.StatusUnauthorized && ask(restored) == http.StatusUnauthorized
+			})
+		})
+	}
+}
+
 func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.T) {
 	t.Parallel()
 	s, revoke := startApart(t, local.Config{Nodes: 4})

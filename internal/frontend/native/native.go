@@ -43,6 +43,8 @@ type Config struct {
 	// Gateway marks another node's gateway. It names an account in each request, and
 	// is never made to wait, since that would hold up all of its callers for one.
 	Gateway bool
+	// InDoubt, if set, reports whether the node can no longer tell that the caller's credentials are valid.
+	InDoubt func() bool
 	// Refuse notes a refusal in the audit log, and returns it.
 	Refuse func(*api.Error) *api.Error
 }

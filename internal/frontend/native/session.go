@@ -154,6 +154,8 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 		err = s.Caller.CheckNative(s.Host.View(), native)
 		if err != nil {
 			err = s.Refuse(err)
+		} else if s.InDoubt != nil && s.InDoubt() {
+			err = api.Errorf(api.Error_NOT_LEADER, "this node is finding out which credentials are valid")
 		}
 	}
 	switch {

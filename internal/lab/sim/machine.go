@@ -211,6 +211,8 @@ func (m *machine) start(run uint64) {
 		Clock:              p,
 		Postpone:           p.postpone,
 		Applying:           p.applying,
+		Uptime:             func() time.Duration { return m.now },
+		LongAbsence:        m.longAbsence,
 		AbsentAfter:        m.absentAfter,
 		CommitInterval:     m.commitInterval,
 		SnapshotChunkBytes: m.snapshotChunkBytes,

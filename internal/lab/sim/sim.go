@@ -184,6 +184,8 @@ type settings struct {
 	awayAfter               time.Duration
 	// With a short wait, ordinary faults have voters demoted.
 	absentAfter time.Duration
+	// With a low bound, ordinary faults are long absences. It goes by the seed, so that it draws nothing.
+	longAbsence time.Duration
 	// With a long interval, a few writes make a node commit in groups. It goes by the seed, so that it draws nothing.
 	commitInterval time.Duration
 	// A link that gets no answer for this long is given up.
@@ -269,6 +271,7 @@ func Run(seed uint64, trace Trace) (result Result) {
 		forgetting:         forgettingOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
+		longAbsence:        map[uint64]time.Duration{1: 1500 * time.Millisecond}[seed%3],
 		grown:              s.chance(15),
 	}}
 	defer func() {

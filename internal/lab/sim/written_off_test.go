@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -26,6 +25,7 @@ func TestATablesMajorityThatWasGivenUpServesNobody(t *testing.T) {
 			for _, m := range pair {
 				m.crash(false)
 			}
+			w.sleep(api.GiveUpWatch) // As the command does.
 			w.acceptLoss(&wire.Lost{Nodes: []api.NodeID{pair[0].disk.node, pair[1].disk.node}})
 			w.giveUp(pair...)
 			w.await("the replacements", func() bool { return len(last.process.host.View().Shard(id).WrittenOff) == 2 })
@@ -71,14 +71,9 @@ func TestATablesMajorityThatWasGivenUpServesNobody(t *testing.T) {
 			if lacks(last, 1) || !pair[0].hasShelved(id) || !pair[1].hasShelved(id) {
 				w.fail("the pair has not given way")
 			}
-			if told {
-				if err := errors.Join(denied, lost); err != nil {
-					t.Error(err)
-				}
-				return
+			if err := errors.Join(denied, lost); err != nil {
+				t.Error(err)
 			}
-			xfail.Known(t, "a table's majority that was given up answers reads", denied)
-			xfail.Known(t, "a table's majority that was given up takes writes", lost)
 		})
 	}
 }

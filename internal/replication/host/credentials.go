@@ -32,9 +32,12 @@ type laterView struct {
 }
 
 // noteView takes the version of a frame that is of this node's history.
+// A later view may have a give-up too, so a node that the catalog does not keep current asks for it at once.
 func (h *Host) noteView(from api.NodeID, version uint64) {
-	c := h.cfg.Credentials
-	if c == nil || version <= h.View().Version || h.standing.Load().Confirmed && c.CatalogAnswers() {
+	if version <= h.View().Version {
+		return
+	}
+	if c, s := h.cfg.Credentials, h.standing.Load(); s.Confirmed && (c == nil && s.Led || c != nil && c.CatalogAnswers()) {
 		return
 	}
 	if known := h.laterView(); known == nil || version >= known.version {

@@ -66,7 +66,7 @@ type batch struct {
 // makeRoom spares the lane a fresh allocation for each large frame, which must be zeroed and often paged in.
 func (d *batch) makeRoom(size int) {
 	const headerBytes = 1 + binary.MaxVarintLen64
-	needed := len(d.frame) + headerBytes + size + 2*headerBytes // The stamp follows.
+	needed := len(d.frame) + headerBytes + size + 3*headerBytes // The stamp follows.
 	if needed <= keepBatchBytes || needed <= cap(d.frame) {
 		return
 	}

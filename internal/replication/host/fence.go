@@ -21,6 +21,9 @@ func (h *Host) send(to api.NodeID, frame []byte, patience time.Duration) []byte 
 		frame = protowire.AppendFixed64(protowire.AppendTag(frame, 2, protowire.Fixed64Type), era)
 	}
 	frame = protowire.AppendVarint(protowire.AppendTag(frame, 3, protowire.VarintType), history.Version)
+	if h.absences.Lasts() {
+		frame = protowire.AppendVarint(protowire.AppendTag(frame, 100, protowire.VarintType), 1)
+	}
 	h.cfg.Network.Send(to, frame, patience)
 	return frame
 }
@@ -38,6 +41,9 @@ func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	}
 	if !foreign {
 		h.noteView(from, frame.Version)
+		if frame.Absent {
+			return h.withoutAbsentSupport(frame.Envelopes)
+		}
 		return frame.Envelopes
 	}
 	// A catalog answers only those who are of its history.

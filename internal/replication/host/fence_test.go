@@ -40,6 +40,28 @@ func TestOnlyHistoriesCrossAFork(t *testing.T) {
 	}
 }
 
+// asker is an agent that notes whom it is to ask.
+type asker struct {
+	idle
+	met *[]api.NodeID
+}
+
+func (a asker) Met(node api.NodeID) { *a.met = append(*a.met, node) }
+
+// The later view may give this node up, so that holds without certificates too.
+func TestANodeWithoutACatalogAsksForALaterViewAtOnce(t *testing.T) {
+	s := newSite(t)
+	var met []api.NodeID
+	s.cfg.View = s.cfg.View.Apply(&api.Delta{Since: 1, Version: 2, Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}})
+	s.cfg.Agent = func(shard.AgentEnv) shard.Agent { return asker{met: &met} }
+	s.restart()
+	s.fence(2, &wire.Frame{Version: 2})
+	s.fence(3, &wire.Frame{Version: 3})
+	if s.settle(); len(met) != 1 || met[0] != 3 {
+		t.Errorf("it asks nodes %v", met)
+	}
+}
+
 // A frame that takes a detour is fenced like any other.
 func TestADetourDoesNotGetRoundTheFence(t *testing.T) {
 	for era, wantAnswer := range map[uint64]bool{0: true, 6: false} {

@@ -119,6 +119,9 @@ func (t *term) leadership() *wire.Leadership {
 	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
 		return nil
 	}
+	if t.r.set.wasAbsent() {
+		return nil // The caller would count followers that this leader may not.
+	}
 	leadership := &wire.Leadership{Term: t.number, VectorHash: t.r.rejoin.Hash(), Followers: make([]api.ReplicaID, 0, len(t.r.voters()))}
 	for _, v := range t.r.voters() {
 		if v.Replica != t.r.id {
@@ -130,6 +133,8 @@ func (t *term) leadership() *wire.Leadership {
 
 func (r *replica) confirmed(from api.NodeID, m *wire.ReadIndex) {
 	switch t := r.term; {
+	case m.Term == 0:
+		r.inquiryAnswered(from, m)
 	case t == nil || m.Term != t.number:
 	case !r.heeds(from, m.VectorHash, m.From, m.To):
 	case m.Current > t.number:

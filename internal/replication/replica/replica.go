@@ -51,6 +51,7 @@ type replica struct {
 	incoming *snapshot.Receiver
 	hasher   *consistency.Hasher
 	mendAt   time.Duration
+	inquiry  inquiry
 }
 
 func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {

@@ -77,6 +77,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
+	case r.leadsAloneAfterAbsence():
+		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the replicas of shard %d differ, and none is known to be right: see `ledgerline status`", r.shard))
 	case r.term != nil && r.term.leader != nil:

@@ -105,7 +105,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 // mayReplace makes a new store wait while the old one of its name may be running, or is needed. An empty data
 // directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
 func (l *leader) mayReplace(old *api.Node, run uint64) *api.Error {
-	if l.roll.silence(old.Id) < downAfter {
+	if l.roll.silence(old.Id) < l.machine.options.ReplaceAfter {
 		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
 	}
 	if s := l.mayAwait(old); s != nil {

@@ -91,6 +91,19 @@ func TestEmptyDiskTakesOverInAClusterOfThree(t *testing.T) {
 	w.until("the old disk is turned away", func() bool { return old.expelled })
 }
 
+// A revocation does not wait for a store that was replaced, so that must know of its absence if it returns.
+func TestAStoreIsNotReplacedUntilItHasBeenLongAbsent(t *testing.T) {
+	w := worldWithOrders(t, 3)
+	w.nodes[2].stop()
+	join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe("n3"), Run: 1}}}
+	for range api.GiveUpWatch / time.Second {
+		w.refused(w.ask(join).Error, api.Error_UNAVAILABLE)
+		w.run(time.Second)
+	}
+	w.run(2 * time.Second)
+	w.must(w.ask(join).Error)
+}
+
 // After a restore a shard may be waiting for a node that no longer holds it, and would go on once the catalog forgot that store.
 func TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten(t *testing.T) {
 	for _, replacedBefore := range []bool{false, true} {
@@ -101,7 +114,7 @@ func TestAFormerHolderOfAShardWithoutALeaderIsNotReplacedOrForgotten(t *testing.
 		shards := w.view().Shards()
 		s := shards[slices.IndexFunc(shards, func(s *api.Shard) bool { return len(s.Removals) > 0 && member(s, 1) == nil })]
 		old.stop()
-		w.run(downAfter)
+		w.run(w.machine.options.ReplaceAfter)
 		join := &wire.CatalogRequest{Op: &wire.CatalogRequest_Join{Join: &wire.Join{Node: w.describe("n7"), Run: 1}}}
 		for _, m := range s.Members {
 			w.nodes[m.Node-1].stop()

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -155,31 +153,6 @@ func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T)
 	}
 	w.nodes[0].restart()
 	w.until("a member to vouch", func() bool { return restored.keysConfirmed })
-}
-
-// No fix is possible: both nodes see the same as if all others had died before the drain, and keys must work then.
-// And some word must end the wait for a machine that is dead.
-func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
-	w, drained := worldWithADrainedNode(t)
-	backup, restored := drained.view, w.nodes[2]
-	w.must(w.ask(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Nodes: []api.NodeID{4}}}}).Error)
-	w.do(w.revokeKey("shop"))
-
-	w.leader = silent{}
-	w.nodes[0].stop()
-	w.nodes[1].stop()
-	restored.view, restored.saved, restored.keysConfirmed = backup, backup.Whole(), false
-	restored.restart()
-	drained.restart()
-	w.run(time.Minute)
-	var broken error
-	if restored.acceptsAKey() {
-		broken = errors.New("the node with the old disk accepts the key")
-	}
-	xfail.Known(t, "a node that was given up, and returns without a reboot, vouches for a revoked key", broken)
-
-	w.nodes[0].restart()
-	w.until("both to refuse the key", func() bool { return len(restored.view.APIKeys())+len(drained.view.APIKeys()) == 0 })
 }
 
 func TestOthersChangesDoNotHoldUpARevocationThatEveryNodeHasSaved(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package marker keeps, in the machine's memory, how far a node has synced its Raft log.
+// Package marker keeps, in the machine's memory, how far a node has synced its Raft log, and when it last ran.
 //
 // A disk cannot prove that it is not an old copy, but memory that outlived the process can: no backup
 // restores it. So a process that restarts on a machine that did not finds a marker that fits its
@@ -29,6 +29,22 @@ type Marker struct {
 	// changedAt is the low bits of the file's change time. Stores through the mapping leave that as it is, and no
 	// program can set it. So it gives away a file that has been copied, or restored from a backup of the whole machine.
 	changedAt atomic.Uint32
+	// presentAt is the machine's uptime when the run presentIn was last known to be running. A release that knows only the
+	// fields above writes over these two, and presentIn then names no run.
+	presentIn atomic.Uint64
+	presentAt atomic.Int64
+}
+
+// PresentAt returns the Uptime at which the last run was last known to be running, if it has noted one.
+func (m *Marker) PresentAt() (uptime time.Duration, known bool) {
+	run := m.run.Load()
+	return time.Duration(m.presentAt.Load()), run != 0 && m.presentIn.Load() == run
+}
+
+// SetPresentAt notes that time for the run that has begun.
+func (m *Marker) SetPresentAt(uptime time.Duration) {
+	m.presentAt.Store(int64(uptime))
+	m.presentIn.Store(m.run.Load())
 }
 
 // Vouches reports whether a log is the one that was last written, given the run that last opened it and its end.

@@ -41,13 +41,11 @@ func Open(dir, dataDir string) (m *Marker, release func(), err error) {
 	}
 	sweep(filepath.Dir(path), sweepAbove)
 
-	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux has had that clock since 2.6.
 	m = (*Marker)(unsafe.Pointer(&memory[0]))
 	if m.changedAt.Load() != found {
 		m.Forget()
 	}
-	m.noteBoot(time.Duration(uptime.Nano()))
+	m.noteBoot(Uptime())
 	// The first store to a page does count as a change. That was noteBoot's, and the page stays in memory from now on.
 	_ = unix.Mlock(memory)
 	m.changedAt.Store(changeTime(file))
@@ -55,6 +53,13 @@ func Open(dir, dataDir string) (m *Marker, release func(), err error) {
 		_ = unix.Munmap(memory)
 		_ = file.Close()
 	}, nil
+}
+
+// Uptime returns the time since the machine booted. Unlike Go's monotonic clock it runs on during a suspension.
+func Uptime() time.Duration {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux has had that clock since 2.6.
+	return time.Duration(uptime.Nano())
 }
 
 // prepare makes sure that a directory is in memory, and that no other user can put a marker there.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -151,5 +152,27 @@ func TestMarkersDoNotPileUp(t *testing.T) {
 	}
 	if entries, _ := os.ReadDir(dir); len(entries) > sweepAbove {
 		t.Errorf("%d markers are left", len(entries))
+	}
+}
+
+// The release of data format 3 knows only the first 24 bytes, and writes the directory's path after them.
+func TestAMarkerOfTheLastReleaseVouchesForItsLogButNamesNoTime(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	m, release := mustOpen(t, dir, data)
+	m.Begin(6, 50)
+	m.SetPresentAt(time.Minute)
+	release()
+	m, release = mustOpen(t, dir, data)
+	if at, known := m.PresentAt(); !known || at != time.Minute {
+		t.Errorf("the next run finds %v, %v", at, known)
+	}
+	m.Begin(7, 100)
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(m)), markerBytes)[24:], data)
+	release()
+
+	m, release = mustOpen(t, dir, data)
+	defer release()
+	if _, known := m.PresentAt(); known || !m.Vouches(7, 100) {
+		t.Errorf("it names a time: %v; it vouches: %v", known, m.Vouches(7, 100))
 	}
 }

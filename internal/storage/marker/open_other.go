@@ -2,7 +2,13 @@
 
 package marker
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
+
+// Uptime stands in for the time since the machine booted. The wall clock runs on during a suspension.
+func Uptime() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // Open fails, since only Linux is known to have a file system in memory.
 func Open(string, string) (*Marker, func(), error) { return nil, nil, errors.ErrUnsupported }

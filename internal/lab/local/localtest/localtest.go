@@ -60,9 +60,10 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 		cfg.Nodes = 3
 	}
 	// Tests run side by side, so none may size itself for the whole machine.
+	// A give-up waits only briefly, so a test of the real wait must pass --give-up-watch 0.
 	args := cfg.Args
 	cfg.Args = func(i int) []string {
-		small := []string{"--cores", "2", "--memory", "512MiB"}
+		small := []string{"--cores", "2", "--memory", "512MiB", "--give-up-watch", "500ms"}
 		if args == nil {
 			return small
 		}

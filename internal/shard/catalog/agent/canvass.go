@@ -110,15 +110,18 @@ func (a *agent) confirm() {
 		return
 	}
 	a.confirming, a.confirmAt = true, a.env.Now()+askInterval
+	absence := a.absence.number
 	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: a.env.View().Read()}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {
 		a.confirming = false
 		delta := reply.GetCatalog().GetDelta()
-		if delta == nil {
+		if a.noteAbsence(); delta == nil || absence != a.absence.number {
 			return
 		}
 		if a.takeKeys(delta); doubts == a.doubts && a.has(delta) {
 			a.confirmed, a.heeded, a.wentOn, a.inherited = true, nil, false, false
+			a.absence.confirmed = delta.Version
+			a.endAbsence()
 			clear(a.excused)
 			a.publish()
 		}

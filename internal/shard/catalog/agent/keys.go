@@ -10,6 +10,7 @@ import (
 // A revocation succeeds once every node has saved it. A node that has rebooted may have come back with a disk from
 // before that, so it accepts no API key until it has saved a view as new as one that cannot be so old: that of the catalog's
 // confirmed leader, or of a node whose own keys are not in doubt. No length of silence stands in for those.
+// The same holds after a long absence, since a revocation does not wait for a node that was given up or replaced.
 // The revocations of certificates have come ahead of that view (package transport), and are saved too.
 
 // A revocation does not wait for a silent node that knows that it is drained. So such a node takes credentials only for drainedLease
@@ -24,31 +25,39 @@ type keyDoubt struct {
 	askAt   time.Duration
 	asked   int
 	saving  bool
+	// confirmed says that the host has been told, though it may have yet to store that.
+	confirmed bool
 }
 
 func (a *agent) confirmKeys() {
-	d := &a.keys
+	d, absence := &a.keys, a.absence.number
 	switch {
-	case a.env.KeysConfirmed(), d.saving:
+	case a.env.KeysConfirmed(), d.confirmed, d.saving:
 	case d.vouched != 0 && a.saved >= d.vouched && a.SaveRevocations == nil:
-		a.env.ConfirmKeys()
+		d.confirmed = true
+		a.env.ConfirmKeys(absence)
 	case d.vouched != 0 && a.saved >= d.vouched:
 		var err error
 		d.saving = true
 		a.env.Offload(func() { err = a.SaveRevocations() }, func() {
-			if d.saving = false; err == nil {
-				a.env.ConfirmKeys()
+			if d.saving = false; err == nil && absence == a.absence.number {
+				d.confirmed = true
+				a.env.ConfirmKeys(absence)
 			}
 		})
 	case a.env.Now() >= d.askAt:
 		d.askAt = a.env.Now() + retryAfter
 		// The catalog has a start, since a node's answer is its whole view.
 		if nodes := a.env.View().Nodes(); d.asked > 0 {
-			a.tell(nodes[(int(a.Node.Id)+d.asked)%len(nodes)].Id, &wire.CatalogRequest{Op: &wire.CatalogRequest_DoubtKeys{DoubtKeys: a.Run}})
+			doubt := &wire.CatalogRequest_DoubtKeys{DoubtKeys: a.keysQuestion()}
+			a.tell(nodes[(int(a.Node.Id)+d.asked)%len(nodes)].Id, &wire.CatalogRequest{Op: doubt})
 		}
 		d.asked++
 	}
 }
+
+// keysQuestion tells an answer from one that was meant for an earlier run, or has waited out a pause in a socket.
+func (a *agent) keysQuestion() uint64 { return a.Run + a.absence.number }
 
 // mayVouch leaves out a node that is given up, replaced or being drained, since a revocation may not have waited for it.
 func mayVouch(n *api.Node) bool {
@@ -63,7 +72,7 @@ func (a *agent) vouchForKeys(to api.NodeID, run uint64) {
 
 // hearKeysVouched judges the node by the later of the two views, since one that was off does not know what became of it.
 func (a *agent) hearKeysVouched(from api.NodeID, vouched *wire.KeysVouched) {
-	if vouched.Run != a.Run || vouched.Whole == nil || a.heeded != nil {
+	if vouched.Run != a.keysQuestion() || vouched.Whole == nil || a.heeded != nil {
 		return
 	}
 	if a.learn(vouched.Whole); mayVouch(a.env.View().Node(from)) {

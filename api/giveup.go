@@ -1,0 +1,11 @@
+package api
+
+import "time"
+
+const (
+	// LongAbsence is how long a node may be stopped or paused before it has to ask whether it was given up.
+	LongAbsence = 10 * time.Second
+	// GiveUpWatch is how long a node must stay silent before it is given up or replaced.
+	// It outlasts LongAbsence even if one machine's clock runs a quarter faster than another's.
+	GiveUpWatch = LongAbsence * 5 / 4
+)

@@ -1,0 +1,183 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+const (
+	// giveUpTimeout is how long the catalog has to record a give-up.
+	giveUpTimeout = 5 * time.Second
+	// watchInterval is well within the second for which a node must run before it counts itself as present.
+	watchInterval = 250 * time.Millisecond
+)
+
+// findAlive is inspect, but also finds the nodes that this one reaches only by a detour. They come without their reports.
+func (s *Server) findAlive(ctx context.Context, host Host, nodes []*api.Node) map[api.NodeID]catalog.Heard {
+	for _, node := range nodes {
+		host.Missed(node.Id)
+	}
+	searched, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	alive := s.inspect(ctx, host.View().Cluster, nodes)
+	for _, node := range nodes {
+		if _, answers := alive[node.Id]; answers {
+			continue
+		}
+		if <-searched.Done(); host.Detoured(node.Id) {
+			alive[node.Id] = catalog.Heard{}
+		}
+	}
+	return alive
+}
+
+// GiveUp tells the catalog's replicas, which may need that before they can do anything, and then the catalog.
+func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpReply, error) {
+	b, _, err := a.authorizeRescue(ctx, auth.AllTables, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	view := b.Host.View()
+	lost := &wire.Lost{Cluster: view.Cluster, Account: uint64(quota.FromContext(ctx))}
+	// A silent node costs a second, so all are sought together.
+	alive := a.findAlive(ctx, b.Host, slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return !slices.Contains(req.Nodes, n.Name) }))
+	for _, name := range req.Nodes {
+		if err := addLost(lost, view, alive, name); err != nil {
+			return nil, err
+		}
+	}
+	if len(req.Nodes) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
+	}
+	// This is checked before the watch too, so that a refusal comes at once.
+	if _, err := a.checkCatalogRemains(ctx, b.Host, view, lost); err != nil {
+		return nil, err
+	}
+	if err := a.watchSilence(ctx, b.Host, lost); err != nil {
+		return nil, err
+	}
+	view = b.Host.View()
+	// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
+	var damaged []api.ReplicaID
+	var wg sync.WaitGroup
+	wg.Go(func() { damaged = catalog.Damaged(a.inspectAll(ctx, b.Host, view, lost)) })
+	heard, err := a.checkCatalogRemains(ctx, b.Host, view, lost)
+	wg.Wait()
+	if err != nil {
+		return nil, err
+	}
+	told := survey(ctx, a.Server, view.Nodes(), func(ctx context.Context, _ *api.Node, peer wire.PeerClient) (*emptypb.Empty, bool) {
+		reply, err := peer.GiveUp(ctx, lost)
+		return reply, err == nil
+	})
+	recorded, err := a.askCatalog(ctx, giveUpTimeout, &wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: lost}})
+	all := catalog.WithUnrecorded(view, lost, heard)
+	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
+	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, all, damaged...), Recorded: err == nil}, nil
+}
+
+// checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The word cannot be taken back,
+// and this node may be the one that is cut off. Several such words could leave the catalog without a replica when the network heals.
+// It returns what the catalog's other nodes say.
+func (a admin) checkCatalogRemains(ctx context.Context, host Host, view *topology.View, lost *wire.Lost) (map[api.NodeID]catalog.Heard, error) {
+	var voters []*api.Node
+	s := view.Shard(api.CatalogShard)
+	members := slices.DeleteFunc(slices.Clone(s.GetMembers()), func(m *api.Member) bool { return m.GivenUp || lost.Includes(m) })
+	for _, m := range members {
+		voters = append(voters, view.Node(m.Node))
+	}
+	heard := a.findAlive(ctx, host, voters)
+	alive := maps.Clone(heard)
+	for _, m := range members {
+		joined := func(r *wire.Report) bool { return r.Shard == s.Id && slices.Contains(r.Joined, m.Replica) }
+		if slices.Contains(s.Joining, m.Replica) && !slices.ContainsFunc(alive[m.Node].Reports, joined) {
+			delete(alive, m.Node)
+			voters = slices.DeleteFunc(voters, func(n *api.Node) bool { return n.Id == m.Node })
+		}
+	}
+	if len(alive) > len(voters)/2 {
+		return heard, nil
+	}
+	var silent []string
+	for _, n := range voters {
+		if _, answers := alive[n.Id]; !answers {
+			silent = append(silent, n.Name)
+		}
+	}
+	if len(silent) == 0 {
+		return nil, api.Errorf(api.Error_INVALID, "nothing was done, since no copy of the catalog would be left; bring one of those nodes back")
+	}
+	return nil, api.Errorf(api.Error_INVALID, "nothing was done, since the catalog could not go on without %s either. "+
+		"The node that you asked may be cut off, so ask another. If all those are lost, name them together", strings.Join(silent, " and "))
+}
+
+// addLost adds every store that has had a name and does not answer. Of one that does, it adds the damaged replicas that cannot rejoin.
+func addLost(lost *wire.Lost, view *topology.View, alive map[api.NodeID]catalog.Heard, name string) error {
+	named := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return n.Name != name })
+	if len(named) == 0 {
+		return api.Errorf(api.Error_NOT_FOUND, "there is no node %q; status lists them", name)
+	}
+	before := len(lost.Nodes) + len(lost.Replicas)
+	for _, node := range named {
+		heard, answers := alive[node.Id]
+		if !answers {
+			lost.Nodes = append(lost.Nodes, node.Id)
+		}
+		for _, report := range heard.Reports {
+			if report.WaitingDamaged != 0 {
+				lost.Replicas = append(lost.Replicas, report.WaitingDamaged)
+			}
+		}
+	}
+	if len(lost.Nodes)+len(lost.Replicas) == before {
+		return notLost(name)
+	}
+	return nil
+}
+
+// watchSilence fails unless the lost nodes stay silent for so long that each will know of its absence if it returns,
+// and ask before it serves (package absence).
+func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost) error {
+	view, watch := host.View(), cmp.Or(s.GiveUpWatch, api.GiveUpWatch)
+	nodes := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return !slices.Contains(lost.Nodes, n.Id) })
+	if len(nodes) == 0 {
+		return nil
+	}
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < watch {
+		return api.Errorf(api.Error_INVALID, "nothing was done, since a give-up first watches the nodes stay silent "+
+			"for %v; allow the call %v", watch, watch+2*giveUpTimeout)
+	}
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	// Probes overlap, since one that gets no answer takes surveyTimeout.
+	watching, stop := context.WithTimeout(ctx, watch)
+	defer stop()
+	var probes sync.WaitGroup
+	every(watching, watchInterval, func() {
+		probes.Go(func() {
+			for node := range s.findAlive(watching, host, nodes) {
+				refuse(notLost(view.Node(node).Name))
+			}
+		})
+	})
+	probes.Wait()
+	return context.Cause(ctx)
+}
+
+func notLost(name string) error {
+	return api.Errorf(api.Error_INVALID, "node %q answers, so it is not lost; to remove it, drain it", name)
+}

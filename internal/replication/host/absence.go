@@ -1,0 +1,79 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/absence"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// absences is the node's part in the rule of package absence.
+type absences struct {
+	*absence.Tracker
+	catalogHeard atomic.Uint64
+}
+
+func (a *absences) SetCatalogHeard(number uint64) { a.catalogHeard.Store(number) }
+
+// openLogAndTrackAbsences reads the marker's time before the log is opened, since that begins a new run.
+func (h *Host) openLogAndTrackAbsences() {
+	cfg, c := &h.cfg, h.control
+	presentAt, known := cfg.Marker.PresentAt()
+	c.openLog()
+	if c.firstRun { // The node has only just been given its view.
+		presentAt, known = cfg.Uptime(), true
+	} else if c.meta.Incarnation == cfg.Run { // The marker is not that of this log.
+		known = false
+	}
+	tracking := absence.Config{
+		Long: cmp.Or(cfg.LongAbsence, api.LongAbsence), Uptime: cfg.Uptime, Store: cfg.Marker.SetPresentAt,
+	}
+	h.absences.Tracker = absence.NewTracker(tracking, presentAt, known)
+}
+
+// withoutAbsentSupport takes the envelopes of a node that was absent. If this one was too, both may have been given
+// up, so it leaves out whatever would count towards a majority here.
+func (h *Host) withoutAbsentSupport(envelopes []*wire.Envelope) []*wire.Envelope {
+	number, lasts := h.absences.Latest()
+	if !lasts {
+		return envelopes
+	}
+	catalogHeard := h.absences.catalogHeard.Load() == number
+	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
+		return isSupport(e) && (e.ToShard != api.CatalogShard || !catalogHeard)
+	})
+}
+
+// isSupport reports whether an envelope is a vote for a replica, or acknowledges its entries or its leadership.
+func isSupport(e *wire.Envelope) bool {
+	if round := e.GetReadIndex(); round != nil {
+		// A round with a call checks another node's leader, and one without a term is the catalog's inquiry.
+		return round.Ack && e.Call == 0 && round.Term != 0
+	}
+	kind := raftpb.MessageType(e.GetRaft().GetType())
+	answer := kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp
+	return answer && !e.GetRaft().GetReject()
+}
+
+func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences.Latest() }
+
+// EndAbsence follows the saved view through the log and then through every worker.
+// So each replica that the view has given up or dropped is out of its group before the node counts again.
+func (c *control) EndAbsence(number uint64) {
+	left := len(c.host.workers)
+	passed := func() {
+		if left--; left == 0 {
+			c.host.absences.End(number)
+		}
+	}
+	c.storeMeta(func() {
+		for _, w := range c.host.workers {
+			w.lane.Post(func() { c.lane.Post(passed) })
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package durability
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// The node would not know of any absence, and could serve beside another that was given up.
+func TestAGiveUpIsRefusedIfItsNodeReturnsDuringTheWatch(t *testing.T) {
+	l := newLab(t, 3, 100, "--give-up-watch", "2m")
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	request := &api.GiveUpRequest{Nodes: []string{"n3"}}
+	hasty, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := l.client.GiveUp(hasty, request); !strings.Contains(fmt.Sprint(err), "allow the call") {
+		t.Errorf("a call with too little time for the watch: %v", err)
+	}
+
+	ended := make(chan error, 1)
+	go func() {
+		_, err := l.client.GiveUp(t.Context(), request)
+		ended <- err
+	}()
+	time.Sleep(3 * time.Second) // The first look for the node is over.
+	l.restart(c)
+	if err := <-ended; !strings.Contains(fmt.Sprint(err), "is not lost") {
+		t.Errorf("the give-up ended with %v", err)
+	}
+}
+
+// The third may have given the two up meanwhile.
+func TestTwoThatWereLongStoppedWaitForTheThirdOrForAnOperator(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(healthy)
+	l.kill(a, b, c)
+	time.Sleep(api.GiveUpWatch)
+	l.restart(a, b)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !strings.Contains(strings.Join(status.Problems, " "), "ledgerline give-up n3 --accept-data-loss") {
+			return fmt.Errorf("status does not give the command: %q", status.Problems)
+		}
+		return nil
+	})
+	_, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n3"}})
+	must(t, err)
+	l.write(30)
+	l.verify()
+}

@@ -51,6 +51,9 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err != nil {
 		return nil, err
 	}
+	if err := a.refuseIfCopied(b); err != nil {
+		return nil, err
+	}
 	view := b.Host.View()
 	lost := &wire.Lost{Cluster: view.Cluster, Account: uint64(quota.FromContext(ctx))}
 	// A silent node costs a second, so all are sought together.
@@ -64,7 +67,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
 	}
 	// This is checked before the watch too, so that a refusal comes at once.
-	if _, err := a.checkCatalogRemains(ctx, b.Host, view, lost); err != nil {
+	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost); err != nil {
 		return nil, err
 	}
 	if err := a.watchSilence(ctx, b.Host, lost); err != nil {
@@ -72,11 +75,7 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	}
 	view = b.Host.View()
 	// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
-	var damaged []api.ReplicaID
-	var wg sync.WaitGroup
-	wg.Go(func() { damaged = catalog.Damaged(a.inspectAll(ctx, b.Host, view, lost)) })
-	heard, err := a.checkCatalogRemains(ctx, b.Host, view, lost)
-	wg.Wait()
+	heard, damaged, err := a.checkSurvivors(ctx, b.Host, view, lost)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +87,18 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	all := catalog.WithUnrecorded(view, lost, heard)
 	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
 	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, all, damaged...), Recorded: err == nil}, nil
+}
+
+// checkSurvivors refuses a give-up that the nodes which are left could not go on by, or must not.
+// It returns what the catalog's nodes among them say, and their damaged replicas.
+func (a admin) checkSurvivors(ctx context.Context, host Host, view *topology.View, lost *wire.Lost,
+) (heard map[api.NodeID]catalog.Heard, damaged []api.ReplicaID, err error) {
+	var left map[api.NodeID]catalog.Heard
+	var wg sync.WaitGroup
+	wg.Go(func() { left = a.inspectAll(ctx, host, view, lost) })
+	heard, err = a.checkCatalogRemains(ctx, host, view, lost)
+	wg.Wait()
+	return heard, catalog.Damaged(left), cmp.Or(catalog.RefuseCopies(view, left), err)
 }
 
 // checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The word cannot be taken back,

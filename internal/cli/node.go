@@ -135,6 +135,10 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// returns after a shorter watch may serve its old shards. Turn it on only in tests. See journal/long-absence.md.
 	f.DurationVar(&cfg.GiveUpWatch, "give-up-watch", 0, "for tests: how long a node must be silent to be given up")
 	_ = f.MarkHidden("give-up-watch") // The flag exists.
+	// --long-absence lets a test's brief stop stay brief on a machine that is loaded. It gains no speed. It is hidden
+	// and off for the same reason. Turn it on only in tests. See journal/long-absence.md.
+	f.DurationVar(&cfg.LongAbsence, "long-absence", 0, "for tests: how long a node may be away without having to ask")
+	_ = f.MarkHidden("long-absence")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	// --log-json: programs can parse such a log. The gain was not measured. It is off since people read text more easily. Turn it on if a
 	// collector takes the log. No journal entry treats it.

@@ -49,6 +49,7 @@ type Config struct {
 	// For these, zero is a default.
 	LogRetainBytes int64
 	AwayAfter      time.Duration
+	LongAbsence    time.Duration
 	GiveUpWatch    time.Duration
 	Silence        time.Duration
 	ShedAfter      time.Duration
@@ -85,7 +86,7 @@ func (c *Config) check() error {
 		return errors.New("--lanes must be at least 1")
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
-	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || min(c.AwayAfter, c.GiveUpWatch) < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
+	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || min(c.AwayAfter, c.GiveUpWatch, c.LongAbsence) < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

@@ -16,7 +16,7 @@ import (
 
 func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	t.Parallel()
-	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}
+	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true, Args: localtest.BriefStops})}
 	s.anonymous = s.TLS()
 	s.anonymous.Certificates = nil
 	stolen, good := s.cli(t, "api-key", "create", "stolen", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")

@@ -158,7 +158,7 @@ func TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority(t *testing.T) 
 
 func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) {
 	t.Parallel()
-	s, revoke := startApart(t, local.Config{})
+	s, revoke := startApart(t, local.Config{Args: localtest.BriefStops})
 	cluster := status(t, connect(t, s.Cluster)).Cluster
 	alice, serial := s.newAdmin(t, "alice")
 	dir, backup := s.Nodes()[2].Dir, filepath.Join(t.TempDir(), "backup")
@@ -217,7 +217,7 @@ func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) 
 
 func TestARevokedCertificateOfANodeDoesNotPassForAPeer(t *testing.T) {
 	t.Parallel()
-	s, revoke := startApart(t, local.Config{})
+	s, revoke := startApart(t, local.Config{Args: localtest.BriefStops})
 	s.certs(t, "db4.example")
 	thief, err := certs.LoadNode(filepath.Join(s.CertsDir(), "nodes", "db4.example"), "db4.example")
 	must(t, err)

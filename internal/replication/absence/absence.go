@@ -28,31 +28,33 @@ type Config struct {
 	Long time.Duration
 	// Uptime returns the time since the machine booted, including any for which it was suspended.
 	Uptime func() time.Duration
-	// Store keeps, for the node's next process, the uptime at which this one was last present.
-	Store func(presentAt time.Duration)
+	// Store keeps, for the node's next process, when this one was last present, and whether an absence lasted then.
+	Store func(presentAt time.Duration, absent bool)
 }
 
 // Tracker numbers the absences of one process, from 1. It is safe for concurrent use.
 type Tracker struct {
 	cfg Config
-	// These three change only under mu. They are read without it, for every frame that the node sends.
-	presentAt     atomic.Int64
-	latest, ended atomic.Uint64
+	// These change only under mu. They are read without it, for every frame that the node sends.
+	presentAt              atomic.Int64
+	latest, vouched, ended atomic.Uint64
 
 	mu                     sync.Mutex
 	tickedAt, runningSince time.Duration
 }
 
 // NewTracker takes what the last process has stored. If that is not known, the node begins with an absence.
-func NewTracker(cfg Config, presentAt time.Duration, known bool) *Tracker {
+func NewTracker(cfg Config, presentAt time.Duration, absent, known bool) *Tracker {
 	now := cfg.Uptime()
 	t := &Tracker{cfg: cfg, tickedAt: now, runningSince: now}
-	if known && presentAt <= now {
-		t.presentAt.Store(int64(presentAt))
-		cfg.Store(presentAt)
-	} else {
+	if !known || presentAt > now {
 		t.begin(now)
+		return t
 	}
+	if t.presentAt.Store(int64(presentAt)); absent {
+		t.vouched.Store(t.latest.Add(1))
+	}
+	t.store()
 	return t
 }
 
@@ -89,6 +91,20 @@ func (t *Tracker) Tick() {
 	}
 }
 
+// Vouch says that the node has saved all revocations from before an absence, by the word of some node that has them.
+func (t *Tracker) Vouch(number uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.vouched.Store(max(t.vouched.Load(), number))
+	t.store()
+}
+
+// Vouched reports whether that has been said of the last absence.
+func (t *Tracker) Vouched() bool {
+	number, _ := t.Latest()
+	return number == t.vouched.Load()
+}
+
 // End says that the node has acted on an answer of the catalog, to a question that it asked during an absence.
 func (t *Tracker) End(number uint64) {
 	t.mu.Lock()
@@ -113,9 +129,9 @@ func (t *Tracker) begin(now time.Duration) {
 	t.presentAt.Store(int64(now))
 }
 
-// store leaves the old time while an absence lasts, so that a restart does not end it.
+// store leaves the old time until the node is vouched for, so that the next process finds the same gap.
 func (t *Tracker) store() {
-	if t.latest.Load() == t.ended.Load() {
-		t.cfg.Store(time.Duration(t.presentAt.Load()))
+	if number := t.latest.Load(); number == t.vouched.Load() {
+		t.cfg.Store(time.Duration(t.presentAt.Load()), number != t.ended.Load())
 	}
 }

@@ -10,8 +10,8 @@ const tick = 50 * time.Millisecond
 // machine runs one process after another.
 type machine struct {
 	*Tracker
-	now, stored time.Duration
-	known       bool
+	now, stored   time.Duration
+	absent, known bool
 }
 
 func newMachine() *machine {
@@ -25,8 +25,8 @@ func (m *machine) restart() {
 	m.Tracker = NewTracker(Config{
 		Long:   10 * time.Second,
 		Uptime: func() time.Duration { return m.now },
-		Store:  func(at time.Duration) { m.stored, m.known = at, true },
-	}, m.stored, m.known)
+		Store:  func(at time.Duration, absent bool) { m.stored, m.absent, m.known = at, absent, true },
+	}, m.stored, m.absent, m.known)
 }
 
 func (m *machine) run(d time.Duration) {
@@ -68,7 +68,14 @@ func TestOnlyAnAnswerFromAfterAnAbsenceEndsIt(t *testing.T) {
 	m := newMachine()
 	m.now += time.Minute
 	m.run(time.Minute)
-	m.restart()
+	if m.restart(); m.Vouched() {
+		t.Fatal("a restart has vouched for the node")
+	}
+	m.Vouch(1)
+	m.run(time.Minute)
+	if m.restart(); !m.Vouched() {
+		t.Fatal("a restart has undone the word of another node")
+	}
 	first, lasts := m.Latest()
 	if !lasts {
 		t.Fatal("a restart has ended the absence")
@@ -80,6 +87,7 @@ func TestOnlyAnAnswerFromAfterAnAbsenceEndsIt(t *testing.T) {
 		t.Fatal("an answer from before a pause has ended the absence")
 	}
 	m.End(second)
+	m.Vouch(second)
 	if m.restart(); m.Lasts() {
 		t.Error("the absence has come back with a restart")
 	}

@@ -23,17 +23,17 @@ func (a *absences) SetCatalogHeard(number uint64) { a.catalogHeard.Store(number)
 // openLogAndTrackAbsences reads the marker's time before the log is opened, since that begins a new run.
 func (h *Host) openLogAndTrackAbsences() {
 	cfg, c := &h.cfg, h.control
-	presentAt, known := cfg.Marker.PresentAt()
+	presentAt, absent, known := cfg.Marker.PresentAt()
 	c.openLog()
 	if c.firstRun { // The node has only just been given its view.
-		presentAt, known = cfg.Uptime(), true
+		presentAt, absent, known = cfg.Uptime(), false, true
 	} else if c.meta.Incarnation == cfg.Run { // The marker is not that of this log.
 		known = false
 	}
 	tracking := absence.Config{
 		Long: cmp.Or(cfg.LongAbsence, api.LongAbsence), Uptime: cfg.Uptime, Store: cfg.Marker.SetPresentAt,
 	}
-	h.absences.Tracker = absence.NewTracker(tracking, presentAt, known)
+	h.absences.Tracker = absence.NewTracker(tracking, presentAt, absent, known)
 }
 
 // withoutAbsentSupport takes the envelopes of a node that was absent. If this one was too, both may have been given

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// CoarseClock gives an Uptime that may be a few milliseconds old, at a quarter of the cost: it makes the system call only
-// once either of Go's clocks has moved on. After a suspension the wall clock has. It is safe for concurrent use.
+// CoarseClock gives an Uptime that may be a few milliseconds old, at a quarter of the cost: it makes the system call
+// only once either of Go's clocks has moved on. After a suspension the wall clock has. It is safe for concurrent use.
 type CoarseClock struct{ last atomic.Pointer[reading] }
 
 type reading struct {

@@ -29,20 +29,23 @@ type Marker struct {
 	// changedAt is the low bits of the file's change time. Stores through the mapping leave that as it is, and no
 	// program can set it. So it gives away a file that has been copied, or restored from a backup of the whole machine.
 	changedAt atomic.Uint32
-	// presentAt is the machine's uptime when the run presentIn was last known to be running. A release that knows only the
-	// fields above writes over these two, and presentIn then names no run.
+	// presentAt is the machine's uptime when the run presentIn was last known to be running.
+	// A release that knows only the fields above writes over these, and presentIn then names no run.
 	presentIn atomic.Uint64
 	presentAt atomic.Int64
+	// absent says that it had yet to hear whether it was given up during an earlier absence.
+	absent atomic.Bool
 }
 
 // PresentAt returns the Uptime at which the last run was last known to be running, if it has noted one.
-func (m *Marker) PresentAt() (uptime time.Duration, known bool) {
+func (m *Marker) PresentAt() (uptime time.Duration, absent, known bool) {
 	run := m.run.Load()
-	return time.Duration(m.presentAt.Load()), run != 0 && m.presentIn.Load() == run
+	return time.Duration(m.presentAt.Load()), m.absent.Load(), run != 0 && m.presentIn.Load() == run
 }
 
 // SetPresentAt notes that time for the run that has begun.
-func (m *Marker) SetPresentAt(uptime time.Duration) {
+func (m *Marker) SetPresentAt(uptime time.Duration, absent bool) {
+	m.absent.Store(absent)
 	m.presentAt.Store(int64(uptime))
 	m.presentIn.Store(m.run.Load())
 }

@@ -160,10 +160,10 @@ func TestAMarkerOfTheLastReleaseVouchesForItsLogButNamesNoTime(t *testing.T) {
 	dir, data := inMemory(t), t.TempDir()
 	m, release := mustOpen(t, dir, data)
 	m.Begin(6, 50)
-	m.SetPresentAt(time.Minute)
+	m.SetPresentAt(time.Minute, false)
 	release()
 	m, release = mustOpen(t, dir, data)
-	if at, known := m.PresentAt(); !known || at != time.Minute {
+	if at, _, known := m.PresentAt(); !known || at != time.Minute {
 		t.Errorf("the next run finds %v, %v", at, known)
 	}
 	m.Begin(7, 100)
@@ -172,7 +172,7 @@ func TestAMarkerOfTheLastReleaseVouchesForItsLogButNamesNoTime(t *testing.T) {
 
 	m, release = mustOpen(t, dir, data)
 	defer release()
-	if _, known := m.PresentAt(); known || !m.Vouches(7, 100) {
+	if _, _, known := m.PresentAt(); known || !m.Vouches(7, 100) {
 		t.Errorf("it names a time: %v; it vouches: %v", known, m.Vouches(7, 100))
 	}
 }

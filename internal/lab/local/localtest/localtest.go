@@ -81,6 +81,9 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	return cluster
 }
 
+// BriefStops is the Args of a test in which no stop is meant to be a long absence, however slow the machine is.
+func BriefStops(int) []string { return []string{"--long-absence", "1h"} }
+
 func checkLogs(t testing.TB, dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
 	var tails bytes.Buffer

@@ -24,7 +24,9 @@ func TestAGiveUpIsRefusedIfItsNodeReturnsDuringTheWatch(t *testing.T) {
 
 	ended := make(chan error, 1)
 	go func() {
-		_, err := l.client.GiveUp(t.Context(), request)
+		patient, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		_, err := l.client.GiveUp(patient, request)
 		ended <- err
 	}()
 	time.Sleep(3 * time.Second) // The first look for the node is over.

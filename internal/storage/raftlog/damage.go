@@ -169,7 +169,8 @@ func (l *Log) Hole() (h Hole, ok bool) {
 
 // Lend returns the first entries of another log's hole, as far as this log has them and about maxSize bytes allow.
 func (l *Log) Lend(h Hole, maxSize uint64) (entries []*raftpb.Entry) {
-	if h.AnchorTerm == 0 || l.anySlot(h.Anchor).term != h.AnchorTerm {
+	// This log may have lost the anchor, and fetched it again. Two logs whose holes alternate depend on that.
+	if h.AnchorTerm == 0 || max(l.anySlot(h.Anchor).term, l.fetched[h.Anchor].GetTerm()) != h.AnchorTerm {
 		return nil
 	}
 	for index, size := h.First, uint64(0); index <= h.Last && size < maxSize; index++ {

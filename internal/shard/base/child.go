@@ -250,6 +250,7 @@ func (m *machine) inheritIfFinal() {
 	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
 	m.inheritChanges(finals, first.Timeline)
 	m.define(oldest)
+	s.Lsn++ // No two eras may begin at one LSN, and another may be due.
 }
 
 // inheritEras must come before the child's timelines are replaced. Any era among those is from a give-up, and

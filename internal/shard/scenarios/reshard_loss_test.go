@@ -186,6 +186,22 @@ func TestAChildAnswersNoClientWhileTheCatalogHasLostItsCutover(t *testing.T) {
 	s.expect(s.get("ann").succeeds().reply.GetGet().Version == version, "the child's write is lost")
 }
 
+// The index has cut over, and takes the parent's marks for late ones. So the children must not renew its leases.
+func TestAChildGrantsNoLeaseWhileItsParentMayServe(t *testing.T) {
+	s := begin(t)
+	x := s.ready(openOrders())
+	s.open("ann", 1).succeeds()
+	parent, r := s.home("ann"), s.split("ann").catchesUp()
+	restore := parent.BackUp()
+	r.cutsOver().Run(time.Second)
+	r.isForgotten()
+	restore()
+	s.Run(3 * time.Second)
+	s.closeOrder("ann").succeeds()
+	page := x.list()
+	s.expect(page.code() != 0 || len(page.ids()) == 0, "a page has the closed order")
+}
+
 func TestAFenceOutlastsACatalogThatHasLostTheWholeStep(t *testing.T) {
 	s := begin(t)
 	r := s.split("ann").catchesUp().cutsOver()

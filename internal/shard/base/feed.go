@@ -158,6 +158,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	case reply.More || reply.Trimmed:
 	case l.fenced: // Its children may have committed anything since, so it proves and promises nothing.
 		reply.Fence = topology.ParentIn(l.table, l.id)
+	case l.fencing: // The same holds if only the view gives its records to other shards.
 	default:
 		f.subscriber = from
 		f.pushed = 0

@@ -468,6 +468,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.CheckOnRead = m.CheckOnRead
 	r.IncludeAll = m.IncludeAll
 	r.Local = m.Local
+	r.Normalized = m.Normalized
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1598,6 +1599,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 		}
 	}
 	if this.Local != that.Local {
+		return false
+	}
+	if this.Normalized != that.Normalized {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3318,6 +3322,18 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Normalized {
+		i--
+		if m.Normalized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Local {
 		i--
 		if m.Local {
@@ -4736,6 +4752,9 @@ func (m *IndexDefinition) SizeVT() (n int) {
 		}
 	}
 	if m.Local {
+		n += 3
+	}
+	if m.Normalized {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8517,6 +8536,26 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Local = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Normalized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Normalized = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

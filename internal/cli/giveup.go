@@ -96,7 +96,7 @@ func describeRisk(risk *api.Risk) (lines []string) {
 	}
 	if len(risk.NoneLeft) > 0 {
 		lines = append(lines, fmt.Sprintf("Table %s: shards %v have no other copy, and go on waiting for a disk. "+
-			"To do without them, drop the table and then run this again.", risk.Table, risk.NoneLeft))
+			"To do without them, drop the table and then run this again. Its name is then retired.", risk.Table, risk.NoneLeft))
 	}
 	return lines
 }

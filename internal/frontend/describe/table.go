@@ -108,6 +108,7 @@ type Index struct {
 	Table string `json:"table"`
 	Definition
 	Resharding
+	Normalized  bool          `json:"normalized,omitzero"`
 	State       string        `json:"state"`
 	Progress    float64       `json:"progress"`
 	LagMS       *uint32       `json:"lag_ms"`
@@ -151,7 +152,8 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 			Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
 			NoSpreading: def.GetNoSpreading(), CheckOnRead: def.GetCheckOnRead(), Shards: new(def.GetShards()),
 		},
-		State: "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
+		Normalized: def.GetNormalized(),
+		State:      "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
 		Resharding:  newResharding(x.GetWantedShards(), status.ReshardProgress),
 		RowsScanned: status.RowsScanned, RowsTotal: status.RowsTotal, Intents: status.Intents, Failure: x.GetFailure(),
 	}

@@ -88,7 +88,7 @@ func (x *index) value(r history.Record) string {
 	for _, path := range x.Partition {
 		v := r.Get(path)
 		if text, ok := v.(string); ok && x.CaseInsensitive {
-			v = strings.Map(leastCase, text)
+			v = caseless(text)
 		}
 		out = appendValue(out, v)
 	}

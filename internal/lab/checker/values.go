@@ -7,6 +7,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -102,6 +104,10 @@ func leastCase(r rune) rune {
 	return least
 }
 
+// caseless is the same for texts that differ only in case, or in how their accents are composed.
+// An index from before data format 4 tells the latter apart, so no workload gives it both forms.
+func caseless(text string) string { return strings.Map(leastCase, norm.NFD.String(text)) }
+
 // maxEntryKeyBytes is the API's limit on an entry's key.
 const maxEntryKeyBytes = 4096
 
@@ -127,6 +133,10 @@ func (s *size) add(r history.Record, paths []string, ignoreCase bool) {
 				exactly(len(v))
 				continue
 			}
+			// To normalize may compose an accent, or leave one apart that only the upper case is composed with.
+			normal := norm.NFC.String(strings.ToLower(norm.NFD.String(v)))
+			accents := utf8.RuneCountInString(normal) - utf8.RuneCountInString(v)
+			s.least, s.most = s.least+2*min(accents, 0), s.most+2*max(accents, 0)
 			for _, c := range v {
 				least, greatest := cases(c)
 				s.least, s.most = s.least+utf8.RuneLen(least), s.most+utf8.RuneLen(greatest)

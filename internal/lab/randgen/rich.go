@@ -28,6 +28,9 @@ func NewRichTable(rng *rand.Rand, name string) *Table {
 		t = NewTable(rng, name)
 	}
 	t.Rich, t.PartitionFields = true, rng.Uint32N(uint32(len(t.Key)))
+	for _, pool := range t.pools {
+		addForms(pool)
+	}
 	if len(t.Key) > 1 {
 		t.PartitionFields = max(t.PartitionFields, 1)
 		for _, key := range t.keys[3:] { // So that a partition's pages have rows.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
@@ -29,7 +31,7 @@ var (
 	}
 	texts = []spellings{
 		{""}, {"\x00"}, {"\x01"}, {"1"}, {"a", "A"}, {"a\x00", "A\x00"}, {"a\x00b"}, {"a\x01"}, {"ab", "aB"},
-		{"e\u0301", "E\u0301"}, {"é", "É"}, {"i", "I"}, {"ı"}, {"İ"}, {"k", "K", "\u212a"}, {"ss", "ſS"}, {"ß", "ẞ"},
+		{"o\u0301", "O\u0301"}, {"é", "É"}, {"i", "I"}, {"ı"}, {"İ"}, {"k", "K", "\u212a"}, {"ss", "ſS"}, {"ß", "ẞ"},
 		{"σ", "ς", "Σ"}, {"ǆ", "ǅ", "Ǆ"}, {"ⱥ", "Ⱥ"}, {"\ufffd"}, {"\uffff"}, {"𐐨", "𐐀"}, {"\U0010ffff"},
 	}
 	others = []spellings{
@@ -54,6 +56,17 @@ func drawPool(rng *rand.Rand, n int) (pool []spellings) {
 		pool = append(pool, oneOf(rng, scalars...))
 	}
 	return pool
+}
+
+// addForms gives a pool decomposed spellings too. Only an index of data format 4 holds those equal to composed ones.
+func addForms(pool []spellings) {
+	for i, same := range pool {
+		for _, v := range same {
+			if text, ok := v.(string); ok && !norm.NFD.IsNormalString(text) {
+				pool[i] = append(slices.Clone(pool[i]), norm.NFD.String(text))
+			}
+		}
+	}
 }
 
 // long returns text or bytes that count about size bytes in a key, and never more.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -129,7 +128,7 @@ func TestAFastMachineThatWroteMuchCostsTheNextTableOfItsNameNothing(t *testing.T
 }
 
 // loseEveryReplica has every replica of the table's shard die and be given up. The catalog keeps its majority.
-func loseEveryReplica(t *testing.T, seed uint64, prepare func(w *world, holder *machine)) *world {
+func loseEveryReplica(t *testing.T, seed uint64) *world {
 	w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(6) })
 	w.rest()
 	id := w.makeOneShard()
@@ -140,7 +139,6 @@ func loseEveryReplica(t *testing.T, seed uint64, prepare func(w *world, holder *
 		t.Log("not staged", seed)
 		return nil
 	}
-	prepare(w, holders[0])
 	for _, m := range holders {
 		m.crash(true)
 	}
@@ -155,76 +153,33 @@ func loseEveryReplica(t *testing.T, seed uint64, prepare func(w *world, holder *
 	if !w.await("the drop", func() bool { return w.altering == 0 && w.view.TableNamed(orders) == nil }) {
 		return nil
 	}
-	w.makeOneShard()
 	return w
 }
 
-func TestARetryFromAFastMachineThatIsLostDoesNotReachTheNextTable(t *testing.T) {
+// Only the lost disks knew which request ids the shard had taken, so no later table could refuse their retries.
+func TestATableThatLostAWholeShardRetiresItsName(t *testing.T) {
 	t.Parallel()
-	const fast = 4 * time.Minute
-	staged := false
 	for seed := range uint64(6) {
-		var drawn time.Time
-		w := loseEveryReplica(t, seed, func(w *world, holder *machine) {
-			holder.jumpClockBy(fast)
-			w.sleep(4 * time.Second)
-			drawn = w.trueTime().Add(fast)
-			if _, err := w.putOnce(drawn, 1, false); err != nil {
-				t.Fatal(err)
-			}
-		})
+		w := loseEveryReplica(t, seed)
 		if w == nil {
 			continue
 		}
-		staged = true
-		w.sleep(drawn.Sub(w.trueTime()))
-		if _, err := w.putOnce(drawn, 1, true); err == nil {
-			t.Errorf("seed %d: the write took effect in the next table too", seed)
-		}
-	}
-	if !staged {
-		t.Error("no seed kept the table apart from the catalog")
-	}
-}
-
-// The catalog cannot tell this from the test above, since a lost machine may have booted with a fast clock after its last heartbeat.
-func TestAShardThatIsGivenUpCostsTheNextTableOfItsNameNothing(t *testing.T) {
-	for seed := range uint64(6) {
-		if w := loseEveryReplica(t, seed, func(*world, *machine) {}); w != nil {
-			xfail.Known(t, "the ids that a lost shard may have taken", w.refusesRightIDs(5*time.Second))
-			return
-		}
-	}
-	t.Error("no seed kept the table apart from the catalog")
-}
-
-// To pass both this and the test above, the next table would have to know what only the lost disks did.
-func TestARetryFromLostMachinesThatWereAnHourFastDoesNotReachTheNextTable(t *testing.T) {
-	for seed := range uint64(6) {
-		var drawn time.Time
-		jumpClocks := func(w *world, by time.Duration) {
-			for _, m := range w.machines {
-				m.jumpClockBy(by)
+		create := func(name string) (refusal *api.Error) {
+			table := &api.CreateTable{Name: name, Key: []string{"id"}, Shards: 1}
+			change := &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}
+			request, answered := &wire.CatalogRequest{Op: &wire.CatalogRequest_Alter{Alter: change}}, false
+			w.operator.askCatalog(request, func(_ *wire.CatalogReply, err *api.Error) { refusal, answered = err, true })
+			if !w.await("the answer", func() bool { return answered }) {
+				t.Fatal("the catalog does not answer")
 			}
-			w.sleep(4 * time.Second)
+			return refusal
 		}
-		w := loseEveryReplica(t, seed, func(w *world, _ *machine) {
-			jumpClocks(w, time.Hour)
-			drawn = w.trueTime().Add(time.Hour)
-			if _, err := w.putOnce(drawn, 1, false); err != nil {
-				t.Fatal(err)
-			}
-			jumpClocks(w, -time.Hour)
-		})
-		if w == nil {
-			continue
+		if err := create(orders); err.GetCode() != api.Error_INVALID || !strings.Contains(err.Message, "retired") {
+			t.Error("to make the table again gives", err)
 		}
-		jumpClocks(w, time.Hour) // As if the hour had passed.
-		var again error
-		if _, err := w.putOnce(drawn, 1, true); err == nil {
-			again = errors.New("the write took effect in the next table too")
+		if err := create("orders2"); err != nil {
+			t.Error("another name gives", err)
 		}
-		xfail.Known(t, "the results of a shard that is given up whole are lost with it", again)
 		return
 	}
 	t.Error("no seed kept the table apart from the catalog")

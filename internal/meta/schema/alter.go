@@ -71,5 +71,6 @@ func canonical(def *api.IndexDefinition) *api.IndexDefinition {
 	def = def.CloneVT()
 	def.Where = []byte(strings.Join(terms, ","))
 	slices.Sort(def.Include)
+	def.Normalized = false // The catalog chooses that, so a creation may be repeated after an upgrade.
 	return def
 }

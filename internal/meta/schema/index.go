@@ -201,7 +201,7 @@ func (x *Index) covers(values []record.Value) bool {
 func (x *Index) appendIndexed(dst []byte, values []record.Value) (key []byte, sortAt int, err error) {
 	for i, at := range x.indexed {
 		partition := i < len(x.def.Partition)
-		dst, err = appendValue(dst, values[at], partition && x.def.CaseInsensitive)
+		dst, err = appendValue(dst, values[at], x.textRule(i))
 		if err != nil {
 			return nil, 0, within("indexed", inField(x.names[at], err))
 		}
@@ -220,7 +220,7 @@ func (x *Index) Value(match record.Doc) (_ []byte, err error) {
 	if err != nil {
 		return nil, within("match", err)
 	}
-	value, err := appendFields(make([]byte, 0, len(match)), x.def.Partition, match, x.def.CaseInsensitive)
+	value, err := appendFields(make([]byte, 0, len(match)), x.def.Partition, match, x.textRule(0))
 	if err != nil {
 		return nil, within("match", err)
 	}

@@ -100,7 +100,7 @@ func (p *Plan) edge(fields record.Doc, after bool) ([]byte, error) {
 	for range fields.All() {
 		count++
 	}
-	key, err := appendFields(p.Value, def.Sort[:max(count, 1)], fields, false)
+	key, err := appendFields(p.Value, def.Sort[:max(count, 1)], fields, exactText)
 	switch {
 	case err != nil:
 		return nil, err

@@ -82,7 +82,7 @@ func (x *Index) KeyOf(row record.Doc) ([]byte, error) {
 	row, err := flatten(row, slices.Compact(slices.Sorted(slices.Values(paths))))
 	var key []byte
 	for i := 0; i < len(paths) && err == nil; i++ {
-		key, err = appendFields(key, paths[i:i+1], row, i < len(x.def.Partition) && x.def.CaseInsensitive)
+		key, err = appendFields(key, paths[i:i+1], row, x.textRule(i))
 	}
 	if len(key) > x.maxKeyBytes {
 		err = invalid("too large: its size may be at most %d bytes", x.maxKeyBytes)

@@ -37,7 +37,7 @@ func Partition(table *api.Table, match record.Doc) ([]byte, error) {
 	if err != nil {
 		return nil, within("match", err)
 	}
-	partition, err := appendFields(make([]byte, 0, len(match)), fields, match, false)
+	partition, err := appendFields(make([]byte, 0, len(match)), fields, match, exactText)
 	return partition, within("match", err)
 }
 

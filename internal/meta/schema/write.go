@@ -22,7 +22,7 @@ const (
 
 // Key returns the encoded key of a record.
 func Key(table *api.Table, doc record.Doc) ([]byte, error) {
-	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, false)
+	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, exactText)
 	if err != nil {
 		return nil, within("key", err)
 	}
@@ -57,14 +57,14 @@ func checkOnly(names []string, doc record.Doc) error {
 	return nil
 }
 
-func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]byte, error) {
+func appendFields(dst []byte, names []string, doc record.Doc, rule textRule) ([]byte, error) {
 	for _, name := range names {
 		v, ok := doc.Get(name)
 		if !ok {
 			return nil, invalid("field %q is missing", name)
 		}
 		var err error
-		dst, err = appendValue(dst, v, foldCase)
+		dst, err = appendValue(dst, v, rule)
 		if err != nil {
 			return nil, inField(name, err)
 		}
@@ -72,9 +72,9 @@ func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]
 	return dst, nil
 }
 
-func appendValue(dst []byte, v record.Value, foldCase bool) ([]byte, error) {
-	if foldCase {
-		v = fold(v)
+func appendValue(dst []byte, v record.Value, rule textRule) ([]byte, error) {
+	if rule != exactText {
+		v = fold(v, rule)
 	}
 	return keys.Append(dst, v)
 }

@@ -88,3 +88,9 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 	slices.SortFunc(labels, func(a, b *api.Label) int { return cmp.Compare(a.Name, b.Name) })
 	return labels
 }
+
+// chooseTextRule fixes how a new index compares text. Its rebuilds and shadows keep that, and so does its restore
+// from a backup: under another rule, two records that it had accepted could be duplicates, and fail the build.
+func (l *leader) chooseTextRule(def *api.IndexDefinition, restored bool) {
+	def.Normalized = def.CaseInsensitive && l.hasFormat4() && (def.Normalized || !restored)
+}

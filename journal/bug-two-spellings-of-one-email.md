@@ -20,6 +20,6 @@ Unicode keeps the decompositions of assigned characters stable, so both rules no
 
 **Limit.** `x/text` breaks up runs of over 30 combining marks, so two orders of such a run can have different keys.
 
-**Cost.** COST
+**Cost.** ASCII is never normalized. In three runs of `BenchmarkFold` on a busy machine, an address in lower case took 19 to 41 ns by the old rule and 24 to 36 by the new. With capitals it took 364 to 388, and 376 to 454. With an accent it took 0.4 to 0.5 µs, and 2.6.
 
 **Tests.** `TestEquivalentTextsAndNoOthersShareAKey`, `TestAnIndexKeepsItsRuleForTextUntilItIsMadeAgain`, and both spellings in the random tables that the checker judges.

@@ -139,10 +139,24 @@ func (r *repair) restoreManifest(name string) error {
 		return fmt.Errorf("%s and its copy are %w", r.path(name), ErrCorrupt)
 	case bytes.Equal(better.bytes, worse.bytes):
 		return nil
-	case better.records > worse.records+1 || better.records > worse.records && len(better.bytes) == len(worse.bytes):
+	case better.records > worse.records+1 || better.records > worse.records && isAltered(worse.bytes, better.bytes):
 		r.note("%s is damaged, and is restored from %s", worse.name, better.name)
 	}
 	return writeFile(r.FS, r.path(worse.name), better.bytes)
+}
+
+// isAltered reports whether a copy has the length of a sound one, and bytes that no power cut explains.
+// A cut may keep a file's new size without the sectors that were appended, which then read as zeros.
+func isAltered(content, sound []byte) bool {
+	if len(content) != len(sound) {
+		return false
+	}
+	for i, b := range content {
+		if b != sound[i] && b != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 type manifest struct {

@@ -367,3 +367,16 @@ func TestAMarkerNeverOutlivesTheManifestThatItNames(t *testing.T) {
 		t.Error("no marker was made")
 	}
 }
+
+// A power cut may keep a file's new size, but not the bytes that were appended.
+func TestAManifestWhoseLastRecordWasNeverWrittenIsNoDamage(t *testing.T) {
+	dir := written(t)
+	paths, _ := filepath.Glob(filepath.Join(dir, "copy-of-MANIFEST-*"))
+	content, err := os.ReadFile(paths[0])
+	must(t, err)
+	clear(content[len(content)-20:])
+	must(t, os.WriteFile(paths[0], content, 0o600))
+	if spaces, damage := survivors(t, dir); !slices.Equal(spaces, spaceIDs) || len(damage) > 0 {
+		t.Errorf("%x are left, and the damage is %v", spaces, damage)
+	}
+}

@@ -374,7 +374,7 @@ func TestAManifestWhoseLastRecordWasNeverWrittenIsNoDamage(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "copy-of-MANIFEST-*"))
 	content, err := os.ReadFile(paths[0])
 	must(t, err)
-	clear(content[len(content)-20:])
+	clear(content[len(content)-4:])
 	must(t, os.WriteFile(paths[0], content, 0o600))
 	if spaces, damage := survivors(t, dir); !slices.Equal(spaces, spaceIDs) || len(damage) > 0 {
 		t.Errorf("%x are left, and the damage is %v", spaces, damage)

@@ -104,9 +104,9 @@ func TestDamageToAppliedEntriesCostsNothingAndGoesWithItsSegment(t *testing.T) {
 	}
 }
 
-func TestLogsThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
-	var logs []*Log
-	for _, lost := range [][]uint64{{3, 4, 5, 20}, {9, 30}} {
+// logsThatLost returns copies of one log of 30 entries, each without some of them.
+func logsThatLost(t *testing.T, losses ...[]uint64) (logs []*Log) {
+	for _, lost := range losses {
 		cfg := config(vfs.NewMem())
 		l := fill(t, mustOpen(t, cfg), 30)
 		summarize(t, l)
@@ -119,6 +119,20 @@ func TestLogsThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 		}
 		logs = append(logs, l)
 	}
+	return logs
+}
+
+// Each has lost the entry that follows the other's hole, and by which that is named.
+func TestALogLendsByAnAnchorThatItHasFetched(t *testing.T) {
+	logs := logsThatLost(t, []uint64{10, 20}, []uint64{11, 19})
+	mend(t, logs[1], logs[0])
+	if !mend(t, logs[0], logs[1]) || !mend(t, logs[1], logs[0]) {
+		t.Fatalf("the logs end at %d and %d", logs[0].LastIndex(), logs[1].LastIndex())
+	}
+}
+
+func TestLogsThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
+	logs := logsThatLost(t, []uint64{3, 4, 5, 20}, []uint64{9, 30})
 	if !mend(t, logs[0], logs[1]) || !mend(t, logs[1], logs[0]) || logs[0].LastIndex() != 30 || logs[1].LastIndex() != 30 {
 		t.Fatalf("the logs end at %d and %d", logs[0].LastIndex(), logs[1].LastIndex())
 	}

@@ -468,6 +468,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.CheckOnRead = m.CheckOnRead
 	r.IncludeAll = m.IncludeAll
 	r.Local = m.Local
+	r.Normalized = m.Normalized
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1599,6 +1600,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 		}
 	}
 	if this.Local != that.Local {
+		return false
+	}
+	if this.Normalized != that.Normalized {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3322,6 +3326,18 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Normalized {
+		i--
+		if m.Normalized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Local {
 		i--
 		if m.Local {
@@ -4752,6 +4768,9 @@ func (m *IndexDefinition) SizeVT() (n int) {
 		}
 	}
 	if m.Local {
+		n += 3
+	}
+	if m.Normalized {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8536,6 +8555,26 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Local = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Normalized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Normalized = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

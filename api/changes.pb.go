@@ -543,7 +543,7 @@ type ShardChangesRequest struct {
 	// If the reader has yet to start. The answer then has only a position.
 	Start ChangesRequest_Start `protobuf:"varint,2,opt,name=start,proto3,enum=ledgerline.v1.ChangesRequest_Start" json:"start,omitempty"`
 	Limit uint32               `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Only the first change may pass it.
+	// Unless 0, the keys and records of the changes take at most so many bytes, even if that leaves room for none.
 	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	WaitMs   uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Unless 0, the changes end at this time. Only a backup may name one that the shard has not reached.
@@ -638,7 +638,9 @@ type ShardChangesReply struct {
 	To      *FeedPosition          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	More    bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// The leader's clock, or the shard's last commit time if that is later.
-	NowUs         int64 `protobuf:"varint,4,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
+	NowUs int64 `protobuf:"varint,4,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
+	// Unless 0, the next change did not fit, and takes so many bytes.
+	NextBytes     uint32 `protobuf:"varint,5,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *ShardChangesReply) GetMore() bool {
 func (x *ShardChangesReply) GetNowUs() int64 {
 	if x != nil {
 		return x.NowUs
+	}
+	return 0
+}
+
+func (x *ShardChangesReply) GetNextBytes() uint32 {
+	if x != nil {
+		return x.NextBytes
 	}
 	return 0
 }
@@ -889,12 +898,14 @@ const file_api_changes_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
-	"\x06backup\x18\a \x01(\bR\x06backup\"\x9c\x01\n" +
+	"\x06backup\x18\a \x01(\bR\x06backup\"\xbb\x01\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x15\n" +
-	"\x06now_us\x18\x04 \x01(\x03R\x05nowUs\"\x85\x01\n" +
+	"\x06now_us\x18\x04 \x01(\x03R\x05nowUs\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18\x05 \x01(\rR\tnextBytes\"\x85\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

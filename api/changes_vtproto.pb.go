@@ -198,6 +198,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.To = m.To.CloneVT()
 	r.More = m.More
 	r.NowUs = m.NowUs
+	r.NextBytes = m.NextBytes
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -524,6 +525,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 		return false
 	}
 	if this.NowUs != that.NowUs {
+		return false
+	}
+	if this.NextBytes != that.NextBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1087,6 +1091,11 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NowUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUs))
 		i--
@@ -1446,6 +1455,9 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 	}
 	if m.NowUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NowUs))
+	}
+	if m.NextBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2811,6 +2823,25 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NowUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBytes", wireType)
+			}
+			m.NextBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

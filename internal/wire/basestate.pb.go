@@ -1824,7 +1824,7 @@ type Capture struct {
 	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The leader's timeline, until a command has begun that.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// Its record is left out unless the commit has a patch instead, and so are its key and version.
+	// Its record is left out unless the commit has a patch instead, and so is its version.
 	Change        *StoredChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1881,10 +1881,9 @@ func (x *Capture) GetChange() *StoredChange {
 	return nil
 }
 
-// StoredChange is a change as a base shard keeps it.
+// StoredChange is a change as a base shard keeps it. Its record's key is part of its row's.
 type StoredChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Version api.LSN                `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The old record, or with `patched` the patch from the new one to that.
@@ -1922,13 +1921,6 @@ func (x *StoredChange) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoredChange.ProtoReflect.Descriptor instead.
 func (*StoredChange) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *StoredChange) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
 }
 
 func (x *StoredChange) GetVersion() api.LSN {
@@ -1969,7 +1961,13 @@ type Captured struct {
 	Bytes    uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The earlier timelines that reach the floor, those of its parents included, in the order of their ends.
-	Ended         []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The changes are kept only for backups, and so without their old records.
+	Bare bool `protobuf:"varint,7,opt,name=bare,proto3" json:"bare,omitempty"`
+	// The time at which it last began to keep changes, or their old records. A reader without a cursor begins no earlier.
+	SinceUs int64 `protobuf:"varint,8,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	// No record has a later version, and every later change gets one.
+	Version       api.LSN `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2046,10 +2044,33 @@ func (x *Captured) GetEnded() []*EndedTimeline {
 	return nil
 }
 
+func (x *Captured) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
+}
+
+func (x *Captured) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Captured) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type EndedTimeline struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	EndUs         int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndUs int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	// The table has been without a feed since, so only a backup may go on from this timeline.
+	Bare          bool `protobuf:"varint,3,opt,name=bare,proto3" json:"bare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2096,6 +2117,13 @@ func (x *EndedTimeline) GetEndUs() int64 {
 		return x.EndUs
 	}
 	return 0
+}
+
+func (x *EndedTimeline) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
 }
 
 // Advance moves a shard's time on without a change, and may drop old changes.
@@ -2407,23 +2435,26 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aCapture\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x87\x01\n" +
-	"\fStoredChange\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"u\n" +
+	"\fStoredChange\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
-	"\apatched\x18\x05 \x01(\bR\apatched\"\xb6\x01\n" +
+	"\apatched\x18\x05 \x01(\bR\apatched\"\x88\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x124\n" +
-	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\"6\n" +
+	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\x12\x12\n" +
+	"\x04bare\x18\a \x01(\bR\x04bare\x12\x19\n" +
+	"\bsince_us\x18\b \x01(\x03R\asinceUs\x12!\n" +
+	"\aversion\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"J\n" +
 	"\rEndedTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
-	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\"\xad\x01\n" +
+	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\x12\x12\n" +
+	"\x04bare\x18\x03 \x01(\bR\x04bare\"\xad\x01\n" +
 	"\aAdvance\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12&\n" +

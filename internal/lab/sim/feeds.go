@@ -18,10 +18,10 @@ import (
 // after which each change must still follow from the one before, unless the reader is told that it has lost its place.
 
 // FeedStats counts what the readers got.
-type FeedStats struct{ Changes, Cuts, Divided, Expired int }
+type FeedStats struct{ Changes, Cuts, Divided, Expired, Pages int }
 
 func (s FeedStats) plus(t FeedStats) FeedStats {
-	return FeedStats{s.Changes + t.Changes, s.Cuts + t.Cuts, s.Divided + t.Divided, s.Expired + t.Expired}
+	return FeedStats{s.Changes + t.Changes, s.Cuts + t.Cuts, s.Divided + t.Divided, s.Expired + t.Expired, s.Pages + t.Pages}
 }
 
 type feedReader struct {
@@ -33,6 +33,8 @@ type feedReader struct {
 	// open counts the spans that are being read, and ended has the positions of the others.
 	open  int
 	ended []*api.FeedPosition
+	// cursor is empty unless it reads whole pages (feedpages.go), and so counts as one span.
+	cursor string
 	// With draining, a span ends once it has no more. An expired reader has ended for good.
 	draining, expired bool
 }
@@ -67,6 +69,10 @@ func (l *workload) readFeed(table string, start api.ChangesRequest_Start) {
 	l.readers, l.history.Feeds = append(l.readers, r), append(l.history.Feeds, r.Feed)
 	all := schema.Segment(0, 1)
 	r.open++
+	if l.chance(50) {
+		r.readPages(start)
+		return
+	}
 	r.read(&api.FeedPosition{First: all.First, Last: all.Last}, start, 0)
 }
 
@@ -114,12 +120,15 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 				return
 			}
 		}
-		rest := r.rest
-		if r.draining {
-			rest = 50 * time.Millisecond
-		}
-		r.after(r.upTo(rest), func() { r.read(from, start, cutUs) })
+		r.after(r.drawRest(), func() { r.read(from, start, cutUs) })
 	})
+}
+
+func (r *feedReader) drawRest() time.Duration {
+	if r.draining {
+		return r.upTo(50 * time.Millisecond)
+	}
+	return r.upTo(r.rest)
 }
 
 func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Duration) {
@@ -131,7 +140,7 @@ func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Dur
 }
 
 func (r *feedReader) expire(table *api.Table, err error) {
-	if table.Changes.MaxShardBytes == 0 && !r.feedsDrained {
+	if table.GetChanges().GetMaxShardBytes() == 0 && !r.feedsDrained {
 		r.fail("%s lost its place for no reason: %v", r.Reader, err)
 	}
 	r.expired = true
@@ -163,6 +172,10 @@ func (w *world) resumeFeeds() {
 		r.draining, r.open, r.ended = false, len(from), nil
 		for _, at := range from {
 			r.read(at, api.ChangesRequest_OLDEST, 0)
+		}
+		if r.cursor != "" && !r.expired {
+			r.open++
+			r.readPages(api.ChangesRequest_OLDEST)
 		}
 	}
 }

@@ -172,7 +172,7 @@ func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(
 		}
 		cause := asError(stale)
 		code := refusal.Code
-		if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY {
+		if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY || code == api.Error_CURSOR_EXPIRED {
 			code = cause.Code
 			if code == api.Error_UNAVAILABLE && ctx.Err() == nil && d.crew.Life.Err() == nil && time.Now().Before(deadline) {
 				continue

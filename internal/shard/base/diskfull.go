@@ -18,7 +18,8 @@ func (l *leader) noRoom(c *wire.Commit) *api.Error {
 	blocks := func(full *wire.FullDisk) bool {
 		return full != nil && (c.Op != wire.Commit_DELETE || full.State == api.Disk_EXHAUSTED)
 	}
-	if blocks(l.fullDisk) {
+	// A change feed keeps the record of a delete, which therefore takes room and frees none.
+	if blocks(l.fullDisk) || l.fullDisk != nil && l.capturesOldRecords() {
 		return l.diskIsFull(l.fullDisk)
 	}
 	if l.term.Now() >= l.indexDisksFullUntil {
@@ -61,6 +62,9 @@ func (l *leader) diskIsFull(full *wire.FullDisk) *api.Error {
 	remedy := "delete records, drop a table or an index"
 	if full.State == api.Disk_EXHAUSTED {
 		remedy = "drop a table or an index"
+	}
+	if l.capturesOldRecords() {
+		remedy = "end the table's change feed, which keeps even deleted records; then " + remedy
 	}
 	err := api.Errorf(api.Error_OVERLOADED, "the disk of node %s is full, so nothing was written; reads go on. To make room, %s, or add disk or nodes",
 		l.term.View().Node(full.Node).GetName(), remedy)

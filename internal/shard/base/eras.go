@@ -61,7 +61,7 @@ func jumpRange(earlierEras int) uint64 { return randomLSNs / uint64(earlierEras+
 
 // firstEra returns what goes with a table's first definition, or nil if no client can have a version from another table of its name.
 func (l *leader) firstEra(table *api.Table) *wire.Vouch {
-	if l.table != nil || len(table.TakenIds) == 0 && l.term.View().History().Era() == 0 {
+	if l.table != nil || len(table.TakenIds) == 0 && table.Origin == nil && l.term.View().History().Era() == 0 {
 		return nil
 	}
 	return l.drawEra()

@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -13,6 +14,9 @@ import (
 // A table that is being restored takes its records many at a time, and serves nobody else. A restore gives each key one record,
 // and a key that has one keeps it. So a load may be repeated in any order, and needs no latch, no request id and no result.
 // It comes before the table's first build, so it has no mutations. One that is late finds a later definition, and does nothing.
+
+// loadCopies is how many times over a load is held beyond its request, until it has been applied.
+const loadCopies = 3
 
 // isClients reports whether a request is an application's.
 func isClients(req *shard.Request) bool {
@@ -32,7 +36,13 @@ func (l *leader) serveLoad(req *shard.Request, op *api.LoadRequest) {
 			req.Fail(err)
 			return
 		}
+		release, charged := req.ReserveBeyond(l.term, min(loadCopies*load.SizeVT(), maxCharge))
+		if !charged {
+			finish()
+			return
+		}
 		l.propose(&wire.BaseCommand{Load: load}, func(result any) {
+			release()
 			if finish(); result.(bool) {
 				req.Reply(&wire.Reply{})
 			} else {
@@ -64,6 +74,7 @@ func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
 }
 
 func (m *machine) checkLoaded(doc []byte) (key []byte, err error) {
+	defer contain.Panic(contain.As(&err))
 	if err = record.Check(doc); err == nil {
 		key, err = schema.Key(m.table, doc)
 	}
@@ -103,10 +114,14 @@ func (m *machine) loadRecords(load *wire.Load) bool {
 	return true
 }
 
-// skipOldVersions keeps a restored table from giving out a version that somebody may hold from the table that was backed up.
+// maxAfterVersion is the highest version above which a restored table begins. It leaves the room that eras need.
+const maxAfterVersion = 3 * randomLSNs
+
+// skipOldVersions gives a restored table higher versions than any in its backup. It is the table's first era that keeps
+// them apart from those which were given out after the backup, or by another restore of it. So a table that has been
+// restored over and over can safely begin from 0 again, before its versions grow too large for JSON's numbers.
 func (m *machine) skipOldVersions() {
-	if after := m.table.Origin.GetAfterVersion(); m.state.Lsn < after && !m.fenced {
-		m.beginEraOfGiveUp()
-		m.state.Lsn = max(m.state.Lsn, after)
+	if after := m.table.Origin.GetAfterVersion(); m.state.Lsn == 0 && after <= maxAfterVersion {
+		m.state.Lsn = after
 	}
 }

@@ -52,7 +52,9 @@
 //	earlyreads.go  answering reads while a merge waits for some other parent
 //	salvage.go   going on with an unfinished copy, by an operator's word
 //	capture.go   keeping whole changes, with commit times, for a change feed or a backup
-//	watch.go     reading those, and the snapshot that may come first
+//	retention.go  dropping the oldest of those
+//	positions.go  telling whether a reader's position is from this shard's past
+//	watch.go     reading the changes, and the snapshot that may come first
 //	load.go      filling a table that is being restored
 package base
 
@@ -64,7 +66,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -79,7 +80,7 @@ import (
 const (
 	changePrefix      = 'c' // + the last LSN of a batch → its changes
 	tablePrefix       = 'd' // → api.Table
-	capturedPrefix    = 'f' // + commit time + the record's hash → wire.StoredChange
+	capturedPrefix    = 'f' // + commit time + the record's key and hash → wire.StoredChange
 	dirtyPrefix       = 'h' // + LSN → the keys of the rows that the commit touched
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
 	timelinesPrefix   = 'l' // → wire.Timelines
@@ -321,7 +322,7 @@ func (m *machine) define(table *api.Table) {
 	}
 	m.skipOldVersions()
 	m.keepDirtyLog(topology.ParentIn(table, m.id) != nil)
-	m.keepChanges(changefeed.Retention(table) != nil)
+	m.keepChanges()
 }
 
 // adopt starts each new build's stream at the present LSN, and forgets the builds that are gone.

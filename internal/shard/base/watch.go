@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // A shard keeps nothing about those who read its changes. Each request brings a position, and its answer the next.
@@ -23,9 +25,11 @@ import (
 
 const (
 	// One answer goes through at most so many rows, or bytes of them, wanted or not. With more, lookups wait for the CPU.
-	maxWatchedRows, maxWatchedBytes = sliceRows, 256 << 10
+	maxWatchedRows, maxWatchedBytes = sliceRows, changefeed.AnswerBytes
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
+	// lastCutUs is the end of the year 9999. A cut moves a shard's time on, and must leave room for later changes.
+	lastCutUs = 253402300800e6
 )
 
 // watcher is a request that waits for the next change.
@@ -69,14 +73,17 @@ func (l *leader) checkWatch(req *shard.Request) *api.Error {
 		return l.gone()
 	case from == nil || from.First > from.Last || from.TimeUs < 0 || !l.ownsSpan(changefeed.Span(from)):
 		return api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
+	case ask.UntilUs < 0 || ask.UntilUs > lastCutUs:
+		return api.Errorf(api.Error_INVALID, "until_us must be a commit time, in microseconds since 1970")
 	case absent != nil && (view.Version < req.CatalogVersion || view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.putOff.version)):
 		return api.Errorf(api.Error_UNAVAILABLE, "shard %d has yet to log the latest definition of its table", l.id)
 	case absent != nil, from.TimeUs == 0:
 		return absent
 	case from.TimeUs < l.state.Captured.FloorUs:
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "table %q no longer has all the changes after this cursor; begin again with a snapshot, and keep changes for longer or read them sooner", l.table.Name)
-	case !l.hasSeen(from):
-		return api.Errorf(api.Error_CURSOR_EXPIRED, "shard %d of table %q may have lost changes from before this cursor, with the disks that had them; begin again with a snapshot", l.id, l.table.Name)
+	case !l.goesOnFrom(from, ask.Backup):
+		return api.Errorf(api.Error_CURSOR_EXPIRED, "since this cursor, the feed of table %q has been switched off, or "+
+			"shard %d has lost changes with the disks that had them; begin again with a snapshot", l.table.Name, l.id)
 	}
 	return nil
 }
@@ -86,10 +93,10 @@ func (l *leader) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: s.TimeUs, Timeline: s.Timeline}
 	switch ask.Start {
 	case api.ChangesRequest_SNAPSHOT:
-		start.Snapshot = &api.SnapshotPosition{Version: l.state.Lsn}
+		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
 		keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
-		start.TimeUs = min(max(s.FloorUs, l.term.AgreedTime().Add(-keep).UnixMicro()), s.TimeUs)
+		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), s.TimeUs)
 	default:
 	}
 	return start
@@ -126,7 +133,7 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	ask, s := req.GetChanges(), l.state.Captured
 	r := &changeReader{
 		table: l.table, bare: ask.Backup, reply: &api.ShardChangesReply{To: ask.From.CloneVT()},
-		rows: max(int(ask.Limit), 1), bytes: int(min(cmp.Or(ask.MaxBytes, maxWatchedBytes), maxWatchedBytes)),
+		rows: max(int(ask.Limit), 1), bytes: int(cmp.Or(ask.MaxBytes, math.MaxInt32)),
 		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), s.TimeUs), ask.From.TimeUs),
 	}
 	read, timeline := r.readSnapshot, ask.From.Timeline
@@ -135,18 +142,36 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	}
 	done := func() {
 		finish()
-		if err := l.checkWatch(req); err != nil {
+		if err := cmp.Or(l.checkWatch(req), l.withheldChanges(r.reply.Changes)); err != nil {
 			req.Fail(err)
-			return
+		} else if req.Reserve(l.term.Rand(), r.reply.SizeVT()) {
+			r.reply.To.Timeline = timeline
+			l.replyWithChanges(req, r.reply)
 		}
-		r.reply.To.Timeline = timeline
-		l.replyWithChanges(req, r.reply)
 	}
-	if ask.From.Snapshot == nil && ask.From.TimeUs == r.throughUs {
+	switch {
+	case ask.From.Snapshot == nil && ask.From.TimeUs == r.throughUs:
 		done()
-	} else {
+	case req.Reserve(l.term.Rand(), min(r.bytes, maxWatchedBytes+2*record.MaxSerializedBytes)):
 		l.term.ReadAside(read, done)
+	default:
+		finish()
 	}
+}
+
+// withheldChanges says why a reader may not see some changes yet (reconcile.go), or is nil.
+func (l *leader) withheldChanges(changes []*api.Change) *api.Error {
+	if l.reconciling == nil {
+		return nil
+	}
+	for _, c := range changes {
+		if key, err := schema.Key(l.table, c.Record); err == nil { // A delete has no record.
+			if refusal := l.withheld(key, c.Record); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return nil
 }
 
 // replyWithChanges waits for every hidden change, since even a bare position may lead a reader to one.
@@ -180,7 +205,9 @@ func (r *changeReader) goesOn(size int) bool {
 
 // fits is asked before a wanted row is added.
 func (r *changeReader) fits(c *api.Change) bool {
-	r.reply.More = len(r.reply.Changes) > 0 && len(c.Key)+len(c.Record)+len(c.Old) > r.bytes
+	if size := len(c.Key) + len(c.Record) + len(c.Old); size > r.bytes {
+		r.reply.More, r.reply.NextBytes = true, uint32(size)
+	}
 	return !r.reply.More
 }
 
@@ -192,14 +219,15 @@ func (r *changeReader) add(c *api.Change) {
 // readChanges never ends between two rows of one time, which a merged shard may have from different parents.
 func (r *changeReader) readChanges(space kv.Reader) {
 	to := r.reply.To
-	space.Scan(capturedKey(nil, to.TimeUs+1, 0), capturedKey(nil, r.throughUs+1, 0), false, func(key, value []byte) bool {
+	space.Scan(capturedAt(to.TimeUs+1), capturedAt(r.throughUs+1), false, func(key, value []byte) bool {
 		at := timeOfRow(key)
 		tied := at == to.TimeUs
+		to.TimeUs = max(to.TimeUs, at-1) // If the answer ends here, the reader's lag is the age of this row.
 		if !tied && !r.goesOn(len(value)) {
 			return false
 		}
 		if r.wants(hashOfRow(r.table, key)) {
-			c := r.decode(at, value)
+			c := r.decode(key, value)
 			if !tied && !r.fits(c) {
 				return false
 			}
@@ -213,12 +241,12 @@ func (r *changeReader) readChanges(space kv.Reader) {
 	}
 }
 
-func (r *changeReader) decode(timeUs int64, row []byte) *api.Change {
+func (r *changeReader) decode(key, row []byte) *api.Change {
 	var stored wire.StoredChange
 	wire.MustReread(&stored, row)
-	c := &api.Change{Version: stored.Version, TimeUs: timeUs, Record: slices.Clone(stored.Record)}
+	c := &api.Change{Version: stored.Version, TimeUs: timeOfRow(key), Record: slices.Clone(stored.Record)}
 	if !r.bare || len(c.Record) == 0 {
-		c.Key = keys.Document(r.table.Key, stored.Key)
+		c.Key = keys.Document(r.table.Key, recordKeyOfRow(key))
 	}
 	switch {
 	case r.bare:

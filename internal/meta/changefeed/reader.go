@@ -1,0 +1,236 @@
+package changefeed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+const (
+	defaultPageRows, maxPageRows = 1000, 10_000
+	pageBytes                    = 2 << 20
+	// A call that has failed for now is made again after this.
+	retryPause = 100 * time.Millisecond
+)
+
+// Reader makes pages of a feed out of its shards' answers. It has no clock and does no I/O: its driver makes the calls
+// that it asks for, which is package dispatch in a client and a node, and the simulation in tests.
+//
+// It has a part for each shard, and at most one call under way for each part. A page is made of whole answers, and its
+// cursor of the positions that those lead to. So an answer that is dropped is only read again.
+type Reader struct {
+	req     *api.ChangesRequest
+	cluster uint64
+	table   api.TableID
+	// parts are in the order of their hashes, and leave no gap.
+	parts []*part
+	page  page
+	// nowUs is the latest time that a shard has named, at heardAt.
+	nowUs   int64
+	heardAt time.Time
+}
+
+type part struct {
+	at *api.FeedPosition
+	// asking says that a call is under way, and held is an answer that no page has taken yet.
+	asking bool
+	held   *api.ShardChangesReply
+	// heard says that it has had an answer, and current that the last one left nothing out.
+	heard, current bool
+	// meeting says that its last call was only to catch up with its neighbours, so there may be more.
+	meeting bool
+	// starting says that it has only been given its first position, so its lag is a mere bound.
+	starting bool
+	// throughUs is a time up to which the pages have all its changes.
+	throughUs int64
+	// nextBytes, unless 0, is the size of its next change. extraBytes is what its call may bring beyond its share.
+	nextBytes, extraBytes int
+	// failure is why its last call failed.
+	failure *api.Error
+	nextAt  time.Time
+}
+
+// NewReader checks a request. Call Bind next.
+func NewReader(req *api.ChangesRequest) (*Reader, error) {
+	cursor, err := Begin(req)
+	r := &Reader{req: req, cluster: cursor.Cluster, table: cursor.Table}
+	for _, at := range cursor.Positions {
+		r.parts = append(r.parts, &part{at: at, throughUs: at.TimeUs})
+	}
+	return r, err
+}
+
+// Bind ties the reader to the table that has its name now, so that it never goes on in a later table of that name.
+func (r *Reader) Bind(view *topology.View) error {
+	table, err := r.Source(view)
+	if err == nil {
+		r.cluster, r.table = view.Cluster, table.Id
+	}
+	return err
+}
+
+// Source returns the reader's table, and may be called from any goroutine once Bind has succeeded. It leaves it to the
+// shards to say whether the table has a feed, since the view may be old.
+func (r *Reader) Source(view *topology.View) (*api.Table, error) {
+	switch table, refusal := view.ServingTable(r.req.Table); {
+	case refusal != nil:
+		return nil, refusal
+	case r.table == 0, r.cluster == view.Cluster && r.table == table.Id:
+		return table, nil
+	case r.cluster == view.Cluster && view.Table(r.table) != nil:
+		return nil, api.Errorf(api.Error_INVALID, "the cursor is from another table than %q", table.Name)
+	default:
+		return nil, api.Errorf(api.Error_CURSOR_EXPIRED, "the cursor is from another cluster, or from before "+
+			"table %q was made or restored; begin again with a snapshot", table.Name)
+	}
+}
+
+// BeginPage starts the next page. It lingers for slow shards, and waits for a change, for at most the given times.
+// Calls that are under way stay good.
+func (r *Reader) BeginPage(now time.Time, linger, wait time.Duration) {
+	r.page = page{
+		rows: int(min(cmp.Or(r.req.Limit, defaultPageRows), maxPageRows)), bytes: pageBytes,
+		lingerUntil: now.Add(linger), waitUntil: now.Add(wait), watching: linger == 0,
+	}
+}
+
+// Page returns the page if it is done, or else nil. The driver should then make the Calls, and try again after an
+// answer or at WakeAt.
+func (r *Reader) Page(now time.Time) *api.ChangesReply {
+	page := &r.page
+	lingered, waited := !now.Before(page.lingerUntil), !now.Before(page.waitUntil)
+	// A page needs a position on every shard, and a backup's needs every shard's time.
+	if r.anyPart(func(p *part) bool { return p.at.TimeUs == 0 && p.held == nil || r.req.Backup != nil && !p.heard }) {
+		return nil
+	}
+	settled := !r.anyPart(func(p *part) bool {
+		return !p.current && p.held == nil && (p.asking || !p.heard || p.failure != nil)
+	})
+	if !settled && !lingered {
+		return nil
+	}
+	r.take()
+	current := !r.anyPart(func(p *part) bool { return !p.current })
+	if len(page.changes) > 0 && (page.full() || current || lingered) ||
+		waited && (current || page.watching || lingered && settled) {
+		return r.finish(now)
+	}
+	page.watching = page.watching || current
+	return nil
+}
+
+// WakeAt returns when the page may be done though no answer comes, or false if it cannot be.
+func (r *Reader) WakeAt(now time.Time) (time.Time, bool) {
+	linger, wait := r.page.lingerUntil, r.page.waitUntil
+	if linger.After(now) && (linger.Before(wait) || !wait.After(now)) {
+		return linger, true
+	}
+	return wait, wait.After(now)
+}
+
+func (r *Reader) anyPart(is func(*part) bool) bool { return slices.ContainsFunc(r.parts, is) }
+
+// Answer takes the reply to a call.
+func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
+	p := c.part
+	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
+	if reply.NowUs > r.nowUs {
+		r.nowUs, r.heardAt = reply.NowUs, now
+	}
+}
+
+// Fail takes the refusal of a call, and reports whether the reader goes on, and will make the call again.
+func (r *Reader) Fail(c *Call, why *api.Error, now time.Time) bool {
+	p := c.part
+	p.asking, p.current, p.extraBytes = false, false, 0
+	p.failure, p.nextAt = why, now.Add(retryPause)
+	return why.Code == api.Error_UNAVAILABLE || why.Code == api.Error_OVERLOADED
+}
+
+// Withdraw ends a call whose hashes have come to lie on several shards.
+func (r *Reader) Withdraw(c *Call) {
+	*c.part = part{at: c.part.at, throughUs: c.part.throughUs}
+}
+
+// TimedOut says why a page was not done in time.
+func (r *Reader) TimedOut() *api.Error {
+	for _, p := range r.parts {
+		if p.failure != nil {
+			return p.failure
+		}
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "a shard of table %q did not answer in time", r.req.Table)
+}
+
+// KnowsLag reports whether the last page's lag is more than a bound from where the reader has just started.
+func (r *Reader) KnowsLag() bool { return !r.anyPart(func(p *part) bool { return p.starting }) }
+
+// HeldBytes returns the size of the changes that the reader has, and has not yet returned in a page.
+func (r *Reader) HeldBytes() int {
+	bytes := pageBytes - r.page.bytes
+	for _, p := range r.parts {
+		bytes += p.held.SizeVT()
+	}
+	return bytes
+}
+
+// page is a page in the making. Its rows and bytes are what it still has room for.
+type page struct {
+	changes     []*api.Change
+	rows, bytes int
+	// The page lingers for the slower shards, so that the fast ones cannot fill every page. If it has no changes, it
+	// then waits for some.
+	lingerUntil, waitUntil time.Time
+	// watching says that the parts which have all their changes ask too, and wait at their shards.
+	watching bool
+}
+
+func (p *page) full() bool { return p.rows <= 0 || p.bytes <= 0 }
+
+// take adds the answers that fit, those of the parts that are furthest behind first.
+func (r *Reader) take() {
+	page := &r.page
+	var held []*part
+	for _, p := range r.parts {
+		if p.held != nil {
+			held = append(held, p)
+		}
+	}
+	slices.SortStableFunc(held, func(a, b *part) int { return cmp.Compare(a.at.TimeUs, b.at.TimeUs) })
+	for _, p := range held {
+		reply, size := p.held, p.held.SizeVT()
+		if len(page.changes) > 0 && len(reply.Changes) > 0 && (len(reply.Changes) > page.rows || size > page.bytes) {
+			page.rows, p.current = 0, false
+			continue
+		}
+		page.changes, page.rows, page.bytes = append(page.changes, reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
+		p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
+		p.starting = p.at.TimeUs == 0 && reply.More
+		p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs
+		if p.current && !p.meeting {
+			p.throughUs = reply.NowUs
+		} else {
+			p.nextAt = time.Time{}
+		}
+	}
+}
+
+func (r *Reader) finish(now time.Time) *api.ChangesReply {
+	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs}
+	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
+	if r.nowUs != 0 {
+		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()
+	}
+	for _, p := range r.parts {
+		cursor.Positions = append(cursor.Positions, p.at)
+		reply.InSnapshot = reply.InSnapshot || p.at.Snapshot != nil
+		if !p.current || p.meeting {
+			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
+		}
+	}
+	reply.Cursor = cursor.String()
+	return reply
+}

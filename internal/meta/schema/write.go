@@ -22,7 +22,7 @@ const (
 
 // Key returns the encoded key of a record.
 func Key(table *api.Table, doc record.Doc) ([]byte, error) {
-	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, false)
+	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, exactText)
 	if err != nil {
 		return nil, within("key", err)
 	}
@@ -57,14 +57,14 @@ func checkOnly(names []string, doc record.Doc) error {
 	return nil
 }
 
-func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]byte, error) {
+func appendFields(dst []byte, names []string, doc record.Doc, rule textRule) ([]byte, error) {
 	for _, name := range names {
 		v, ok := doc.Get(name)
 		if !ok {
 			return nil, invalid("field %q is missing", name)
 		}
 		var err error
-		dst, err = appendValue(dst, v, foldCase)
+		dst, err = appendValue(dst, v, rule)
 		if err != nil {
 			return nil, inField(name, err)
 		}
@@ -72,9 +72,9 @@ func appendFields(dst []byte, names []string, doc record.Doc, foldCase bool) ([]
 	return dst, nil
 }
 
-func appendValue(dst []byte, v record.Value, foldCase bool) ([]byte, error) {
-	if foldCase {
-		v = fold(v)
+func appendValue(dst []byte, v record.Value, rule textRule) ([]byte, error) {
+	if rule != exactText {
+		v = fold(v, rule)
 	}
 	return keys.Append(dst, v)
 }
@@ -96,6 +96,9 @@ func WriteKey(table *api.Table, w *api.WriteRequest) (_ []byte, err error) {
 	return key, err
 }
 
+// MaxWriteBytes bounds a write with all its values, each counted as often as it is used.
+const MaxWriteBytes = 2 << 20
+
 // CheckWrite refuses a write that no table would take.
 func CheckWrite(w *api.WriteRequest) (err error) {
 	defer contain.Panic(contain.As(&err))
@@ -110,6 +113,9 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		return invalid("if_absent and if_version cannot both hold: give one")
 	case w.Op != api.WriteRequest_UPDATE && (w.Upsert || len(w.Actions) > 0):
 		return invalid("only an update takes actions or upsert")
+	case (w.Condition != nil || len(w.Actions) > 0) && w.SizeVT() > MaxWriteBytes:
+		return invalid("the write is too large: with the values in its condition and its actions, it may have %d MiB",
+			MaxWriteBytes>>20)
 	}
 	if err := expr.CheckCondition(w.Condition); err != nil {
 		return within("condition", err)

@@ -34,9 +34,13 @@ func tableCreateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", 0, "how many replicas it and its indexes have: 3 or 5 (default 3)")
 	cmd.Flags().StringSliceVar(&spec.Partition, "partition", nil, "the first fields of the key: records that share them lie together, and can be queried")
 	cmd.Flags().StringVar(&spec.Expires, "expires", "", "the field that says when a record is to be deleted, in seconds since 1970")
+	types := cmd.Flags().StringArray("type", nil, "what a field of the key"+typeHelp)
 	locals := cmd.Flags().StringArray("local-index", nil, "another order of each partition, as NAME=FIELDS (may be repeated)")
 	cmd.Flags().DurationVar(&spec.Changes.Age, "keep-changes", 0, "give it a change feed, which keeps changes for so long")
-	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
+		if spec.Types, err = parseTypes(*types); err != nil {
+			return err
+		}
 		spec.Indexes = map[string]client.IndexSpec{}
 		for _, local := range *locals {
 			name, sort, _ := strings.Cut(local, "=")

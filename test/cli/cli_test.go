@@ -90,10 +90,14 @@ func records(s shell) {
 }
 
 func messages(s shell) {
-	s.ok("table create messages --key room,n --partition room --local-index by_author=author --shards 2", ``)
+	s.ok("table create messages --key room,n --partition room --local-index by_author=author --type n=number --shards 2", ``)
+	s.fails("put messages room=1 n=one", `"n" must be a number`)
+	s.fails("index create messages by_x --partition x --type x=text:many", `not a type such as`)
+	s.fails(`update messages [{"room":1,"n":1},{"n":1,"room":1}] --add likes=1 --upsert`, `nothing was written.*item 2`)
 	s.ok(`put messages [{"room":1,"n":1,"author":"bo"},{"room":1,"n":2,"author":"al"},{"room":2,"n":1}]`, `(Committed.*){3}`)
 	s.ok(`update messages room=1 n=3 --upsert --add likes=2 --append log=a --set meta.os=x --json`, `"meta":\{"os":"x"\},"likes":2,"log":\["a"\]`)
 	s.ok(`update messages room=1 n=3 --add likes=1 --if likes<3 --old`, `likes +3.*It was .*"likes":2`)
+	s.ok(`update messages room=1 n=3 --compute entries={"size":"log"}`, `entries +1`)
 	s.fails(`delete messages room=1 n=3 --if {"not":{"field":"log","op":"contains","value":"a"}} --old`, `condition_failed.*"likes":3`)
 	s.fails(`get messages [{"room":2,"n":1},{"room":2,"n":2}]`, `version.*Failed: not_found.*1 of 2 failed`)
 	s.ok("query messages room=1 --desc --project n --json", `"n":3.*"n":2.*"n":1`)
@@ -102,7 +106,7 @@ func messages(s shell) {
 	s.ok("index list messages", `by_author +room +author +2 +ready`)
 	s.ok("table expire messages until", `expire by until`)
 	s.ok("table label messages team=chat", `Labelled`)
-	s.ok("table list --json", `"partition":\["room"\],"labels":\{"team":"chat"\},"expires":"until"`)
+	s.ok("table list --json", `"partition":\["room"\],"types":\[\{"field":"n","kind":"number"\}\],"labels":\{"team":"chat"\},"expires":"until"`)
 }
 
 func indexes(s shell) {

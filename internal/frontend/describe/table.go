@@ -43,6 +43,18 @@ type Type struct {
 	MaxBytes uint32 `json:"max_bytes,omitzero"`
 }
 
+// FieldTypes returns some types as the protocol has them.
+func FieldTypes(given []Type) (types []*api.FieldType, _ error) {
+	for _, t := range given {
+		kind, known := api.FieldType_Kind_value[strings.ToUpper(t.Kind)]
+		if !known || t.Kind != strings.ToLower(t.Kind) {
+			return nil, api.Errorf(api.Error_INVALID, `types: a kind must be "text", "number" or "bytes"`)
+		}
+		types = append(types, &api.FieldType{Field: t.Field, Kind: api.FieldType_Kind(kind), MaxBytes: t.MaxBytes})
+	}
+	return types, nil
+}
+
 func newTypes(types []*api.FieldType) (shown []Type) {
 	for _, t := range types {
 		shown = append(shown, Type{t.Field, strings.ToLower(t.Kind.String()), t.MaxBytes})

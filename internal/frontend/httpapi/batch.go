@@ -1,11 +1,8 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -162,22 +159,15 @@ func (r batchWriteReply) appendJSON(dst []byte) []byte {
 // token stands for all the writes that succeeded, so that a caller need not take each one's apart. It is empty if none did.
 func (r batchWriteReply) token() string {
 	var all token.Token
-	latest := map[api.ShardID]token.Position{}
 	for _, result := range r.Results {
-		if result.Reply == nil {
-			continue
-		}
-		t, _ := token.Parse(result.Reply.Token) // A shard made it.
-		for _, p := range t.Positions {
-			if p.LSN > latest[p.Shard].LSN {
-				all.Cluster, latest[p.Shard] = t.Cluster, p
-			}
+		if result.Reply != nil {
+			t, _ := token.Parse(result.Reply.Token) // A shard made it.
+			all.Add(t)
 		}
 	}
-	if len(latest) == 0 {
+	if len(all.Positions) == 0 {
 		return ""
 	}
-	all.Positions = slices.SortedFunc(maps.Values(latest), func(a, b token.Position) int { return cmp.Compare(a.Shard, b.Shard) })
 	return all.String()
 }
 

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -99,7 +98,7 @@ func (b tableBody) addSettings(create *api.CreateTable) (err error) {
 	if create.PartitionFields, err = schema.CountPartition(b.Key, b.Partition); err != nil {
 		return err
 	}
-	if create.Types, err = fieldTypes(b.Types); err != nil {
+	if create.Types, err = describe.FieldTypes(b.Types); err != nil {
 		return err
 	}
 	for _, x := range b.Indexes {
@@ -111,17 +110,6 @@ func (b tableBody) addSettings(create *api.CreateTable) (err error) {
 	}
 	create.Labels, err = labels(b.Labels)
 	return err
-}
-
-func fieldTypes(given []describe.Type) (types []*api.FieldType, _ error) {
-	for _, t := range given {
-		kind, known := api.FieldType_Kind_value[strings.ToUpper(t.Kind)]
-		if !known || t.Kind != strings.ToLower(t.Kind) {
-			return nil, invalid(`types: a kind must be "text", "number" or "bytes"`)
-		}
-		types = append(types, &api.FieldType{Field: t.Field, Kind: api.FieldType_Kind(kind), MaxBytes: t.MaxBytes})
-	}
-	return types, nil
 }
 
 func labels(given record.Doc) (labels []*api.Label, _ error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 )
 
 func TestAVersionThatIsNullIsRefused(t *testing.T) {
@@ -34,5 +35,20 @@ func TestABatchThatIsTooLargeIsNotDecodedToItsEnd(t *testing.T) {
 		if !strings.Contains(w.Body.String(), want) {
 			t.Errorf("got %s, want %q", w.Body, want)
 		}
+	}
+}
+
+// A retried write may have its token from an earlier era, whose loss the later one would hide.
+func TestABatchsTokenKeepsEveryEraAndItsTablesName(t *testing.T) {
+	want := token.Token{Cluster: 7, Names: []token.Name{{Table: 1, Hash: 9}}, Positions: []token.Position{
+		{Table: 1, Shard: 2, Era: 1, LSN: 5}, {Table: 1, Shard: 2, Era: 2, LSN: 900},
+	}}
+	reply := batchWriteReply{&api.BatchWriteReply{}}
+	for _, p := range append(want.Positions, token.Position{Table: 1, Shard: 2, Era: 2, LSN: 800}) {
+		one := token.Token{Cluster: 7, Names: want.Names, Positions: []token.Position{p}}
+		reply.Results = append(reply.Results, &api.WriteResult{Reply: &api.WriteReply{Token: one.String()}})
+	}
+	if got := reply.token(); got != want.String() {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

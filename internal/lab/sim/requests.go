@@ -70,12 +70,13 @@ func (w *world) noteTaken(c *wire.Commit) {
 	}
 }
 
-// takenAround reports whether a time lay among those of the ids that had results by an instant. A refused id counts for nothing.
-func (w *world) takenAround(at time.Duration, drawn time.Time) bool {
+// takenAround reports whether a time lay among those of the ids that had results by an instant, or within some slack of them.
+// A refused id counts for nothing.
+func (w *world) takenAround(at time.Duration, drawn time.Time, slack time.Duration) bool {
 	var before, after bool
 	for millis, since := range w.takenIDs {
-		before = before || since <= at && millis <= drawn.UnixMilli()
-		after = after || since <= at && millis >= drawn.UnixMilli()
+		before = before || since <= at && millis <= drawn.Add(slack).UnixMilli()
+		after = after || since <= at && millis >= drawn.Add(-slack).UnixMilli()
 	}
 	return before && after
 }
@@ -121,14 +122,17 @@ func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.
 
 // mayBeUntimely reports whether a shard can have had the reason that it gives to refuse the time in a request id.
 func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
-	drawn := timeIn(req)
+	drawn, spread := timeIn(req), time.Duration(0)
+	if req.Stamped { // Its other tries may have stamps that are so far from its own.
+		spread = schema.StampSpread(c.retention)
+	}
 	switch {
 	case strings.Contains(reason, "is ahead"):
 		// A node goes by its own clock until the catalog has told it the others', as it has by the audit.
 		aheadOfSome := drawn.Sub(c.trueTime().Add(-c.slowest)) > schema.MaxClockLead/2
 		return aheadOfSome && (drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit)
 	case strings.Contains(reason, "created again"):
-		inherited := c.takenAround(c.now, drawn) || c.inheritsAllIDs()
+		inherited := c.takenAround(c.now, drawn, spread) || c.inheritsAllIDs()
 		return req.Table == trials && inherited && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
 	// Where results are kept for seconds, they still outlast the ids that callers have just drawn. A stamp's spread takes most of that margin up.
@@ -138,7 +142,7 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 	}
 	fresh := c.trueTime().Sub(drawn) < min(margin, schema.MaxClockLead) && !c.wrongClocks()
 	kept := cmp.Or(c.retention, 10*time.Minute) * 100 / (100 + maxDrift)
-	return c.takenAround(c.now-kept, drawn) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
+	return c.takenAround(c.now-kept, drawn, spread) && (c.retention > 0 && !fresh || c.now > 10*time.Minute)
 }
 
 // auditClocks shows that machines whose clocks are still wrong take the ids of right ones. It changes no record.

@@ -21,6 +21,8 @@ func CheckExpiry(key []string, field string) error {
 	switch {
 	case field == "":
 		return nil
+	case isNested(field): // Taken for a plain name, it would silently let nothing expire.
+		return invalid("expires: field %.64q has a dot, and records expire only by a top-level field", field)
 	case slices.Contains(key, field):
 		return invalid("expires: field %q is part of the key, so its time could never be put off", field)
 	}

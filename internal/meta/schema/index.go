@@ -105,7 +105,7 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 			return Entry{}, false, err
 		}
 	}
-	if !x.covers(values) || checkTyped(x.def.Types, doc) != nil {
+	if !x.covers(values) || !x.fitsTypes(doc) {
 		return Entry{}, false, nil
 	}
 

@@ -82,7 +82,7 @@ func checkLocal(table *api.Table, def *api.IndexDefinition) error {
 	switch {
 	case !def.GetLocal():
 		return nil
-	case !slices.Equal(def.Partition, PartitionFields(table)):
+	case table != nil && !slices.Equal(def.Partition, PartitionFields(table)):
 		return invalid("a local index must have its table's partition, which is %q", PartitionFields(table))
 	case def.Unique || def.CaseInsensitive || def.Shards != 0 || def.CheckOnRead || def.NoSpreading:
 		return invalid("a local index has no shards of its own, and cannot be unique or ignore case")
@@ -140,7 +140,7 @@ func roomFor(limit int, types []*api.FieldType) int {
 	return limit
 }
 
-// checkTyped checks those of the typed fields that a document has.
+// checkTyped checks those of the typed key fields that a document has.
 func checkTyped(types []*api.FieldType, doc record.Doc) error {
 	for _, t := range types {
 		if v, ok := doc.Get(t.Field); ok {
@@ -166,15 +166,18 @@ func checkType(t *api.FieldType, v record.Value) error {
 	return nil
 }
 
+// fitsTypes reports whether a record's typed fields are all absent or as their types ask.
+func (x *Index) fitsTypes(doc record.Doc) bool { return x.CheckTypes(nil, doc) == nil }
+
 // CheckTypes refuses a write that gives an indexed field a value which its type forbids. One from before the index may stay.
 func (x *Index) CheckTypes(old, now record.Doc) error {
 	for _, t := range x.def.Types {
-		v, ok := now.Get(t.Field)
-		if !ok {
+		v, _ := valueAt(now, t.Field) // A record with two values at the path is refused as unindexable.
+		if v == nil {
 			continue
 		}
 		if err := checkType(t, v); err != nil {
-			if was, _ := old.Get(t.Field); !bytes.Equal(was, v) {
+			if was, _ := valueAt(old, t.Field); !bytes.Equal(was, v) {
 				return within("indexed", err)
 			}
 		}

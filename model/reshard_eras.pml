@@ -153,7 +153,12 @@ end:
   :: d_step { step == CUT_OVER && !forgot ->
        forgot = true; step = LISTED; heard = false;
        if :: !s[PARENT].fenced -> safe = safe & s[PARENT].has :: else fi }   /* Both have lost the cutover. */
-  :: d_step { step == LISTED && s[PARENT].fenced -> step = CUT_OVER }
+  :: d_step { step == LISTED && s[PARENT].fenced ->
+       step = CUT_OVER;
+#ifndef NO_ERA_AT_SECOND_CUTOVER
+       s[child].eraDue = true
+#endif
+     }
 #ifdef NO_FRESH_CHILDREN
   :: d_step { step == LISTED && s[child].defined -> step = CUT_OVER; current[PARENT] = false }
 #endif

@@ -33,7 +33,7 @@ func outlastsFence(req *shard.Request) bool {
 // Or it is a child whose cutover the catalog has lost, so that its parent may.
 func (l *leader) disowned() bool {
 	table := l.term.View().Table(l.table.GetId())
-	return table.GetVersion() > l.table.GetVersion() && !topology.Has(table.Ranges, l.id)
+	return table.GetVersion() > l.table.GetVersion() && (!topology.Has(table.Ranges, l.id) || l.cutsOverAgain(table))
 }
 
 // contradicts reports whether a definition would lift this shard's fence, or take its records away without naming
@@ -48,11 +48,15 @@ func (l *leader) contradicts(table *api.Table) bool {
 	return topology.ParentIn(table, l.id) == nil
 }
 
-// replacesChildren reports whether a definition gives a fenced parent other children than it had.
-// The former ones may have given out the versions that follow the parent's last.
-func (m *machine) replacesChildren(table *api.Table) bool {
-	had, has := topology.ParentIn(m.table, m.id), topology.ParentIn(table, m.id)
-	return m.fenced && !slices.EqualFunc(had.GetChildren(), has.GetChildren(), (*api.Range).EqualVT)
+// cutsOverAgain reports whether a definition repeats a cutover that this shard has logged and the catalog has lost.
+// An era is then due. Other children may have given out versions, or the parent may have taken writes that are lost.
+func (m *machine) cutsOverAgain(table *api.Table) bool {
+	stepIn := topology.ChildIn
+	if m.fenced {
+		stepIn = topology.ParentIn
+	}
+	logged := stepIn(m.table, m.id).GetCutover()
+	return logged != 0 && stepIn(table, m.id).GetCutover() > logged
 }
 
 // announceFence spares the index shards and the children the wait for their next question,

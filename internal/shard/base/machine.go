@@ -315,7 +315,7 @@ func (m *machine) define(table *api.Table) {
 	if m.table == nil {
 		m.state.WrittenIn = m.state.Resolved.GetTerm()
 	}
-	if m.replacesChildren(table) {
+	if m.cutsOverAgain(table) {
 		m.state.EraDue = true
 	}
 	m.set([]byte{tablePrefix}, table)

@@ -27,7 +27,7 @@ type putOff struct {
 // putsOff reports whether a newer definition can wait.
 func (l *leader) putsOff(table *api.Table) bool {
 	if l.putOff.version != table.Version {
-		if l.table == nil || l.concerns(table) {
+		if l.table == nil || l.disowned() && !l.fenced || l.concerns(table) {
 			return false
 		}
 		if l.putOff.version == 0 {

@@ -261,7 +261,7 @@ func (l *leader) parentsAreSound(step *api.ReshardStep, reports []*wire.Report) 
 func (l *leader) childrenAreWhole(step *api.ReshardStep, reports []*wire.Report) bool {
 	for i, r := range reports {
 		unfilled := func(m *api.Member) bool { return !slices.Contains(r.Base.Filled, m.Replica) }
-		if !hasDefinition(r) || slices.ContainsFunc(l.staying(step.Children[i].Shard), unfilled) {
+		if r.GetBase().GetTableVersion() < step.Cutover || slices.ContainsFunc(l.staying(step.Children[i].Shard), unfilled) {
 			return false
 		}
 	}

@@ -184,6 +184,7 @@ func TestAChildAnswersNoClientWhileTheCatalogHasLostItsCutover(t *testing.T) {
 	s.expect(!child.Report().Base.Fenced, "the child takes itself for a parent")
 	r.cutsOver().Run(time.Second)
 	s.expect(s.get("ann").succeeds().reply.GetGet().Version == version, "the child's write is lost")
+	s.expect(s.put("ann", `"n":2`).version() > version+1<<32, "no era follows the second cutover")
 }
 
 // The index has cut over, and takes the parent's marks for late ones. So the children must not renew its leases.

@@ -61,7 +61,9 @@ type touched struct {
 }
 
 func (t *touched) Set(key, value []byte) {
-	t.keys = protowire.AppendBytes(t.keys, key)
+	if key[0] != changePrefix { // The change log stays behind, and each replica cuts its batches in its own way.
+		t.keys = protowire.AppendBytes(t.keys, key)
+	}
 	t.Space.Set(key, value)
 }
 

@@ -86,3 +86,14 @@ func TestAChildLogsLargeRecordsAFewAtATime(t *testing.T) {
 	s.expect(int(s.rows()) == len(ids), "the child has %d records", s.rows())
 	s.expect(0 < largest && largest < 1_500_000, "the largest command has %d bytes", largest)
 }
+
+// Such a commit stores a batch of the change log at once, which is no row of any record.
+func TestAParentTakesLargeIndexEntriesWhileItIsCopied(t *testing.T) {
+	s := begin(t)
+	x := s.including(1)
+	r := s.split("ann").catchesUp()
+	token := s.write("ann", large("ann", 1)).token()
+	r.completes()
+	x.list(token).shows("ann")
+	s.get("ann").succeeds()
+}

@@ -83,7 +83,14 @@ func (lab *Lab) flags(i int) []string {
 	if lab.cfg.Workload.Seed%8 == 6 {
 		tableSize = "0" // The default, as in production.
 	}
-	return append([]string{
+	var layout []string
+	if lab.cfg.Workload.Seed%16 >= 12 { // The catalog reshards by itself, as far as there are lanes, and merges again.
+		layout = []string{"--split-load", "5", "--split-after", "2s", "--merge-after", "4s"}
+	}
+	if kind := lab.cfg.Workload.Seed % 16; (kind == 11 || kind == 12) && i >= 2 {
+		layout = append(layout, "--index-node")
+	}
+	return slices.Concat(layout, []string{
 		"--log-retain", logRetain, "--snapshot-table-size", tableSize,
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
 		"--check-interval", checkInterval.String(),
@@ -91,7 +98,7 @@ func (lab *Lab) flags(i int) []string {
 		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/5)),
 		// The much-read values get relays now and then.
 		"--hot-reads", fmt.Sprint(max(4, lab.cfg.Workload.Rate/200)),
-	}, lab.cfg.NodeFlags...)
+	}, lab.cfg.NodeFlags)
 }
 
 // close stops everything, and returns what went wrong with the nodes themselves.

@@ -123,7 +123,7 @@ func (m *machine) String() string { return fmt.Sprint("m", m.number) }
 
 func (m *machine) identity() *api.Node {
 	return &api.Node{
-		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founder: m.soleFounder(),
+		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founder: m.soleFounder(), IndexNode: m.isIndexNode(),
 		OldestFormat: version.Known.Oldest, NewestFormat: m.newestFormat(),
 	}
 }

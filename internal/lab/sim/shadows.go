@@ -19,6 +19,7 @@ const unusedShard api.ShardID = math.MaxUint32
 
 // planIndexReshards has the operator ask for a few within some time. One may come while another is under way.
 func (l *workload) planIndexReshards(within time.Duration) {
+	l.pretendUntil(l.now + within)
 	if !l.shadowing || l.calm {
 		return
 	}

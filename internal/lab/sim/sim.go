@@ -183,6 +183,7 @@ type world struct {
 	spared api.ShardID
 
 	resharding *resharding
+	pretence   pretence
 	// readers follow the change feeds. Once those are drained, the history is complete.
 	readers      []*feedReader
 	feedsDrained bool
@@ -259,6 +260,10 @@ type settings struct {
 	shadowing bool
 	// hiding also has a close stay hidden while a shadow gets ready.
 	hiding bool
+	// selfSizing has the catalog reshard by itself.
+	selfSizing bool
+	// firstIndexNode, unless 0, is the number of the first machine that is an index node.
+	firstIndexNode int
 }
 
 // newWorld draws the settings of a seed.
@@ -298,6 +303,8 @@ func newWorld(seed uint64, trace Trace) *world {
 		stamping:           seed%13 == 4,
 		shadowing:          seed%4 == 1,
 		hiding:             seed%100 == 45,
+		selfSizing:         seed%22 == 1,
+		firstIndexNode:     map[uint64]int{3: 2, 10: 3}[seed%17],
 		forgetting:         forgettingOf(seed),
 		aim:                aimOf(seed),
 		suspending:         s.chance(50),

@@ -122,6 +122,7 @@ func (w *watched) noteCutover(command []byte) {
 // Report keeps from the catalog that a child has caught up, while cutovers are held.
 func (l watchedLeader) Report(r *wire.Report) {
 	l.Leader.Report(r)
+	l.process.misreport(r)
 	if held := l.process.resharding; held != nil && held.holdingCutovers && r.Base != nil {
 		r.Base.CaughtUp = false
 	}

@@ -111,7 +111,7 @@ func TestTheRemainsAreExtractedAfterANodeHasGoneOnWithoutThem(t *testing.T) {
 	l.extractsAllBut(spoiled, notes)
 }
 
-// The last writes are only in the log, which a replica that has lost its state empties.
+// The last writes are only in the log, which moves on after a salvage. Deleting it stands in for that.
 func TestASalvageKeepsTheWritesThatOnlyTheLogHad(t *testing.T) {
 	t.Parallel()
 	const written = 300
@@ -135,6 +135,7 @@ func TestASalvageKeepsTheWritesThatOnlyTheLogHad(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(store, "data", "DAMAGED"), nil, 0o600))
 	l.restart(a)
 	l.Terminate(a)
+	must(t, os.RemoveAll(filepath.Join(store, "log")))
 	must(t, l.shell(t.TempDir(), a, "ledgerline extract "+store+" found && grep -q only-in-the-log found/*.remains-1.jsonl"))
 }
 

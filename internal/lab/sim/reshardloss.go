@@ -25,13 +25,14 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 	var strike func(*contest)
 	switch n := l.rand.IntN(100); {
 	case n < 30 && len(l.machines) > 3:
-		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart)
+		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart,
+			(*contest).forgetFence)
 	case n < 45:
 		strike = oneOf(l.schedule, (*contest).giveUpMidStep, (*contest).giveUpMidStep, (*contest).giveUpWholeShard)
 	case n < 50 && len(l.machines) > 3:
 		strike = (*contest).orphanChild
 	case n < 65:
-		strike = (*contest).restoreMidStep
+		strike = oneOf(l.schedule, (*contest).restoreMidStep, (*contest).restoreAroundCutover)
 	case n < 80 || l.reshardsIntoLoss:
 		strike = (*contest).loseTwoMidStep
 	default:
@@ -48,7 +49,7 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 		for _, table := range []string{users, orders} {
 			found := c.versionsIn(table)
 			for _, id := range kept[table] {
-				if found[id] == 0 && c.stats.Reshards.Orphans == 0 {
+				if found[id] == 0 {
 					c.fail("after a loss, table %s lacks record %d, which was written long before", table, id)
 				}
 			}
@@ -221,6 +222,55 @@ func (c *contest) forgetStart() {
 	})
 }
 
+// forgetFence sets a parent back to before its fence, while its children may serve.
+func (c *contest) forgetFence() {
+	r, table := c.resharding, oneOf(c.schedule, users, orders)
+	if l := c.newListing(merchants); l != nil {
+		l.step()
+	}
+	r.holdingCutovers = true
+	defer func() { r.holdingCutovers = false }()
+	step := c.awaitStage(table, filled, anyShard)
+	if step == nil {
+		return
+	}
+	parent := oneOf(c.schedule, step.Parents...).Shard
+	c.forgetAcrossChanges(parent, func() bool {
+		r.holdingCutovers = false
+		return c.awaitStage(table, fenced, func(at api.ShardID) bool { return at == parent }) != nil
+	})
+}
+
+// restoreAroundCutover sets the catalog's machines back to before a cutover, and the others to the moment at which
+// some shard had acted on it. Those may not yet have saved the news, and the catalog then loses its cutover.
+func (c *contest) restoreAroundCutover() {
+	table := oneOf(c.schedule, users, orders)
+	if l := c.newListing(merchants); l != nil {
+		l.step()
+	}
+	if c.awaitStage(table, filled, anyShard) == nil {
+		return
+	}
+	early := c.copyDisks(c.holders(api.CatalogShard))
+	unaware := c.copyDisks(c.machines)
+	if c.awaitStage(table, oneOf(c.schedule, fenced, serving), anyShard) == nil {
+		return
+	}
+	backups := c.copyDisks(c.machines)
+	for m, d := range backups {
+		// A node may be slow to save a view, as long as it has made and removed no replica by that.
+		if slices.EqualFunc(d.view.GetShards(), unaware[m].view.GetShards(), (*api.Shard).EqualVT) {
+			d.view = unaware[m].view
+		}
+	}
+	maps.Copy(backups, early)
+	c.sleep(c.upTo(time.Second))
+	c.stats.Reshards.Disasters++
+	c.putBack(backups)
+	c.bootAll(backups)
+	c.sleep(3 * time.Second)
+}
+
 // giveUpMidStep lets one replica of a parent or a child fall behind before the cutover, and gives up the rest after it.
 func (c *contest) giveUpMidStep() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
@@ -309,22 +359,22 @@ func (w *world) loseAndGiveUp(gone []*machine, behind *machine) {
 	w.sleep(3 * time.Second)
 }
 
-// giveUpWholeShard loses every replica of a child before the cutover, or of a parent after it. That may have fenced itself, or not.
+// giveUpWholeShard loses every replica of a child before the cutover, or of a parent whose children have its records.
 func (c *contest) giveUpWholeShard() {
 	r, table := c.resharding, oneOf(c.schedule, users, orders)
-	r.holdingCutovers = c.chance(30)
+	r.holdingCutovers = c.chance(40)
 	defer func() { r.holdingCutovers = false }()
-	awaited := oneOf(c.schedule, cutOver, fenced, serving)
-	if r.holdingCutovers {
-		awaited = filled
-	}
-	step := c.awaitStage(table, awaited, anyShard)
+	step := c.awaitStage(table, filled, anyShard)
 	if step == nil {
 		return
 	}
-	id := oneOf(c.schedule, step.Parents...).Shard
-	if r.holdingCutovers {
-		id = oneOf(c.schedule, step.Children...).Shard
+	id := oneOf(c.schedule, step.Children...).Shard
+	if !r.holdingCutovers || step.Cutover != 0 {
+		id = oneOf(c.schedule, step.Parents...).Shard
+		c.fetchesHeldUntil = c.now + c.upTo(3*time.Second) // An index may then lack the parent's last changes.
+		if !c.wait(10*time.Second, func() bool { return c.view.Shard(id).GetInherited() }) {
+			return
+		}
 	}
 	c.stats.Reshards.Disasters++
 	c.silenced = id
@@ -336,7 +386,8 @@ func (c *contest) giveUpWholeShard() {
 	c.silenced = 0
 }
 
-// orphanChild sets every machine back: those of one child to before it was filled, and the others to after its parents had gone.
+// orphanChild sets every machine back: those of one child to before it was filled, and the others to after its parents
+// had gone. The child must refuse, and its machines must keep the parents. The later disks then bring all back.
 func (c *contest) orphanChild() {
 	step := c.awaitStage(oneOf(c.schedule, users, orders), oneOf(c.schedule, logging, filled), anyShard)
 	if step == nil {
@@ -344,43 +395,52 @@ func (c *contest) orphanChild() {
 	}
 	child := oneOf(c.schedule, step.Children...).Shard
 	early := c.copyDisks(c.holders(child))
-	c.resharding.orphan = child
-	for _, parent := range step.Parents {
-		s := c.view.Shard(parent.Shard)
-		for _, member := range s.GetMembers() {
-			if m := c.homes[member.Node]; early[m] != nil && !member.Leaving && !slices.Contains(s.Joining, member.Replica) {
-				c.resharding.lastCopies = append(c.resharding.lastCopies, parentCopy{parent.Shard, m})
-			}
-		}
-	}
+	lastCopies := c.replicasOn(step.Parents, early)
 	if !c.wait(10*time.Second, func() bool { return c.view.Shard(step.Parents[0].Shard) == nil }) {
 		return
 	}
 	c.sleep(time.Second)
-	backups := c.copyDisks(c.machines)
-	maps.Copy(backups, early)
+	mixed, later := c.copyDisks(c.machines), c.copyDisks(c.machines)
+	maps.Copy(mixed, early)
 	c.stats.Reshards.Disasters++
-	c.resharding.mayOrphan = true
-	c.putBack(backups)
-	c.bootAll(backups)
+	c.putBack(mixed)
+	c.bootAll(mixed)
+	if c.sleep(10 * time.Second); slices.Contains(c.orphans(c.reports()), child) {
+		c.stats.Reshards.Orphans++
+		c.checkLastCopies(child, lastCopies)
+	}
+	c.putBack(later)
+	c.bootAll(later)
 	c.sleep(3 * time.Second)
 }
 
-type parentCopy struct {
+type placedReplica struct {
 	shard   api.ShardID
 	machine *machine
 }
 
-// checkLastCopies demands that no parent is deleted while it has records that an orphan lacks.
-func (w *world) checkLastCopies(orphans []api.ShardID) {
-	for _, c := range w.resharding.lastCopies {
-		if p := c.machine.process; p != nil && slices.Contains(orphans, w.resharding.orphan) {
-			if meta, _, _ := p.stored(c.shard); meta == nil {
-				w.fail("%s has deleted shard %d, whose records shard %d lacks", c.machine, c.shard, w.resharding.orphan)
+// replicasOn returns the settled replicas of some shards that are on certain disks.
+func (w *world) replicasOn(shards []*api.Range, disks map[*machine]*disk) (found []placedReplica) {
+	for _, r := range shards {
+		s := w.view.Shard(r.Shard)
+		for _, member := range s.GetMembers() {
+			if m := w.homes[member.Node]; disks[m] != nil && !member.Leaving && !slices.Contains(s.Joining, member.Replica) {
+				found = append(found, placedReplica{r.Shard, m})
 			}
 		}
 	}
-	w.resharding.lastCopies = nil
+	return found
+}
+
+// checkLastCopies demands that no parent is deleted while it has records that an orphan lacks.
+func (w *world) checkLastCopies(orphan api.ShardID, copies []placedReplica) {
+	for _, c := range copies {
+		if p := c.machine.process; p != nil {
+			if meta, _, _ := p.stored(c.shard); meta == nil {
+				w.fail("%s has deleted shard %d, whose records shard %d lacks", c.machine, c.shard, orphan)
+			}
+		}
+	}
 }
 
 // orphans returns the children that wait for parents which have been removed.
@@ -392,15 +452,4 @@ func (w *world) orphans(reports []*wire.Report) (shards []api.ShardID) {
 		}
 	}
 	return shards
-}
-
-// giveUpOrphans plays the operator, but only after backups that were far apart.
-func (w *world) giveUpOrphans(reports []*wire.Report) {
-	if orphans := w.orphans(reports); len(orphans) > 0 && w.resharding.mayOrphan && !w.givingUp {
-		w.checkLastCopies(orphans)
-		w.note("shards %v go on with the records that they have", orphans)
-		w.stats.Reshards.Orphans++
-		w.givingUp = true
-		w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: &wire.Lost{Orphans: orphans}}}, func(*wire.CatalogReply, *api.Error) { w.givingUp = false })
-	}
 }

@@ -13,7 +13,7 @@
  *   - no shard answers while the index has a write that the shard has lost;
  *   - a fenced parent's last LSN never moves, for the index and the children each work out the children's first from it;
  *   - no write is lost, unless a shard was set back after it;
- *   - the parent is deleted only if its heir had all its writes.
+ *   - a replica of the parent is deleted only if its heir has all its writes.
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -32,6 +32,7 @@
 byte step, child = 1;
 bool forgot;
 bool heard = true;   /* The parent has logged a definition of the catalog's present era. */
+byte replica;        /* the writes of one replica of the parent, which may have been away since any time */
 bool deleted;
 
 typedef Shard {
@@ -139,15 +140,16 @@ end:
 #endif
      }
   :: d_step { step == CUT_OVER && s[child].defined -> step = ENDED }
+  :: d_step { replica == 0 && step != ENDED -> replica = s[PARENT].has }
   :: d_step { step == ENDED && !deleted &&
 #ifdef NO_HEIRS
        true ->
 #elif defined(NO_COVERING)
        answers(child) ->
 #else
-       answers(child) && !(s[PARENT].covers & ~s[child].covers) ->
+       answers(child) && !(replica & ~s[child].covers) ->
 #endif
-       deleted = true; assert(!(s[PARENT].has & ~s[child].has)) }
+       deleted = true; assert(!(replica & ~s[child].has)) }
 
   /* A catalog that has forgotten the cutover goes by what the parent reports. */
   :: d_step { step == CUT_OVER && !forgot ->

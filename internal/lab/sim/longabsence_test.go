@@ -201,3 +201,33 @@ func TestASoleVoterThatWasLongAbsentWaitsForTheCatalog(t *testing.T) {
 		}
 	})
 }
+
+// Such a pair cannot tell a give-up from the death of the third, so it serves on. This is what holds all the same.
+func TestAPairThatWasGivenUpBehindACutGivesWayAndKeepsItsRecords(t *testing.T) {
+	t.Parallel()
+	w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(6) })
+	id := w.makeOneShard()
+	pair := w.holders(id)[1:]
+	mend := w.cutOffTogether(pair)
+	w.giveUpAfterWatch(pair...)
+	w.await("the replacements", func() bool { return len(w.view.Shard(id).WrittenOff) == 2 })
+	w.sleep(2 * time.Second)
+	if _, err := w.putOnce(w.trueTime(), 1, false); err != nil {
+		w.fail("a write after the give-up: %v", err)
+	}
+	w.sleep(time.Second)
+	written := w.copyOn(w.holders(id)[0], id).reach
+
+	mend()
+	if w.sleep(3 * time.Second); w.leadsAndAnswers(id, pair...) {
+		w.fail("the pair serves after the cut has healed")
+	}
+	if !pair[0].hasShelved(id) || !pair[1].hasShelved(id) {
+		w.fail("the pair has not kept its records")
+	}
+	for _, m := range w.holders(id) {
+		if !w.truths[id].descends(w.copyOn(m, id).reach, written) {
+			w.fail("%s lacks a write that was made after the give-up", m)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/absence"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -58,6 +59,11 @@ func isSupport(e *wire.Envelope) bool {
 	kind := raftpb.MessageType(e.GetRaft().GetType())
 	answer := kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp
 	return answer && !e.GetRaft().GetReject()
+}
+
+// mayAnswer keeps a copied directory out of the catalog's inquiry. Its original may have given the asker up.
+func (h *Host) mayAnswer(round *wire.ReadIndex) bool {
+	return round.Term != 0 || h.Origin() != birthmark.Copied
 }
 
 func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences.Latest() }

@@ -3,6 +3,9 @@ package host
 import (
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // No lane runs between the pause and the question, as when a call has waited in a socket.
@@ -21,5 +24,17 @@ func TestALongPauseCastsDoubtOnKeys(t *testing.T) {
 	s.control.ConfirmKeys(before)
 	if s.settle(); !s.KeysMayBeOld() {
 		t.Error("the node takes its keys by a confirmation from before the pause")
+	}
+}
+
+func TestACopyDoesNotTellAnAbsentNodeThatItWasNotGivenUp(t *testing.T) {
+	for origin, want := range map[birthmark.Origin]int{birthmark.Own: 1, birthmark.Copied: 0} {
+		s := newSite(t)
+		s.origin.Store(uint32(origin))
+		s.sent = nil
+		s.hears(2, &wire.Envelope{Body: &wire.Envelope_ReadIndex{ReadIndex: &wire.ReadIndex{From: 2, To: 1, Round: 7}}})
+		if len(s.sent) != want {
+			t.Errorf("a store of origin %d sends %d answers", origin, len(s.sent))
+		}
 	}
 }

@@ -12,6 +12,11 @@ import (
 // everything. Otherwise it needs a Config.APIKey.
 func LoadTLS(dir string) (*tls.Config, error) { return certs.LoadClient(dir) }
 
+// LoadRescueTLS is LoadTLS with a new certificate that lasts ten minutes, for which the directory must have ca.key.
+// [Client.GiveUp] needs that while the catalog is down, and so does [Client.Status] at a node that has just rebooted
+// or was long absent, and reaches no other.
+func LoadRescueTLS(dir string) (*tls.Config, error) { return certs.LoadRescue(dir) }
+
 // bearer sends an API key with each call.
 type bearer string
 

@@ -156,7 +156,7 @@ The serial numbers are shown by "ledgerline certs list".`,
 		lists, err = ca.Revoke(serials...)
 		return err
 	}
-	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
+	return withRescue(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		reply, err := r.Revoke(ctx, &api.RevocationLists{Pem: lists})
 		if err != nil {
 			return fmt.Errorf("the nodes may not know of the revocation; run this again: %w", err)

@@ -56,7 +56,7 @@ func giveUpCommand() *cobra.Command {
 		}
 		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
-	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+	return withRescue(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if *shard != 0 {
 			return r.giveUpShard(ctx, api.ShardID(*shard))
 		}

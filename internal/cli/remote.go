@@ -52,9 +52,7 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 		if err := addCredentials(&config); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), max(maxDialTime, *timeout/3))
-		defer cancel()
-		c, err := client.Dial(ctx, config)
+		c, err := dial(cmd, config)
 		if errors.Is(err, client.ErrUnavailable) {
 			return fmt.Errorf("%w\nName a node with --addr, or start a cluster with `ledgerline dev`. One with TLS needs --certs", err)
 		} else if err != nil {
@@ -68,6 +66,37 @@ func withRemote(cmd *cobra.Command, run func(ctx context.Context, r *remote, arg
 		return run(cmd.Context(), r, args)
 	}
 	return cmd
+}
+
+// rescueAnnotation marks the commands that must reach a node which cannot tell what has been revoked.
+const rescueAnnotation = "rescue"
+
+// withRescue is withRemote for such a command.
+func withRescue(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
+	cmd.Annotations = map[string]string{rescueAnnotation: "true"}
+	return withRemote(cmd, run)
+}
+
+// dial connects with a certificate for a rescue, if the command is one and its directory has the CA's key.
+// Otherwise it shows the ordinary credentials. So it does if that fails, since this machine's clock may be behind.
+func dial(cmd *cobra.Command, config client.Config) (*client.Client, error) {
+	try := func(config client.Config) (*client.Client, error) {
+		ctx, cancel := context.WithTimeout(cmd.Context(), max(maxDialTime, config.Timeout/3))
+		defer cancel()
+		return client.Dial(ctx, config)
+	}
+	dir, _ := cmd.Flags().GetString("certs")
+	if cmd.Annotations[rescueAnnotation] == "" || dir == "" || config.APIKey != "" {
+		return try(config)
+	}
+	if brief, err := client.LoadRescueTLS(dir); err == nil {
+		rescue := config
+		rescue.TLS = brief
+		if c, err := try(rescue); err == nil {
+			return c, nil
+		}
+	}
+	return try(config)
 }
 
 // view returns the catalog, or a node's copy of it while it is down.

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -51,6 +52,9 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err != nil {
 		return nil, err
 	}
+	if err := a.checkNotRevoked(ctx, b.Host); err != nil {
+		return nil, err
+	}
 	if err := a.refuseIfCopied(b); err != nil {
 		return nil, err
 	}
@@ -77,6 +81,9 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if err := a.watchSilence(ctx, b.Host, lost); err != nil {
 		return nil, err
 	}
+	if err := a.checkNotRevoked(ctx, b.Host); err != nil {
+		return nil, err
+	}
 	view = b.Host.View()
 	// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
 	heard, damaged, err := a.checkSurvivors(ctx, b.Host, view, lost)
@@ -91,6 +98,21 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	all := catalog.WithUnrecorded(view, lost, heard)
 	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
 	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, all, damaged...), Recorded: err == nil}, nil
+}
+
+// checkNotRevoked has the catalog judge the caller, since this node may be cut off and have missed a revocation.
+// Without the catalog it takes only a certificate for a rescue, which needs no revocation.
+func (s *Server) checkNotRevoked(ctx context.Context, host Host) error {
+	if s.TLS == nil || certs.IsRescue(originOf(ctx).certificate) {
+		return nil
+	}
+	read := &wire.CatalogRequest{Op: &wire.CatalogRequest_Read{Read: host.View().Read()}}
+	if _, err := s.askCatalog(ctx, catalogTimeout, read); err == nil {
+		return nil
+	}
+	return s.refuse(ctx, api.Errorf(api.Error_FORBIDDEN, "the catalog has not confirmed your credentials, so this "+
+		"needs the CA's key: run the command with the directory that has ca.key as --certs, without an API key, and "+
+		"with a clock that is less than %v behind this node's", certs.RescueLifetime))
 }
 
 // checkSurvivors refuses a give-up that the nodes which are left could not go on by, or must not.

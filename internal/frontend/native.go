@@ -32,7 +32,7 @@ func (s *Server) serveNative(conn *transport.ClientConn) {
 func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, hello *api.NativeHello) (session native.Config, refusal *api.Error) {
 	gateway, authorize := hello.Gateway && (s.TLS == nil || certs.RoleOf(conn.TLS) == certs.Node), s.authorize
 	if gateway {
-		authorize = s.authorizeRescue // The replicas judge its callers.
+		authorize = s.checkCredentials // The replicas judge its callers.
 	}
 	b, _, err := authorize(ctx, auth.AllTables, api.Grant_NONE)
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
@@ -43,8 +42,8 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	for range 2 {
 		s.Kill(2)
 		restart(t, s.Cluster, 2)
-		eventually(t, "an admin's certificate to reach the status", func() bool {
-			code, _ := s.http(s.TLS(), 2, "GET /v1/status", "")
+		eventually(t, "an operator to reach the status", func() bool {
+			code, _ := s.http(s.rescue(t), 2, "GET /v1/status", "")
 			return code == http.StatusOK
 		})
 		for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
@@ -137,7 +136,6 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	})
 	s.Kill(3)
 	s.cli(t, "api-key", "revoke", "stolen")
-	// The certificate would still reach its status.
 	revoke(0, serial).refuses(t, s.Nodes()[3].Name+" may accept")
 	s.cli(t, "give-up", s.Nodes()[3].Name, "--accept-data-loss")
 	revoke(0, serial).succeeds(t)
@@ -147,7 +145,7 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	}
 	restart(t, s.Cluster, 3)
 	eventually(t, "an operator to reach the status", func() bool {
-		code, _ := s.http(s.TLS(), 3, "GET /v1/status", "")
+		code, _ := s.http(s.rescue(t), 3, "GET /v1/status", "")
 		return code == http.StatusOK
 	})
 	if code, _ := s.http(s.anonymous, 3, "GET /v1/status", "", "Authorization", "Bearer "+key); code != http.StatusServiceUnavailable {
@@ -156,9 +154,7 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	if code, _ := s.http(alice, 3, "GET /metrics", ""); code != http.StatusServiceUnavailable {
 		t.Errorf("the revoked certificate got %d", code)
 	}
-	var broken error
-	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code == http.StatusOK {
-		broken = errors.New("a revoked certificate is shown the status")
+	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code != http.StatusServiceUnavailable {
+		t.Errorf("the revoked certificate got %d for the status", code)
 	}
-	xfail.Known(t, "a node that was given up, and returns alone, lets a revoked certificate rescue it", broken)
 }

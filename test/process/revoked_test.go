@@ -19,7 +19,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -95,68 +94,65 @@ func TestNothingComesOfRevokedCredentialsWhenACutHeals(t *testing.T) {
 	})
 }
 
-// The node that is cut off cannot know better, and goes on alone. The network heals before it has begun its era, or after.
-func TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority(t *testing.T) {
+// rescue returns the settings of an operator who has the CA's key.
+func (s *secured) rescue(t *testing.T) *tls.Config {
+	config, err := certs.LoadRescue(s.CertsDir())
+	must(t, err)
+	return config
+}
+
+// The node that is cut off has heard of no revocation, and would go on alone.
+func TestNoCredentialsThatCanBeRevokedGiveNodesUp(t *testing.T) {
 	t.Parallel()
-	for name, early := range map[string]bool{"before": true, "after": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			links := network.New()
-			t.Cleanup(links.Close)
-			s, revoke := startApart(t, local.Config{Args: func(i int) []string {
-				proxy, err := links.Proxy(i)
-				must(t, err)
-				return []string{"--peer-proxy", proxy}
-			}})
-			links.SetAddresses(s.Addresses())
-			const records = 12
-			fill(t, connect(t, s.Cluster), "orders", 1)
-			_, serial := s.newAdmin(t, "alice")
-			heal := links.Apply(func(from, to int) (bool, time.Duration) { return from == 2 || to == 2, 0 })
-			_ = revoke(0, serial).wait()
-			callAll := func(node int, call, body string) func() bool {
-				return func() bool {
-					for id := range records {
-						if code, _ := s.http(s.TLS(), node, "POST /v1/tables/orders/"+call, fmt.Sprintf(body, id)); code != http.StatusOK {
-							return false
-						}
-					}
-					return true
+	links := network.New()
+	t.Cleanup(links.Close)
+	s, revoke := startApart(t, local.Config{Args: func(i int) []string {
+		proxy, err := links.Proxy(i)
+		must(t, err)
+		return []string{"--peer-proxy", proxy}
+	}})
+	links.SetAddresses(s.Addresses())
+	const records = 12
+	fill(t, connect(t, s.Cluster), "orders", 1)
+	_, serial := s.newAdmin(t, "alice")
+	key := s.cli(t, "api-key", "create", "stolen", "*:admin")
+	eventually(t, "the key to work", func() bool {
+		code, _ := s.http(s.anonymous, 2, "GET /metrics", "", "Authorization", "Bearer "+key)
+		return code == http.StatusOK
+	})
+	heal := links.Apply(func(from, to int) (bool, time.Duration) { return from == 2 || to == 2, 0 })
+	revoke(0, serial).refuses(t, s.Nodes()[2].Name+" may accept")
+	callAll := func(node int, call, body string) func() bool {
+		return func() bool {
+			for id := range records {
+				code, _ := s.http(s.TLS(), node, "POST /v1/tables/orders/"+call, fmt.Sprintf(body, id))
+				if code != http.StatusOK {
+					return false
 				}
 			}
-			eventually(t, "the majority to take writes", callAll(0, "put", `{"record": {"id": %d}}`))
+			return true
+		}
+	}
+	eventually(t, "the majority to take writes", callAll(0, "put", `{"record": {"id": %d}}`))
 
-			stolen := filepath.Join(s.CertsDir(), "admins", "alice")
-			theft := run(t, s.command(t, "give-up", s.Nodes()[0].Name, s.Nodes()[1].Name, "--accept-data-loss", "--addr", s.Addresses()[2], "--certs", stolen)...)
-			eventually(t, "the node to take the word", func() bool {
-				log, _ := os.ReadFile(s.Nodes()[2].Log)
-				return strings.Contains(string(log), "an operator has given up replicas")
-			})
-			if !early {
-				theft.succeeds(t)
-			}
-			heal()
-			isAside := func(node int) bool {
-				aside, _ := filepath.Glob(filepath.Join(s.Nodes()[node].Dir, "replaced-*"))
-				return len(aside) > 0
-			}
-			// If the cut heals before the node has gone on by the word, its replica of the catalog drops that, and there is no fork.
-			eventually(t, "the node to set its store aside, or to drop the word", func() bool {
-				log, _ := os.ReadFile(s.Nodes()[2].Log)
-				return isAside(2) || early && strings.Contains(string(log), `will be rebuilt from the others" shard=1`+"\n")
-			})
-			awaitHealth(t, connect(t, s.Cluster), 3)
-			for node := range 3 {
-				eventually(t, "the majority's writes", callAll(node, "get", `{"key": {"id": %d}}`))
-			}
-			if isAside(0) || isAside(1) {
-				t.Error("a node of the majority has set its store aside")
-			}
-		})
+	for flag, stolen := range map[string]string{
+		"--certs": filepath.Join(s.CertsDir(), "admins", "alice"), "--api-key": key,
+	} {
+		theft := s.command(t, "give-up", s.Nodes()[0].Name, s.Nodes()[1].Name, "--accept-data-loss",
+			"--addr", s.Addresses()[2], flag, stolen)
+		run(t, theft...).refuses(t, "needs the CA's key")
+	}
+	heal()
+	awaitHealth(t, connect(t, s.Cluster), 3)
+	for node, n := range s.Nodes() {
+		eventually(t, "the majority's writes", callAll(node, "get", `{"key": {"id": %d}}`))
+		if aside, _ := filepath.Glob(filepath.Join(n.Dir, "replaced-*")); len(aside) > 0 {
+			t.Errorf("%s has set its store aside", n.Name)
+		}
 	}
 }
 
-func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) {
+func TestAnOldDiskTakesOnlyACertificateForARescue(t *testing.T) {
 	t.Parallel()
 	s, revoke := startApart(t, local.Config{Args: localtest.BriefStops})
 	cluster := status(t, connect(t, s.Cluster)).Cluster
@@ -179,25 +175,24 @@ func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) 
 	must(t, os.CopyFS(dir, os.DirFS(backup)))
 	run(t, localtest.Binary(t), "adopt", dir).succeeds(t)
 	restart(t, s.Cluster, 2)
-	eventually(t, "an operator to reach the status", func() bool { return ask(s.TLS(), "GET /v1/status") == http.StatusOK })
+	eventually(t, "an operator to reach the status", func() bool { return ask(s.rescue(t), "GET /v1/status") == http.StatusOK })
 	run(t, s.command(t, "give-up", "nobody", "--accept-data-loss", "--addr", s.Addresses()[2])...).refuses(t, `there is no node "nobody"`)
-	for _, call := range []string{"GET /metrics", "GET /debug/pprof/"} {
+	for _, call := range []string{"GET /v1/status", "GET /metrics", "GET /debug/pprof/"} {
 		if code := ask(alice, call); code != http.StatusServiceUnavailable {
 			t.Errorf("%s: got %d", call, code)
 		}
+	}
+	s.certs(t, "db4.example")
+	other, err := certs.LoadNode(filepath.Join(s.CertsDir(), "nodes", "db4.example"), "db4.example")
+	must(t, err)
+	if code := ask(other.Dialling(), "GET /v1/status"); code != http.StatusServiceUnavailable {
+		t.Errorf("a node's certificate got %d for the status", code)
 	}
 	var welcome api.NativeReply
 	s.openFramed(t, 2, framed.FromClient, alice, &api.NativeHello{Cluster: cluster}, &welcome)
 	if welcome.Error.GetCode() != api.Error_UNAVAILABLE {
 		t.Errorf("a framed connection: got %v", welcome.Error)
 	}
-
-	// No fix is possible: the node sees the same as if nothing had been revoked, and must then let an operator in.
-	var broken error
-	if ask(alice, "GET /v1/status") == http.StatusOK {
-		broken = errors.New("a revoked certificate is shown the status")
-	}
-	xfail.Known(t, "a node that reaches nobody who knows of a revocation lets the certificate rescue it", broken)
 
 	restart(t, s.Cluster, 0)
 	eventually(t, "the node to serve", func() bool {
@@ -215,7 +210,9 @@ func TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds(t *testing.T) 
 	}
 }
 
-func TestARevokedCertificateOfANodeDoesNotPassForAPeer(t *testing.T) {
+// A node that reaches nobody who knows cannot tell a thief from a peer with which it is a majority.
+// So the revocation must fail and name it, and the thief must be shut out as soon as the node hears another.
+func TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother(t *testing.T) {
 	t.Parallel()
 	s, revoke := startApart(t, local.Config{Args: localtest.BriefStops})
 	s.certs(t, "db4.example")
@@ -242,16 +239,11 @@ func TestARevokedCertificateOfANodeDoesNotPassForAPeer(t *testing.T) {
 		return code == http.StatusOK
 	})
 
-	// No fix is possible: the node sees the same as if nothing had been revoked, and a peer had come with which it is a majority.
-	var (
-		welcome wire.Welcome
-		broken  error
-	)
+	var welcome wire.Welcome
 	_, raw := s.openFramed(t, 2, framed.FromNode, stolen, hello, &welcome)
-	if welcome.Accepted {
-		broken = errors.New("the thief is let in")
+	if !welcome.Accepted {
+		t.Fatal("the node refuses a peer whose certificate is valid for all that it knows")
 	}
-	xfail.Known(t, "a revoked certificate passes for a peer at a node that reaches nobody who knows", broken)
 
 	restart(t, s.Cluster, 0)
 	ends(t, "the thief's connection", raw)
@@ -304,7 +296,7 @@ func TestARevocationDoesNotCountAnotherStoreAtANodesAddress(t *testing.T) {
 	revoke(0, serial).refuses(t, "revoked on 1 nodes, but "+s.Nodes()[1].Name+", "+s.Nodes()[2].Name+" may accept")
 }
 
-// A certificate passes the door of such a node, since it may come for a rescue.
+// A certificate for a rescue passes the door of such a node, and is refused later than an ordinary one.
 func TestARebootedNodeDoesNotTellARetryThatNothingWasWritten(t *testing.T) {
 	t.Parallel()
 	s, _ := startApart(t, local.Config{})
@@ -314,13 +306,15 @@ func TestARebootedNodeDoesNotTellARetryThatNothingWasWritten(t *testing.T) {
 	}
 	restart(t, s.Cluster, 0)
 	eventually(t, "the node to answer", func() bool {
-		code, _ := s.http(s.TLS(), 0, "GET /v1/status", "")
+		code, _ := s.http(s.rescue(t), 0, "GET /v1/status", "")
 		return code == http.StatusOK
 	})
 	for retry, want := range map[bool]string{false: `"unavailable"`, true: `"outcome_unknown"`} {
 		body := fmt.Sprintf(`{"record": {"id": 1}, "request_id": "01900000-0000-7000-8000-000000000001", "retry": %t}`, retry)
-		if _, text := s.http(s.TLS(), 0, "POST /v1/tables/orders/put", body); !strings.Contains(text, want) {
-			t.Errorf("got %s, want %s", text, want)
+		for _, caller := range []*tls.Config{s.TLS(), s.rescue(t)} {
+			if _, text := s.http(caller, 0, "POST /v1/tables/orders/put", body); !strings.Contains(text, want) {
+				t.Errorf("got %s, want %s", text, want)
+			}
 		}
 	}
 }

@@ -24,3 +24,5 @@ To tie a certificate to one node's id would not help, since one peer that lies c
 
 **Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.
 A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down, or is reached only by a detour.
+
+**Later.** The first argument was wrong: the operator need not show a certificate that can be revoked. [rescue-certificates](rescue-certificates.md) has the fix, the new names of the tests, and a check of the second argument.

@@ -17,3 +17,5 @@ And a restart between the word and its era hid whose word it was: the node now s
 **The test.** `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` and `TestWhoTakesAnEraThatARevokedKeyHasBegun`.
 
 **The cost.** A field in an era and one in a heartbeat, in format 3. If a majority that was only cut off is given up, and those credentials are then revoked, the majority wins.
+
+**Later.** Such a give-up is now [refused](rescue-certificates.md), and `TestNoCredentialsThatCanBeRevokedGiveNodesUp` has replaced that test.

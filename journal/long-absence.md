@@ -25,6 +25,7 @@ At first a reboot was to be no absence, since the replicas ask anyway. But they 
 ## Details
 
 - **The catalog's question** is a ReadIndex round of no term. Its answer echoes a nonce and shows the crash vector, and the last release answers it too. A recovery would have made every long restart begin an era.
+- **A copied directory** does not answer that question, since its original may be the one that went on.
 - **Nothing new is on disk.** At first the marker simply kept its old time during an absence. But a node whose keys a peer had vouched for then doubted them again after a restart, and a test failed. So from that word on the marker has the time, and a bit for the absence.
 - **The last release** reads the first 24 bytes of the marker and writes over the rest. Such a marker vouches for the log and names no time, which is an absence. Its nodes mark no frames, so the rule protects a node only once it is upgraded.
 - **Who renews the marker.** Only the node's own lane does, and only after a second without a break. A give-up probes four times a second, so it cannot miss a process that counts itself present. One that keeps crashing does not.

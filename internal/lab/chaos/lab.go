@@ -86,6 +86,8 @@ func (lab *Lab) flags(i int) []string {
 	return append([]string{
 		"--log-retain", logRetain, "--snapshot-table-size", tableSize,
 		"--peer-proxy", proxy, "--away-after", awayAfter.String(), "--cores", "2", "--memory", "512MiB",
+		// Only nodes whose disks are lost are given up or replaced here, so the whole watch would be idle time.
+		"--give-up-watch", "2s",
 		"--check-interval", checkInterval.String(),
 		// About a fifth of the mix adds an open order to the index by status.
 		"--hot-rate", fmt.Sprint(max(10, lab.cfg.Workload.Rate/5)),

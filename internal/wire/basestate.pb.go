@@ -98,10 +98,10 @@ type BaseCommand struct {
 	Vouch    *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
-	// What a child has pulled from its parents in one round.
-	Fill          []*Pulled `protobuf:"bytes,42,rep,name=fill,proto3" json:"fill,omitempty"`
-	Advance       *Advance  `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
-	Load          *Load     `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	// What a child has pulled from one of its parents.
+	Fill          *Pulled  `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
+	Advance       *Advance `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load          *Load    `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,7 +199,7 @@ func (x *BaseCommand) GetReconciled() bool {
 	return false
 }
 
-func (x *BaseCommand) GetFill() []*Pulled {
+func (x *BaseCommand) GetFill() *Pulled {
 	if x != nil {
 		return x.Fill
 	}
@@ -1222,6 +1222,10 @@ type BaseState struct {
 	Dirty *DirtyLog `protobuf:"bytes,42,opt,name=dirty,proto3" json:"dirty,omitempty"`
 	// While it is a child that does not yet serve: how far it has come with each parent.
 	Copies []*Copy `protobuf:"bytes,43,rep,name=copies,proto3" json:"copies,omitempty"`
+	// An era fell due where none can begin: behind a fence, or in a child that was not yet filled.
+	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
+	// How many eras the shard's ancestors had begun, along the line that has the most.
+	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
 	// nil unless changes have ever been captured.
 	Captured      *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1384,6 +1388,20 @@ func (x *BaseState) GetCopies() []*Copy {
 	return nil
 }
 
+func (x *BaseState) GetEraDue() bool {
+	if x != nil {
+		return x.EraDue
+	}
+	return false
+}
+
+func (x *BaseState) GetEarlierEras() uint32 {
+	if x != nil {
+		return x.EarlierEras
+	}
+	return 0
+}
+
 func (x *BaseState) GetCaptured() *Captured {
 	if x != nil {
 		return x.Captured
@@ -1467,8 +1485,6 @@ type Copy struct {
 	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Set once the parent is fenced, and the child has all its rows. `read_at` is then the parent's last position.
 	Final *Final `protobuf:"bytes,7,opt,name=final,proto3" json:"final,omitempty"`
-	// The child has just the rows that the parent had at one instant.
-	Exact bool `protobuf:"varint,8,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The times in the request ids whose results have expired, and in those that are kept.
 	Expired []*api.TimeSpan `protobuf:"bytes,9,rep,name=expired,proto3" json:"expired,omitempty"`
 	Kept    []*api.TimeSpan `protobuf:"bytes,10,rep,name=kept,proto3" json:"kept,omitempty"`
@@ -1559,13 +1575,6 @@ func (x *Copy) GetFinal() *Final {
 	return nil
 }
 
-func (x *Copy) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
 func (x *Copy) GetExpired() []*api.TimeSpan {
 	if x != nil {
 		return x.Expired
@@ -1598,6 +1607,10 @@ func (x *Copy) GetBehind() uint32 {
 type Final struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *api.Table             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The parent may have lost changes, and has not both begun an era and reconciled since. So the child must.
+	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
+	// How many eras the parent and its ancestors have begun.
+	Eras uint32 `protobuf:"varint,126,opt,name=eras,proto3" json:"eras,omitempty"`
 	// The parent itself, and its own ancestors.
 	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Captured      *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
@@ -1640,6 +1653,20 @@ func (x *Final) GetTable() *api.Table {
 		return x.Table
 	}
 	return nil
+}
+
+func (x *Final) GetEraDue() bool {
+	if x != nil {
+		return x.EraDue
+	}
+	return false
+}
+
+func (x *Final) GetEras() uint32 {
+	if x != nil {
+		return x.Eras
+	}
+	return 0
 }
 
 func (x *Final) GetAncestors() []*Ancestor {
@@ -1842,7 +1869,7 @@ type Capture struct {
 	TimeUs int64 `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The leader's timeline, until a command has begun that.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// Its record is left out unless the commit has a patch instead, and so are its key and version.
+	// Its record is left out unless the commit has a patch instead, and so is its version.
 	Change        *StoredChange `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1899,10 +1926,9 @@ func (x *Capture) GetChange() *StoredChange {
 	return nil
 }
 
-// StoredChange is a change as a base shard keeps it.
+// StoredChange is a change as a base shard keeps it. Its record's key is part of its row's.
 type StoredChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Version api.LSN                `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The old record, or with `patched` the patch from the new one to that.
@@ -1940,13 +1966,6 @@ func (x *StoredChange) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoredChange.ProtoReflect.Descriptor instead.
 func (*StoredChange) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *StoredChange) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
 }
 
 func (x *StoredChange) GetVersion() api.LSN {
@@ -1987,7 +2006,13 @@ type Captured struct {
 	Bytes    uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The earlier timelines that reach the floor, those of its parents included, in the order of their ends.
-	Ended         []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*EndedTimeline `protobuf:"bytes,6,rep,name=ended,proto3" json:"ended,omitempty"`
+	// The changes are kept only for backups, and so without their old records.
+	Bare bool `protobuf:"varint,7,opt,name=bare,proto3" json:"bare,omitempty"`
+	// The time at which it last began to keep changes, or their old records. A reader without a cursor begins no earlier.
+	SinceUs int64 `protobuf:"varint,8,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	// No record has a later version, and every later change gets one.
+	Version       api.LSN `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2064,10 +2089,33 @@ func (x *Captured) GetEnded() []*EndedTimeline {
 	return nil
 }
 
+func (x *Captured) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
+}
+
+func (x *Captured) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Captured) GetVersion() api.LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type EndedTimeline struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	EndUs         int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndUs int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
+	// The table has been without a feed since, so only a backup may go on from this timeline.
+	Bare          bool `protobuf:"varint,3,opt,name=bare,proto3" json:"bare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2114,6 +2162,13 @@ func (x *EndedTimeline) GetEndUs() int64 {
 		return x.EndUs
 	}
 	return 0
+}
+
+func (x *EndedTimeline) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
 }
 
 // Advance moves a shard's time on without a change, and may drop old changes.
@@ -2275,7 +2330,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"reconciled\x18\x15 \x01(\bR\n" +
 	"reconciled\x12+\n" +
-	"\x04fill\x18* \x03(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
+	"\x04fill\x18* \x01(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
 	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
@@ -2366,7 +2421,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xef\x05\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xab\x06\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2389,12 +2444,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenIn\x12/\n" +
 	"\x05dirty\x18* \x01(\v2\x19.ledgerline.wire.DirtyLogR\x05dirty\x12-\n" +
-	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x125\n" +
+	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x12\x17\n" +
+	"\aera_due\x18} \x01(\bR\x06eraDue\x12!\n" +
+	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x04R\x04room\"\x9c\x03\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\x86\x03\n" +
 	"\x04Copy\x12#\n" +
 	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
@@ -2402,15 +2459,16 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x122\n" +
 	"\aread_at\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n" +
-	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x12\x14\n" +
-	"\x05exact\x18\b \x01(\bR\x05exact\x121\n" +
+	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x121\n" +
 	"\aexpired\x18\t \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x12+\n" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"\xa4\x01\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"\xd1\x01\n" +
 	"\x05Final\x12*\n" +
-	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x128\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
+	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
+	"\x04eras\x18~ \x01(\rR\x04eras\x128\n" +
 	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
 	"\x04Pull\x12)\n" +
@@ -2427,23 +2485,26 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aCapture\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x87\x01\n" +
-	"\fStoredChange\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"u\n" +
+	"\fStoredChange\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
-	"\apatched\x18\x05 \x01(\bR\apatched\"\xb6\x01\n" +
+	"\apatched\x18\x05 \x01(\bR\apatched\"\x88\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x124\n" +
-	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\"6\n" +
+	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\x12\x12\n" +
+	"\x04bare\x18\a \x01(\bR\x04bare\x12\x19\n" +
+	"\bsince_us\x18\b \x01(\x03R\asinceUs\x12!\n" +
+	"\aversion\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"J\n" +
 	"\rEndedTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
-	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\"\xad\x01\n" +
+	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\x12\x12\n" +
+	"\x04bare\x18\x03 \x01(\bR\x04bare\"\xad\x01\n" +
 	"\aAdvance\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12&\n" +

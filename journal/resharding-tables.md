@@ -1,7 +1,9 @@
 # Splitting and merging base shards
 
 **The problem.** A table's number of shards was fixed when it was made. Too few, and a replica grows until it takes hours to rebuild. Too many cost from the first day: 300 shards on nine machines took a fifth more CPU
-than 18 ([packets](packets.md#one-raft-group-for-each-copyset)). [The design](../docs/design.md#14-resharding) has the rules. This page has the choices. Only the design that we kept was built, so the others have reasons and no figures.
+than 18 ([packets](packets.md#one-raft-group-for-each-copyset)). [The design](../docs/design-splits.md) has the rules. This page has the choices. Only the design that we kept was built, so the others have reasons and no figures.
+
+The rules for restores and give-ups on this page were later replaced: see [eras through splits](eras-through-splits.md).
 
 ## How the rows get there
 
@@ -60,8 +62,8 @@ Someone who had not written the code then put it into the simulation and `chaos`
 | **An index shard could miss that a restored source had lost a change,** if that was pushed while a fetch was under way, and the answer went on in a new timeline. | The simulation. It needs no resharding. | It fetches again (`mayHaveForked`). |
 | **A restored catalog could be older than a shard's log for good.** A backup had a log that had followed a move, and a saved copy of the catalog that lacked it. The shard then ignored its placement, and never handed over. | One of 1,200 schedules that end in a loss during a step. It needs no resharding, which only makes moves common. | The catalog gives such a placement a new version, and a table too (`overtakeLostVersions`). Seed 48612 showed it; no script holds it. |
 | **A `give-up` could delete a whole table.** The catalog's last replica goes on from its own node's copy. If that node was down during a split, and those that knew were down during the give-up, the children were unlisted and so removed. | Reading. We had planned only a warning, but the word cannot be taken back. | It is refused while a node with replicas is silent, and waits until the newest copy has been passed on. `TestAGiveUpForgetsNoSplitThatANodeKnowsOf` |
-| **A parent that lost every replica after its cutover held its children and the indexes for ever.** The catalog had a rule for that, which could never apply: a table's last copies are not given up. | Reading. | They are if other shards have the records, and the child goes on with its copy. `TestAMergeGoesOnWithoutAParentThatIsGivenUp`; planted as `child-waits-for-lost-parent`. |
-| **A child that was restored to before it was filled refused for good,** once its parents were gone. | Known. | `give-up --shard`. A half-made copy can hold a patch of another time than its record, so it keeps only the records. `TestAChildWhoseParentsAreGoneWaitsForTheOperator` |
+| **A parent that lost every replica after its cutover held its children and the indexes for ever.** The catalog had a rule for that, which could never apply: a table's last copies are not given up. | Reading. | They are if other shards have the records, and the child goes on with its copy. That was [later taken out](eras-through-splits.md#refusing-in-place-of-going-on). |
+| **A child that was restored to before it was filled refused for good,** once its parents were gone. | Known. | `give-up --shard`. A half-made copy can hold a patch of another time than its record, so it keeps only the records. That was later taken out too. |
 | **`index verify` failed at a cutover.** | Known. | It walks spans of hashes, as a scan does. |
 | **Sessions kept the tokens of old shards for ever.** | Known. | They keep one for each table, which has a page watch for moves. Python asks a node which, once in 32 new shards. We did not put that into each token, since a retry must get the very same one. |
 

@@ -167,7 +167,9 @@ type AlterRequest struct {
 	RequestMs int64 `protobuf:"varint,26,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
 	// Unless 0, a version of the catalog that was current after the caller asked for this change. If the same change has been decided since,
 	// under any id, this one shares its outcome. So a call that ended in doubt does nothing once it has been made again.
-	SeenVersion   uint64 `protobuf:"varint,27,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
+	SeenVersion uint64 `protobuf:"varint,27,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
+	// As in WriteRequest: the tries of this change may differ in request_ms.
+	Stamped       bool `protobuf:"varint,115,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *AlterRequest) GetSeenVersion() uint64 {
 		return x.SeenVersion
 	}
 	return 0
+}
+
+func (x *AlterRequest) GetStamped() bool {
+	if x != nil {
+		return x.Stamped
+	}
+	return false
 }
 
 type isAlterRequest_Change interface {
@@ -2757,7 +2766,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\xa8\b\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\xc2\b\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2788,7 +2797,8 @@ const file_api_admin_proto_rawDesc = "" +
 	" \x01(\x06R\trequestId\x12\x1d\n" +
 	"\n" +
 	"request_ms\x18\x1a \x01(\x03R\trequestMs\x12!\n" +
-	"\fseen_version\x18\x1b \x01(\x04R\vseenVersionB\b\n" +
+	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
+	"\astamped\x18s \x01(\bR\astampedB\b\n" +
 	"\x06change\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -49,6 +49,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r.RequestId = m.RequestId
 	r.RequestMs = m.RequestMs
 	r.SeenVersion = m.SeenVersion
+	r.Stamped = m.Stamped
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -1067,6 +1068,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.SeenVersion != that.SeenVersion {
+		return false
+	}
+	if this.Stamped != that.Stamped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2750,6 +2754,18 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Stamped {
+		i--
+		if m.Stamped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SeenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenVersion))
@@ -5273,6 +5289,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if m.SeenVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenVersion))
 	}
+	if m.Stamped {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7176,6 +7195,26 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &AlterRequest_FinishRestore{FinishRestore: v}
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stamped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,6 +129,8 @@ const (
 	Error_RECORD_TOO_LARGE    Error_Reason = 9
 	// With INVALID, from a scan: `after` is a row of another segment.
 	Error_OTHER_SEGMENT Error_Reason = 20
+	// With INVALID: the request uses a feature that the cluster gets once all its nodes have been upgraded.
+	Error_NEEDS_UPGRADE Error_Reason = 21
 )
 
 // Enum value maps for Error_Reason.
@@ -145,6 +147,7 @@ var (
 		8:  "NUMBER_OUT_OF_RANGE",
 		9:  "RECORD_TOO_LARGE",
 		20: "OTHER_SEGMENT",
+		21: "NEEDS_UPGRADE",
 	}
 	Error_Reason_value = map[string]int32{
 		"OTHER":               0,
@@ -158,6 +161,7 @@ var (
 		"NUMBER_OUT_OF_RANGE": 8,
 		"RECORD_TOO_LARGE":    9,
 		"OTHER_SEGMENT":       20,
+		"NEEDS_UPGRADE":       21,
 	}
 )
 
@@ -375,7 +379,9 @@ type WriteRequest struct {
 	Op    WriteRequest_Op        `protobuf:"varint,2,opt,name=op,proto3,enum=ledgerline.v1.WriteRequest_Op" json:"op,omitempty"`
 	// A Document of the key fields. Not for PUT.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// A Document: the record for PUT, the fields to set for UPDATE. Those, and the ones to remove, are named by paths such as "a.b" and "a[2].b".
+	// A Document: the record for PUT, the fields to set for UPDATE.
+	// A name to set or remove is that of a top-level field. It is a path only if there is no such field, and the name
+	// enters a map that the record has, as "a.b" does in {"a": {}}.
 	Fields []byte   `protobuf:"bytes,4,opt,name=fields,proto3" json:"fields,omitempty"`
 	Remove []string `protobuf:"bytes,5,rep,name=remove,proto3" json:"remove,omitempty"`
 	// A UUID of version 7, as its 16 bytes or as text. Under one id, a write to one key takes effect
@@ -1961,7 +1967,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xda\x06\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xed\x06\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1995,7 +2001,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\xc1\x01\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xd4\x01\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2008,7 +2014,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\vCHANGES_KEY\x10\a\x12\x17\n" +
 	"\x13NUMBER_OUT_OF_RANGE\x10\b\x12\x14\n" +
 	"\x10RECORD_TOO_LARGE\x10\t\x12\x11\n" +
-	"\rOTHER_SEGMENT\x10\x14B\t\n" +
+	"\rOTHER_SEGMENT\x10\x14\x12\x11\n" +
+	"\rNEEDS_UPGRADE\x10\x15B\t\n" +
 	"\a_lag_ms\"\xd6\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +

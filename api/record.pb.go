@@ -133,7 +133,6 @@ type Value struct {
 	//	*Value_Binary
 	//	*Value_List
 	//	*Value_Map
-	//	*Value_Set
 	Kind          isValue_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,15 +247,6 @@ func (x *Value) GetMap() *Document {
 	return nil
 }
 
-func (x *Value) GetSet() *List {
-	if x != nil {
-		if x, ok := x.Kind.(*Value_Set); ok {
-			return x.Set
-		}
-	}
-	return nil
-}
-
 type isValue_Kind interface {
 	isValue_Kind()
 }
@@ -295,11 +285,6 @@ type Value_Map struct {
 	Map *Document `protobuf:"bytes,8,opt,name=map,proto3,oneof"`
 }
 
-type Value_Set struct {
-	// One or more numbers, texts or strings of bytes, all of one kind, each greater than the one before.
-	Set *List `protobuf:"bytes,9,opt,name=set,proto3,oneof"`
-}
-
 func (*Value_Null) isValue_Kind() {}
 
 func (*Value_Boolean) isValue_Kind() {}
@@ -315,8 +300,6 @@ func (*Value_Binary) isValue_Kind() {}
 func (*Value_List) isValue_Kind() {}
 
 func (*Value_Map) isValue_Kind() {}
-
-func (*Value_Set) isValue_Kind() {}
 
 type List struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +354,7 @@ const file_api_record_proto_rawDesc = "" +
 	"\x06fields\x18\x01 \x03(\v2\x14.ledgerline.v1.FieldR\x06fields\"G\n" +
 	"\x05Field\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.ledgerline.v1.ValueR\x05value\"\xaa\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.ledgerline.v1.ValueR\x05value\"\x81\x02\n" +
 	"\x05Value\x12\x14\n" +
 	"\x04null\x18\x01 \x01(\bH\x00R\x04null\x12\x1a\n" +
 	"\aboolean\x18\x02 \x01(\bH\x00R\aboolean\x12\x1a\n" +
@@ -380,8 +363,7 @@ const file_api_record_proto_rawDesc = "" +
 	"\x04text\x18\x05 \x01(\tH\x00R\x04text\x12\x18\n" +
 	"\x06binary\x18\x06 \x01(\fH\x00R\x06binary\x12)\n" +
 	"\x04list\x18\a \x01(\v2\x13.ledgerline.v1.ListH\x00R\x04list\x12+\n" +
-	"\x03map\x18\b \x01(\v2\x17.ledgerline.v1.DocumentH\x00R\x03map\x12'\n" +
-	"\x03set\x18\t \x01(\v2\x13.ledgerline.v1.ListH\x00R\x03setB\x06\n" +
+	"\x03map\x18\b \x01(\v2\x17.ledgerline.v1.DocumentH\x00R\x03mapB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x04List\x12,\n" +
 	"\x06values\x18\x01 \x03(\v2\x14.ledgerline.v1.ValueR\x06valuesB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
@@ -410,13 +392,12 @@ var file_api_record_proto_depIdxs = []int32{
 	2, // 1: ledgerline.v1.Field.value:type_name -> ledgerline.v1.Value
 	3, // 2: ledgerline.v1.Value.list:type_name -> ledgerline.v1.List
 	0, // 3: ledgerline.v1.Value.map:type_name -> ledgerline.v1.Document
-	3, // 4: ledgerline.v1.Value.set:type_name -> ledgerline.v1.List
-	2, // 5: ledgerline.v1.List.values:type_name -> ledgerline.v1.Value
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 4: ledgerline.v1.List.values:type_name -> ledgerline.v1.Value
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_record_proto_init() }
@@ -433,7 +414,6 @@ func file_api_record_proto_init() {
 		(*Value_Binary)(nil),
 		(*Value_List)(nil),
 		(*Value_Map)(nil),
-		(*Value_Set)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -156,15 +156,6 @@ func (m *Value_Map) CloneVT() isValue_Kind {
 	return r
 }
 
-func (m *Value_Set) CloneVT() isValue_Kind {
-	if m == nil {
-		return (*Value_Set)(nil)
-	}
-	r := new(Value_Set)
-	r.Set = m.Set.CloneVT()
-	return r
-}
-
 func (m *List) CloneVT() *List {
 	if m == nil {
 		return (*List)(nil)
@@ -413,31 +404,6 @@ func (this *Value_Map) EqualVT(thatIface isValue_Kind) bool {
 		}
 		if q == nil {
 			q = &Document{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *Value_Set) EqualVT(thatIface isValue_Kind) bool {
-	that, ok := thatIface.(*Value_Set)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Set, that.Set; p != q {
-		if p == nil {
-			p = &List{}
-		}
-		if q == nil {
-			q = &List{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -742,25 +708,6 @@ func (m *Value_Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Value_Set) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Value_Set) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Set != nil {
-		size, err := m.Set.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *List) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -930,18 +877,6 @@ func (m *Value_Map) SizeVT() (n int) {
 	_ = l
 	if m.Map != nil {
 		l = m.Map.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Value_Set) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Set != nil {
-		l = m.Set.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -1446,47 +1381,6 @@ func (m *Value) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Value_Map{Map: v}
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Set", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Value_Set); ok {
-				if err := oneof.Set.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &List{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Value_Set{Set: v}
 			}
 			iNdEx = postIndex
 		default:

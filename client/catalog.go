@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Catalog returns the whole catalog as it is now. If the catalog is down it
@@ -62,6 +64,7 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 	if millis, err := strconv.ParseInt(strings.Join(header.Get(clustertime.Header), ""), 10, 64); err == nil {
 		c.data.SetTime(time.UnixMilli(millis))
 	}
+	delta.Format = cmp.Or(delta.Format, version.FirstFormat) // A node of that format does not tell it to clients.
 	view = view.Reset(delta)
 	c.data.Adopt(view)
 	return view, nil

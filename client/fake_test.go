@@ -18,6 +18,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
@@ -68,7 +69,7 @@ func newFake(t testing.TB) *fake {
 			Definition: &api.IndexDefinition{Partition: []string{"id"}, Unique: unique},
 		}
 	}
-	f.catalog = &api.Delta{Cluster: fakeCluster, Version: 1, Tables: []*api.Table{{
+	f.catalog = &api.Delta{Cluster: fakeCluster, Version: 1, Format: version.Format4, Tables: []*api.Table{{
 		Id: fakeTable, Name: "t", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}},
 		Indexes: []*api.Index{index(1, "u", true), index(2, "x", false)},
 	}}}

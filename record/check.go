@@ -25,8 +25,6 @@ var (
 	errTooLarge  = fmt.Errorf("too large: a record's size may be at most %d KB", MaxBytes>>10)
 	errTooDeep   = fmt.Errorf("nested too deep: the depth may be at most %d", MaxDepth)
 	errUTF8      = errors.New("invalid UTF-8")
-	errSetName   = fmt.Errorf("a map whose only field is %q stands for a set, and must hold a list", SetName)
-	errSet       = errors.New("a set must have one or more members, all numbers, all text or all bytes, in rising order")
 	errBytesName = fmt.Errorf("a map whose only field is %q stands for bytes, and must hold them as base64 text", BytesName)
 )
 
@@ -74,9 +72,6 @@ func checkFields(d Doc, depth int) error {
 	}
 	if depth > 1 && len(names) == 1 && string(names[0]) == BytesName {
 		return errBytesName
-	}
-	if depth > 1 && len(names) == 1 && string(names[0]) == SetName {
-		return errSetName
 	}
 	return nil
 }
@@ -135,8 +130,6 @@ func checkValue(v Value, depth int) error {
 	case tagDecimal:
 		_, err := decimal.Parse(body)
 		return err
-	case tagSet:
-		return checkSet(v)
 	case tagList, tagMap:
 		if depth >= MaxDepth {
 			return errTooDeep
@@ -159,27 +152,6 @@ func checkItems(list []byte, depth int) error {
 			return err
 		}
 		list = rest
-	}
-	return nil
-}
-
-func checkSet(set Value) error {
-	// At the greatest depth, nothing can nest.
-	if err := checkItems(set.Raw(), MaxDepth); err != nil && !errors.Is(err, errTooDeep) {
-		return err
-	} else if err != nil {
-		return errSet
-	}
-	var last Value
-	for member := range set.Items() {
-		order, ordered := Compare(last, member)
-		if kind := member.Kind(); kind < KindNumber || kind > KindBytes || last != nil && (!ordered || order >= 0) {
-			return errSet
-		}
-		last = member
-	}
-	if last == nil {
-		return errSet
 	}
 	return nil
 }

@@ -28,14 +28,16 @@ func Compare(a, b Value) (order int, ordered bool) {
 	return 0, false
 }
 
-// Equal reports whether two values are the same, however their numbers are spelled and their fields ordered.
+// Equal reports whether two values are the same, however their numbers are spelled and their fields or members ordered.
 func Equal(a, b Value) bool {
 	switch kind := a.Kind(); {
 	case kind != b.Kind():
 		return false
 	case kind == KindNull, bytes.Equal(a, b):
 		return true
-	case kind == KindList, kind == KindSet:
+	case a.IsSet() && b.IsSet():
+		return slices.EqualFunc(a.Members(), b.Members(), Equal)
+	case kind == KindList:
 		x, y := a.Raw(), b.Raw()
 		for len(x) > 0 && len(y) > 0 {
 			var first, second Value
@@ -73,15 +75,4 @@ func (v Value) Decimal() (n decimal.Number) {
 		n, _ = decimal.Parse(v.Raw())
 	}
 	return n
-}
-
-// Set makes a set. It sorts the members, and keeps the first of any that are equal.
-// [Check] refuses a set unless it has members, which are all numbers, all text or all bytes.
-func Set(members ...Value) Value {
-	order := func(a, b Value) int {
-		order, _ := Compare(a, b)
-		return cmp.Or(cmp.Compare(a.Kind(), b.Kind()), order)
-	}
-	members = slices.SortedStableFunc(slices.Values(members), order)
-	return sequence(tagSet, slices.CompactFunc(members, func(a, b Value) bool { return order(a, b) == 0 }))
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -16,9 +15,6 @@ import (
 // BytesName is how JSON, which has no bytes, spells them: {"$bytes": "base64"}. Check refuses
 // the maps that would look the same, so every document survives a round trip.
 const BytesName = "$bytes"
-
-// SetName does the same for a set: {"$set": [1, 2]}. Its members may come in any order, and more than once.
-const SetName = "$set"
 
 // FromJSON converts a JSON object, and checks the result as [Check] does.
 // Numbers keep their spelling, and {"$bytes": "base64"} stands for bytes.
@@ -114,8 +110,8 @@ func (p parser) value() (Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A set of bytes takes three levels in JSON that it does not take in a document.
-	if p.StackDepth() > MaxDepth+3 {
+	// Bytes take a level in JSON that they do not take in a document.
+	if p.StackDepth() > MaxDepth+1 {
 		return nil, errTooDeep
 	}
 	switch token.Kind() {
@@ -133,8 +129,6 @@ func (p parser) value() (Value, error) {
 	doc, err := p.fields(nil)
 	switch name, v, rest, ok := doc.next(); {
 	case !ok || len(rest) > 0:
-	case string(name) == SetName && v.Kind() == KindList:
-		return Set(slices.Collect(v.Items())...), nil
 	case string(name) == BytesName && v.Kind() == KindText:
 		if b, err := base64.StdEncoding.Strict().AppendDecode(nil, v.Raw()); err == nil {
 			return Bytes(b), nil
@@ -178,8 +172,6 @@ func (v Value) AppendJSON(dst []byte) []byte {
 		return Doc(v.Raw()).AppendJSON(dst)
 	case tagList:
 		return v.appendItems(dst)
-	case tagSet:
-		return append(v.appendItems(append(dst, `{"`+SetName+`":`...)), '}')
 	}
 	return append(dst, "null"...)
 }

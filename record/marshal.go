@@ -89,7 +89,7 @@ func MarshalValue(from any) (Value, error) {
 }
 
 // SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. A set
-// is never empty, so tag a field that may be with omitzero.
+// is never empty. One without members is stored as a mere map, so tag a field that may have none with omitzero.
 type SetOf[T any] struct {
 	Members []T `json:"$set"`
 }
@@ -111,7 +111,7 @@ func Unmarshal(doc Doc, into any) error {
 }
 
 // Any returns a copy of the value as nil, a bool, an int64, a json.Number (for
-// any other number), a string, a []byte, a []any, a SetOf[any] or a map[string]any.
+// any other number), a string, a []byte, a []any or a map[string]any.
 func (v Value) Any() any {
 	switch v.tag() {
 	case tagBoolean:
@@ -126,13 +126,10 @@ func (v Value) Any() any {
 		return string(v.Raw())
 	case tagBinary:
 		return bytes.Clone(v.Raw())
-	case tagList, tagSet:
+	case tagList:
 		list := []any{}
 		for item := range v.Items() {
 			list = append(list, item.Any())
-		}
-		if v.tag() == tagSet {
-			return SetOf[any]{list}
 		}
 		return list
 	case tagMap:

@@ -35,6 +35,11 @@ func (v Value) size(depth int) (size int) {
 		return size + (len(n.Digits())+1)/2 + 1
 	case kind == KindText, kind == KindBytes, depth > MaxDepth: // Check refuses the last.
 		return len(v.Raw())
+	case v.IsSet():
+		for member := range v.memberList().Items() {
+			size += member.size(depth)
+		}
+		return size
 	case kind == KindMap:
 		size, fields := Doc(v.Raw()).size(depth + 1)
 		return container + size + fields*element
@@ -43,8 +48,5 @@ func (v Value) size(depth int) (size int) {
 	for item := range v.Items() {
 		size, items = size+item.size(depth+1), items+1
 	}
-	if v.Kind() == KindList {
-		size += container + items*element
-	}
-	return size
+	return container + size + items*element
 }

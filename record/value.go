@@ -23,7 +23,6 @@ const (
 	tagBinary  = 6<<3 | 2
 	tagList    = 7<<3 | 2
 	tagMap     = 8<<3 | 2
-	tagSet     = 9<<3 | 2
 )
 
 // Kind is what sort of thing a Value is.
@@ -38,17 +37,16 @@ const (
 	KindBytes
 	KindList
 	KindMap
-	KindSet
 )
 
 var kinds = [256]Kind{
 	tagBoolean: KindBool, tagInteger: KindNumber, tagDecimal: KindNumber,
-	tagText: KindText, tagBinary: KindBytes, tagList: KindList, tagMap: KindMap, tagSet: KindSet,
+	tagText: KindText, tagBinary: KindBytes, tagList: KindList, tagMap: KindMap,
 }
 
 // String names the kind for use in a sentence.
 func (k Kind) String() string {
-	return [...]string{"null", "a boolean", "a number", "text", "bytes", "a list", "a map", "a set"}[k]
+	return [...]string{"null", "a boolean", "a number", "text", "bytes", "a list", "a map"}[k]
 }
 
 // Null makes the null value.
@@ -81,14 +79,12 @@ func Bytes(b []byte) Value { return sized(tagBinary, b) }
 func Map(d Doc) Value { return sized(tagMap, []byte(d)) }
 
 // List makes a list.
-func List(items ...Value) Value { return sequence(tagList, items) }
-
-func sequence(tag byte, items []Value) Value {
+func List(items ...Value) Value {
 	var body []byte
 	for _, v := range items {
 		body = appendChunk(body, tagItem, []byte(v))
 	}
-	return sized(tag, body)
+	return sized(tagList, body)
 }
 
 func sized[Body string | []byte](tag byte, body Body) Value {
@@ -151,13 +147,10 @@ func (v Value) Map() (Doc, bool) {
 	return body, ok
 }
 
-// Items yields the items of a list or a set, and nothing for other kinds.
+// Items yields the items of a list, and nothing for other kinds.
 func (v Value) Items() iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		if v.tag() != tagList && v.tag() != tagSet {
-			return
-		}
-		rest := v.Raw()
+		rest, _, _ := chunk(v, tagList)
 		for len(rest) > 0 {
 			item, after, ok := chunk(rest, tagItem)
 			if !ok || !yield(item) {

@@ -41,6 +41,8 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
 			w.Header().Set("Connection", "close")
 			refuse(dynamo.BadSignature(err))
+		} else if err := s.require(ctx, "DynamoDB's protocol"); err != nil {
+			refuse(err)
 		} else if bad := dynamo.Serve(ctx, backend, s.turns, w, r, body); bad {
 			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
 		}

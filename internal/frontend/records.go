@@ -29,14 +29,14 @@ func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, e
 
 // BatchGet checks and charges each get as if it had come alone. So does BatchWrite with each write.
 func (r records) BatchGet(ctx context.Context, req *api.BatchGetRequest) (*api.BatchGetReply, error) {
-	if err := beginBatch(ctx, len(req.Gets)); err != nil {
+	if err := r.beginBatch(ctx, len(req.Gets)); err != nil {
 		return nil, err
 	}
 	return dispatch.BatchGet(ctx, req, r.Get, uncharge(ctx))
 }
 
 func (r records) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
-	if err := beginBatch(ctx, len(req.Writes)); err != nil {
+	if err := r.beginBatch(ctx, len(req.Writes)); err != nil {
 		return nil, limits.TurnAway(err, func() bool { return slices.ContainsFunc(req.Writes, (*api.WriteRequest).GetRetry) })
 	}
 	return dispatch.BatchWrite(ctx, req, r.Write, uncharge(ctx))
@@ -48,8 +48,11 @@ func uncharge(ctx context.Context) func(bytes int) {
 }
 
 // beginBatch makes room for a batch's goroutines.
-func beginBatch(ctx context.Context, calls int) error {
+func (r records) beginBatch(ctx context.Context, calls int) error {
 	if err := dispatch.CheckBatch(calls); err != nil {
+		return err
+	}
+	if err := r.require(ctx, "a batch"); err != nil {
 		return err
 	}
 	if !limits.ReservationOf(ctx).Grow(calls * limits.BatchedCallBytes) {

@@ -162,12 +162,12 @@ func (u attributeUpdate) action(path *api.Path) (*api.Action, error) {
 	}
 	a := &api.Action{Op: api.Action_SET, Path: path, Operand: expr.Value(u.Value.Value)}
 	switch kind := u.Value.Kind(); {
-	case action == "DELETE" && kind == record.KindSet:
+	case action == "DELETE" && u.Value.IsSet():
 		a.Op = api.Action_DELETE
 	case action == "DELETE":
 		return nil, invalidValues("DELETE action with value is not supported for the type %s", attribute.Type(u.Value.Value))
 	case action != "ADD":
-	case kind == record.KindSet, kind == record.KindNumber:
+	case u.Value.IsSet(), kind == record.KindNumber:
 		a.Op = api.Action_ADD
 	case kind == record.KindList:
 		a.Operand = expr.Call(api.Operand_CONCAT, expr.Call(api.Operand_OR_ELSE, expr.At(path), expr.Value(record.List())), a.Operand)

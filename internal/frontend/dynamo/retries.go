@@ -72,6 +72,7 @@ func (c *call) alter(req *api.AlterRequest) error {
 	if err != nil || signed.After(now) {
 		signed = now
 	}
+	req.Stamped = true
 	// A call may make several changes, so the id also says which this is.
 	req.RequestId = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], schema.AlterFingerprint(req)))
 	req.RequestMs = signed.UnixMilli()

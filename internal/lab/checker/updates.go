@@ -22,7 +22,7 @@ func (s spot) then(step, value any) spot { return spot{append(slices.Clip(s.step
 
 // updated returns what an update makes of a record, or an error if the store must refuse it as invalid.
 func updated(w *history.Op, old history.Record) (history.Record, error) {
-	dotted := func(name string) bool { return strings.Contains(name, ".") }
+	dotted := func(name string) bool { return pathNamed(name, old).Dotted != "" }
 	if len(w.Actions) == 0 && !slices.ContainsFunc(slices.AppendSeq(slices.Clone(w.Remove), maps.Keys(w.Fields)), dotted) {
 		r := maps.Clone(old)
 		maps.Copy(r, w.Fields)
@@ -31,10 +31,10 @@ func updated(w *history.Op, old history.Record) (history.Record, error) {
 	}
 	actions := slices.Clone(w.Actions)
 	for name, v := range w.Fields {
-		actions = append(actions, &api.Action{Path: &api.Path{Dotted: name}, Operand: &api.Operand{Value: history.EncodeValue(v)}})
+		actions = append(actions, &api.Action{Path: pathNamed(name, old), Operand: &api.Operand{Value: history.EncodeValue(v)}})
 	}
 	for _, name := range w.Remove {
-		actions = append(actions, &api.Action{Op: api.Action_REMOVE, Path: &api.Path{Dotted: name}})
+		actions = append(actions, &api.Action{Op: api.Action_REMOVE, Path: pathNamed(name, old)})
 	}
 	var changes []spot
 	for _, a := range actions {
@@ -53,6 +53,22 @@ func updated(w *history.Op, old history.Record) (history.Record, error) {
 		}
 	}
 	return changed(history.NewMap(old), changes).(history.Map).Record(), nil
+}
+
+// pathNamed returns what a name to set or remove means. That is a top-level field, unless the record has none
+// of that name, and has a map or a list whose name the given one goes on from with a dot.
+func pathNamed(name string, old history.Record) *api.Path {
+	if _, has := old[name]; !has {
+		for outer, v := range old {
+			switch v.(type) {
+			case history.Map, history.List, history.Set:
+				if strings.HasPrefix(name, outer+".") {
+					return &api.Path{Dotted: name}
+				}
+			}
+		}
+	}
+	return &api.Path{Steps: []*api.Step{{Name: name}}}
 }
 
 func changesOf(a *api.Action, old history.Record) ([]spot, error) {

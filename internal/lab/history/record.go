@@ -64,10 +64,8 @@ func decodeValue(v *api.Value) any {
 		return Bytes(kind.Binary)
 	case *api.Value_List:
 		return NewList(decodeItems(kind.List)...)
-	case *api.Value_Set:
-		return NewSet(decodeItems(kind.Set)...)
 	case *api.Value_Map:
-		return NewMap(decodeFields(kind.Map))
+		return mapOrSet(decodeFields(kind.Map))
 	}
 	return fmt.Sprintf("unsupported value %v", v)
 }
@@ -105,7 +103,7 @@ func encodeValue(v any) *api.Value {
 	case List:
 		return &api.Value{Kind: &api.Value_List{List: v.message()}}
 	case Set:
-		return &api.Value{Kind: &api.Value_Set{Set: List(v).message()}}
+		return encodeValue(NewMap(Record{setName: List(v)}))
 	case Map:
 		return &api.Value{Kind: &api.Value_Map{Map: v.message()}}
 	}

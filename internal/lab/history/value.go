@@ -46,6 +46,14 @@ func NewSet(members ...any) Set { return Set(NewList(members...)) }
 // Members returns a copy of the set's members.
 func (s Set) Members() []any { return List(s).Items() }
 
+// mapOrSet tells a set by its shape, since the store keeps one as a map that holds the list of its members.
+func mapOrSet(fields Record) any {
+	if list, ok := fields[setName].(List); ok && len(fields) == 1 {
+		return Set(list)
+	}
+	return NewMap(fields)
+}
+
 // NewMap makes a nested record.
 func NewMap(r Record) Map { return Map(r.Encode()) }
 
@@ -169,10 +177,7 @@ func fromJSON(v any) (value any, err error) {
 		if err := Record(v).fromJSON(); err != nil {
 			return nil, err
 		}
-		if list, ok := v[setName].(List); ok && len(v) == 1 {
-			return Set(list), nil
-		}
-		return NewMap(v), nil
+		return mapOrSet(v), nil
 	}
 	return v, nil
 }

@@ -41,8 +41,8 @@ func Not(term *api.Condition) *api.Condition {
 func Compare(op api.Condition_Op, operands ...*api.Operand) *api.Condition {
 	if op <= api.Condition_GE && len(operands) == 2 {
 		path, v := operands[0].GetPath(), record.Value(operands[1].GetValue())
-		if path != nil && len(path.Steps) == 0 && v != nil && v.Kind() <= record.KindBytes {
-			return &api.Condition{Op: op, Field: path.Dotted, Value: v}
+		if path != nil && isText(path) && v != nil && v.Kind() <= record.KindBytes {
+			return &api.Condition{Op: op, Field: spell(path), Value: v}
 		}
 	}
 	c := Test(op, operands...)

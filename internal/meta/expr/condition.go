@@ -3,6 +3,7 @@ package expr
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
@@ -13,17 +14,10 @@ var kindNames = [...]string{"null", "boolean", "number", "text", "bytes", "list"
 
 // KindName returns the name by which IS knows a value's kind.
 func KindName(v record.Value) string {
-	if v.Kind() == record.KindSet {
-		return kindNames[record.KindSet+memberKind(v)-record.KindNumber]
+	if members := v.MemberKind(); members != record.KindNull {
+		return kindNames[members] + "_set"
 	}
 	return kindNames[v.Kind()]
-}
-
-func memberKind(set record.Value) record.Kind {
-	for member := range set.Items() {
-		return member.Kind()
-	}
-	return record.KindNumber
 }
 
 // Holds reports whether a checked condition, which may be nil, is true of a record. It fails only if that is too much work.
@@ -68,7 +62,11 @@ func (e *Evaluator) holds(c *api.Condition) bool {
 // holdsShort compares every value at a dotted path with a plain one. An absent field counts as null.
 func (e *Evaluator) holdsShort(c *api.Condition) bool {
 	values, passed := AppendValues(make([]record.Value, 0, 2), e.doc, c.Field)
-	if e.spend(passed); len(values) == 0 {
+	// A field that is really called "a[0]" comes first, as in data format 3. Otherwise that is an item of a list.
+	if e.spend(passed) && len(values) == 0 && strings.Contains(c.Field, "[") && e.spend(parseSteps*len(c.Field)) {
+		values = e.values(values, ParsePath(c.Field))
+	}
+	if len(values) == 0 {
 		values = append(values, null)
 	}
 	other := record.Value(c.Value)
@@ -77,6 +75,9 @@ func (e *Evaluator) holdsShort(c *api.Condition) bool {
 	}
 	return !slices.ContainsFunc(values, func(v record.Value) bool { return !e.compare(c.Op, v, other) })
 }
+
+// parseSteps is the work of parsing one byte of a path.
+const parseSteps = 4
 
 var null = record.Null()
 
@@ -111,7 +112,7 @@ func (e *Evaluator) test(c *api.Condition, v record.Value) bool {
 	case api.Condition_BETWEEN:
 		return e.less(other, v, true) && e.less(v, e.valueOrNil(c.Operands[2]), true)
 	case api.Condition_IS:
-		return KindName(v) == string(other.Raw())
+		return e.spendOnShape(v) && KindName(v) == string(other.Raw())
 	case api.Condition_BEGINS_WITH:
 		return sameStrings(v, other) && e.spendOn(other) && bytes.HasPrefix(v.Raw(), other.Raw())
 	}
@@ -134,6 +135,9 @@ func (e *Evaluator) contains(whole, part record.Value) bool {
 	if sameStrings(whole, part) {
 		// A search is slower than a comparison, if the part keeps almost matching.
 		return e.spend(1+len(whole)/4) && bytes.Contains(whole.Raw(), part.Raw())
+	}
+	if e.spendOnShape(whole) && whole.IsSet() {
+		whole, _ = record.Doc(whole.Raw()).Get(record.SetName)
 	}
 	for item := range whole.Items() {
 		if !e.spend(1) || e.equal(item, part) {

@@ -58,6 +58,11 @@ func (e *Evaluator) spendOn(values ...record.Value) bool {
 	return e.spend(steps)
 }
 
+// spendOnShape pays for finding out whether a value is a set, which passes over all its members.
+func (e *Evaluator) spendOnShape(v record.Value) bool {
+	return v.Kind() != record.KindMap || e.spend(len(v)/4)
+}
+
 func (e *Evaluator) end(err *api.Error) error {
 	switch {
 	case !e.spend(0):

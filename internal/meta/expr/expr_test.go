@@ -50,7 +50,7 @@ func TestUpdates(t *testing.T) {
 		{`{}`, "BAD_PATH", []*api.Action{{Path: &api.Path{Steps: []*api.Step{{Name: "a"}, {Name: "b"}}}, Operand: value(`1`)}}},
 		{`{"a":{}}`, "OVERLAP", []*api.Action{act(set, "a.b", value(`1`)), act(remove, "a", nil)}},
 		{`{"a":"` + strings.Repeat("x", 300<<10) + `"}`, "RECORD_TOO_LARGE", []*api.Action{act(set, "b", at("a"))}},
-		{`{}`, "OTHER", []*api.Action{act(set, "a.$set", value(`1`))}},
+		{`{}`, "OTHER", []*api.Action{act(set, "a.$bytes", value(`1`))}},
 	} {
 		result, err := new(Evaluator).Update(doc(c.old), &api.WriteRequest{Actions: c.actions})
 		got := result.String()
@@ -59,6 +59,46 @@ func TestUpdates(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%v made %s of %.100s (%v), and not %s", c.actions, got, c.old, err, c.want)
+		}
+	}
+}
+
+func TestANameToSetIsAPathOnlyIfItEntersAMapThatExists(t *testing.T) {
+	for _, c := range []struct{ old, set, want string }{
+		{`{}`, `{"a.b":1}`, `{"a.b":1}`},
+		{`{"a":0}`, `{"a.b":1}`, `{"a":0,"a.b":1}`},
+		{`{"l":[0]}`, `{"l[0]":1,"l[0].b":2}`, `{"l":[0],"l[0]":1,"l[0].b":2}`},
+		{`{"a.b":0,"a":{"b":0}}`, `{"a.b":1}`, `{"a.b":1,"a":{"b":0}}`},
+		{`{"a":{"l":[0]}}`, `{"a.b.c":1,"a.l[0]":2,"x.y":3}`, `{"a":{"l":[2],"b":{"c":1}},"x.y":3}`},
+	} {
+		got, err := new(Evaluator).Update(doc(c.old), &api.WriteRequest{Fields: doc(c.set)})
+		if got.String() != c.want {
+			t.Errorf("setting %s made %s of %s (%v), and not %s", c.set, got, c.old, err, c.want)
+		}
+	}
+}
+
+func TestAComparisonTakesANameWithBracketsAsItIsIfTheRecordHasIt(t *testing.T) {
+	for stored, want := range map[string]bool{`{"a[0]":1}`: true, `{"a":[1]}`: true, `{"a[0]":2,"a":[1]}`: false} {
+		if got, err := new(Evaluator).Holds(Compare(api.Condition_EQ, at("a[0]"), value(`1`)), doc(stored)); got != want {
+			t.Errorf("a[0] = 1 is %t of %s (%v)", got, stored, err)
+		}
+	}
+}
+
+func TestASetHasEachMemberOnceHoweverItIsStored(t *testing.T) {
+	stored := doc(`{"s":{"$set":[3,1,1.0]},"empty":{"$set":[]},"mixed":{"$set":[1,"a"]}}`)
+	for _, c := range []*api.Condition{
+		Test(api.Condition_EQ, at("s"), value(`{"$set":[1,3]}`)),
+		Test(api.Condition_EQ, Call(api.Operand_SIZE, at("s")), value(`2`)),
+		Test(api.Condition_CONTAINS, at("s"), value(`3`)),
+		Test(api.Condition_IS, at("s"), value(`"number_set"`)),
+		Test(api.Condition_IS, at("empty"), value(`"map"`)),
+		Test(api.Condition_IS, at("mixed"), value(`"map"`)),
+		Not(Test(api.Condition_CONTAINS, at("mixed"), value(`1`))),
+	} {
+		if holds, err := new(Evaluator).Holds(c, stored); !holds {
+			t.Errorf("%v does not hold (%v)", c, err)
 		}
 	}
 }

@@ -67,16 +67,18 @@ func (e *Evaluator) size(v record.Value) (record.Value, *api.Error) {
 		return nil, errSpent
 	}
 	n := 0
-	switch v.Kind() {
-	case record.KindText:
+	switch kind := v.Kind(); {
+	case kind == record.KindText:
 		n = utf8.RuneCount(v.Raw())
-	case record.KindBytes:
+	case kind == record.KindBytes:
 		n = len(v.Raw())
-	case record.KindList, record.KindSet:
+	case v.IsSet():
+		n = len(v.Members())
+	case kind == record.KindList:
 		for range v.Items() {
 			n++
 		}
-	case record.KindMap:
+	case kind == record.KindMap:
 		for range record.Doc(v.Raw()).All() {
 			n++
 		}

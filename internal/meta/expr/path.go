@@ -94,12 +94,19 @@ func stepOf(s *api.Step) step {
 
 // fits reports whether a value is of the kind that the step leads into.
 func (s step) fits(v record.Value) bool {
-	return s.index == byName && v.Kind() == record.KindMap || s.index != byName && v.Kind() == record.KindList
+	if s.index == byName {
+		return hasFields(v)
+	}
+	return v.Kind() == record.KindList
 }
+
+// hasFields leaves out sets, so that no update turns one into an ordinary map by giving it a second field.
+func hasFields(v record.Value) bool { return v.Kind() == record.KindMap && !v.IsSet() }
 
 func (e *Evaluator) child(v record.Value, s step) record.Value {
 	switch {
 	case !s.fits(v):
+		e.spendOnShape(v)
 		return nil
 	case s.index == byName:
 		return e.field(v.Raw(), s.name)
@@ -149,7 +156,12 @@ func ParsePath(text string) *api.Path {
 }
 
 // describe spells a path for an error.
-func describe(p *api.Path) string {
+func describe(p *api.Path) string { return fmt.Sprintf("%.128q", spell(p)) }
+
+// isText reports whether ParsePath can make a path.
+func isText(p *api.Path) bool { return len(p.Steps) == 0 || ParsePath(spell(p)).EqualVT(p) }
+
+func spell(p *api.Path) string {
 	text := p.Dotted
 	for i, s := range p.Steps {
 		switch {
@@ -161,5 +173,5 @@ func describe(p *api.Path) string {
 			text += "." + s.Name
 		}
 	}
-	return fmt.Sprintf("%.128q", text)
+	return text
 }

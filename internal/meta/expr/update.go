@@ -13,6 +13,9 @@ import (
 // An update first works out all its changes from the old record, as a tree of edits, and then writes the new
 // record in one pass. So no action sees another's result, and an index into a list means the item that was there.
 
+// maxOuterNameBytes bounds how far into a name the dots are tried, each of which costs a lookup.
+const maxOuterNameBytes = 255
+
 // edit is what becomes of one value: it is replaced, or removed, or has edits inside it.
 type edit struct {
 	step
@@ -32,20 +35,23 @@ type place struct {
 type updater struct {
 	*Evaluator
 	root edit
+	// innerNames are those of the names to set or remove that are paths.
+	innerNames map[string]bool
 	// added counts the bytes of the new values, so that many copies of a large one are refused before they are made.
 	added int
 }
 
 // Update returns what a checked update makes of a record. The result has passed record.Check.
 func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, error) {
-	if len(w.Actions) == 0 && !namesPaths(w) {
+	inner := innerNames(doc, w)
+	if len(w.Actions) == 0 && len(inner) == 0 {
 		if doc = record.Update(doc, w.Fields, w.Remove); doc.TooLarge() {
 			return nil, tooLarge()
 		}
 		return doc, nil
 	}
 	e.begin(doc)
-	u := &updater{Evaluator: new(*e)}
+	u := &updater{Evaluator: new(*e), innerNames: inner}
 	err := u.end(u.plan(w))
 	if e.Work = u.Work; err != nil {
 		return nil, err
@@ -59,16 +65,43 @@ func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, err
 	return doc, nil
 }
 
-func namesPaths(w *api.WriteRequest) bool {
+// ReachesInside reports whether a name that an update sets or removes is a path into one of a record's fields.
+func ReachesInside(doc record.Doc, w *api.WriteRequest) bool { return len(innerNames(doc, w)) > 0 }
+
+// innerNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
+// unless the record lacks such a field and has a map or a list that the name enters, as "a.b" does in {"a": {}}.
+// Data format 3 refuses just that case, so every update that it takes means the same here.
+func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
+	var dotted []string
 	for name := range record.Doc(w.Fields).All() {
-		if bytes.IndexByte(name, '.') >= 0 || bytes.HasSuffix(name, []byte("]")) {
-			return true
+		if bytes.IndexByte(name, '.') >= 0 {
+			dotted = append(dotted, string(name))
 		}
 	}
-	return slices.ContainsFunc(w.Remove, mayBePath)
+	for _, name := range w.Remove {
+		if strings.Contains(name, ".") {
+			dotted = append(dotted, name)
+		}
+	}
+	if len(dotted) == 0 {
+		return nil
+	}
+	nests, inner := map[string]bool{}, map[string]bool{}
+	for name, v := range doc.All() {
+		nests[string(name)] = v.Kind() == record.KindMap || v.Kind() == record.KindList
+	}
+	for _, name := range dotted {
+		if _, topLevel := nests[name]; topLevel {
+			continue
+		}
+		for end := range min(len(name), maxOuterNameBytes) {
+			if name[end] == '.' && nests[name[:end]] {
+				inner[name] = true
+			}
+		}
+	}
+	return inner
 }
-
-func mayBePath(name string) bool { return strings.Contains(name, ".") || strings.HasSuffix(name, "]") }
 
 func (u *updater) plan(w *api.WriteRequest) *api.Error {
 	for name, v := range record.Doc(w.Fields).All() {
@@ -89,17 +122,15 @@ func (u *updater) plan(w *api.WriteRequest) *api.Error {
 	return nil
 }
 
-func (u *updater) setOrRemove(dotted string, v record.Value) *api.Error {
-	a := &api.Action{Op: api.Action_REMOVE, Path: &api.Path{Dotted: dotted}}
+func (u *updater) setOrRemove(name string, v record.Value) *api.Error {
+	a := &api.Action{Op: api.Action_REMOVE, Path: &api.Path{Dotted: name}}
 	if v != nil {
 		a.Op, a.Operand = api.Action_SET, Value(v)
 	}
-	if !mayBePath(dotted) {
-		return about(a, u.add([]step{{dotted, byName}}, v))
+	if !u.innerNames[name] {
+		return about(a, u.add([]step{{name, byName}}, v))
 	}
-	if strings.Contains(dotted, "[") && u.field(u.doc, dotted) == nil {
-		a.Path = ParsePath(dotted)
-	}
+	a.Path = ParsePath(name)
 	return u.act(a)
 }
 
@@ -170,7 +201,7 @@ func (u *updater) existing(places []place, steps []step, doc record.Doc, path st
 			places = append(places, place{append(slices.Clip(steps), step{path, byName}), v})
 		case enters && v.Kind() == record.KindList:
 			return nil, badPath()
-		case enters && v.Kind() == record.KindMap:
+		case enters && hasFields(v):
 			if places, err = u.existing(places, append(slices.Clip(steps), step{string(name), byName}), v.Raw(), rest); err != nil {
 				return nil, err
 			}
@@ -194,7 +225,7 @@ func (u *updater) vacant(path string) ([]place, *api.Error) {
 		if outer == nil {
 			break
 		}
-		if outer.Kind() != record.KindMap {
+		if !hasFields(outer) {
 			return nil, badPath()
 		}
 		steps, doc, path = append(steps, step{path[:len(path)-len(rest)-1], byName}), outer.Raw(), rest
@@ -209,7 +240,7 @@ func (u *updater) vacant(path string) ([]place, *api.Error) {
 
 // outcome returns what an action makes of a value. Nil is absent.
 func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.Value, *api.Error) {
-	isSet := operand.Kind() == record.KindSet
+	isSet := operand.IsSet()
 	switch {
 	case op == api.Action_SET, op == api.Action_REMOVE:
 		return operand, nil
@@ -226,7 +257,7 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 	case !u.spendOn(old, operand):
 		return nil, errSpent
 	}
-	return merge(slices.Collect(old.Items()), slices.Collect(operand.Items()), op == api.Action_ADD), nil
+	return merge(old.Members(), operand.Members(), op == api.Action_ADD), nil
 }
 
 // merge returns the union of two sets, or the first without the second. It is nil if that is empty.

@@ -73,11 +73,14 @@ func hashPath(p *api.Path) uint64 {
 // CreatedLabel holds the time at which a table was made through DynamoDB's protocol.
 const CreatedLabel = "aws:created_ms"
 
-// AlterFingerprint is Fingerprint for a change to the catalog. It leaves out the times, which differ between the tries of an SDK for DynamoDB.
+// AlterFingerprint is Fingerprint for a change to the catalog.
+// It leaves out the times that differ between the tries of an SDK for DynamoDB.
 func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req = req.CloneVT()
 	req.SeenVersion = 0
-	req.RequestMs = 0
+	if req.Stamped {
+		req.RequestMs = 0
+	}
 	for _, label := range req.GetCreateTable().GetLabels() {
 		if label.GetName() == CreatedLabel {
 			label.Value = ""
@@ -110,7 +113,7 @@ func hashValue(v record.Value) uint64 {
 	case record.KindMap:
 		doc, _ := v.Map()
 		return chain(sum, hashFields(doc))
-	default: // A list, a set, or null, which has no items.
+	default: // A list, or null, which has no items.
 		for item := range v.Items() {
 			sum = chain(sum, hashValue(item))
 		}

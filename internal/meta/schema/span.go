@@ -31,6 +31,20 @@ func SegmentAt(hash uint64, of uint32) *api.HashSpan {
 	return Segment(uint32(i)+1, of) // Its bound was rounded down.
 }
 
+// ScanSpanAt returns the span of a table's scans that holds a hash. Those are the shards with which it was created.
+// A table of data format 3 has their number only from its first resharding on, and until then it has the shards.
+func ScanSpanAt(table *api.Table, hash uint64) *api.HashSpan {
+	if table.CreatedShards > 0 {
+		return SegmentAt(hash, table.CreatedShards)
+	}
+	at := topology.Locate(table.Ranges, hash)
+	span := &api.HashSpan{First: table.Ranges[at].Start, Last: math.MaxUint64}
+	if at+1 < len(table.Ranges) {
+		span.Last = table.Ranges[at+1].Start - 1
+	}
+	return span
+}
+
 // SpanShard returns the base shard at which a span begins, and whether that holds all of it.
 func SpanShard(table *api.Table, span *api.HashSpan) (_ api.ShardID, whole bool) {
 	at := topology.Locate(table.Ranges, span.First)

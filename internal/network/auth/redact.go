@@ -14,7 +14,7 @@ import (
 // key gets add up to the same copy as a whole one.
 func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 	shown := &api.Delta{
-		Cluster: delta.Cluster, Since: delta.Since, Version: delta.Version, OnlyTables: r.onlyTables(),
+		Cluster: delta.Cluster, Since: delta.Since, Version: delta.Version, Format: delta.Format, OnlyTables: r.onlyTables(),
 		Nodes: delta.Nodes, RemovedNodes: delta.RemovedNodes,
 		RemovedTables: delta.RemovedTables, RemovedShards: delta.RemovedShards, // bare numbers
 	}

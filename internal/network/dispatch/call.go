@@ -133,6 +133,9 @@ func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api
 	}
 	refusal := k.owner.resolve(ctx, k.lastSend, func(view *topology.View) (err error) {
 		k.view = view
+		if refusal := permit(view, &k.request); refusal != nil {
+			return refusal
+		}
 		found, err = locate(view)
 		if err == nil && view.Shard(found.shard) == nil {
 			return api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)

@@ -150,7 +150,7 @@ func (d *Dispatcher) runRefreshes() {
 // resolve calls find with the copy. A refusal might only show that the copy is
 // behind, so it counts when find repeats it after a refresh, or when a shard
 // confirms it (unfinished.go). If the catalog is down the copy still decides,
-// except that it cannot prove something absent, or an index not ready. Such a
+// except that it cannot prove something absent, an index not ready, or the data format old. Such a
 // call waits for the catalog as it would for any shard, until its deadline.
 func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(*topology.View) error) *api.Error {
 	err := find(d.View())
@@ -172,7 +172,8 @@ func (d *Dispatcher) resolve(ctx context.Context, deadline time.Time, find func(
 		}
 		cause := asError(stale)
 		code := refusal.Code
-		if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY || code == api.Error_CURSOR_EXPIRED {
+		if code == api.Error_NOT_FOUND || code == api.Error_INDEX_NOT_READY || code == api.Error_CURSOR_EXPIRED ||
+			refusal.Reason == api.Error_NEEDS_UPGRADE {
 			code = cause.Code
 			if code == api.Error_UNAVAILABLE && ctx.Err() == nil && d.crew.Life.Err() == nil && time.Now().Before(deadline) {
 				continue

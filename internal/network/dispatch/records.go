@@ -109,21 +109,27 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 
 // count adds up pages for as long as it may.
 func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	ctx, enough, cancel := d.budget(ctx)
-	defer cancel()
+	b := d.newBudget(ctx)
+	defer b.release()
 	req = req.CloneVT()
 	req.Limit = schema.MaxLimit
 	total := &api.QueryReply{LagMs: new(uint32)}
-	for {
-		page, err := d.Query(ctx, req)
-		if err != nil {
+	for !total.StoppedEarly {
+		page, err := d.Query(b.context(), req)
+		if err != nil && !b.mayStopEarly() {
 			return nil, err
+		} else if err != nil {
+			total.StoppedEarly = true
+			break
 		}
 		total.Count, total.Cursor, total.LagMs = total.Count+page.Count, page.Cursor, greaterLag(total.LagMs, page.LagMs)
-		if req.Cursor = page.Cursor; page.Cursor == "" || enough() {
-			return total, nil
+		if page.Cursor == "" {
+			break
 		}
+		req = req.CloneVT() // A try that was withdrawn from a shard on this node may still hold the last request.
+		req.Cursor, b.advanced, total.StoppedEarly = page.Cursor, true, b.searchedEnough()
 	}
+	return total, nil
 }
 
 func partitionShard(table *api.Table, req *api.QueryRequest) (target, error) {

@@ -69,6 +69,10 @@ func (r *replica) serve(req *shard.Request) {
 			return
 		}
 	}
+	if refusal := r.checkFormat(req.Request); refusal != nil {
+		req.Fail(refusal)
+		return
+	}
 	if !r.takePlace(req) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return

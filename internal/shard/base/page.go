@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -17,7 +18,17 @@ import (
 const maxExaminedRows, maxExaminedBytes = 2048, schema.MaxPageBytes
 
 func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
-	o, p, err := l.planOf(req)
+	byShard := s.Span == nil && l.term.View().Shard(l.id).GetChild() // schema/shardcursor.go tells why.
+	if byShard {
+		key, err := schema.ParseShardCursor(l.id, s.Cursor)
+		if err != nil {
+			req.Fail(shard.AsError(err))
+			return
+		}
+		s = s.CloneVT()
+		s.Cursor = key
+	}
+	o, p, err := l.planOf(s, nil)
 	if err == nil && s.Span != nil && !l.ownsSpan(s.Span) {
 		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
 	}
@@ -29,7 +40,11 @@ func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(pg.QueryReply, pg.keys, pg.end)}}, func(changed []byte) bool {
+	reply := schema.AsScan(pg.QueryReply, pg.keys, pg.end)
+	if byShard {
+		reply.Cursor = schema.ShardCursor(l.id, pg.end)
+	}
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
 		return o.local || bytes.Compare(changed, p.Lo) >= 0 && (pg.end == nil || bytes.Compare(changed, pg.end) <= 0)
 	})
 }
@@ -41,7 +56,7 @@ func (l *leader) ownsSpan(span *api.HashSpan) bool {
 
 // query waits for no token, since it reflects every write that was acknowledged before it and has not been lost.
 func (l *leader) query(req *shard.Request) {
-	o, p, err := l.planOf(req)
+	o, p, err := l.planOf(nil, req.GetQuery())
 	if err != nil {
 		req.Fail(shard.AsError(err))
 		return
@@ -67,14 +82,15 @@ func (l *leader) query(req *shard.Request) {
 	})
 }
 
-// planOf checks a scan or a query.
-func (m *machine) planOf(req *shard.Request) (o order, p *schema.Plan, err error) {
-	if s := req.GetScan(); s != nil {
-		if o, err = m.orderNamed(s.Index); err == nil {
-			p, err = o.ScanPlan(s)
-		}
-	} else if o, err = m.orderNamed(req.GetQuery().Index); err == nil {
-		p, err = o.Plan(req.GetQuery())
+// planOf checks a scan, or if that is nil a query.
+func (m *machine) planOf(s *api.ScanRequest, q *api.QueryRequest) (o order, p *schema.Plan, err error) {
+	if o, err = m.orderNamed(cmp.Or(s.GetIndex(), q.GetIndex())); err != nil {
+		return o, nil, err
+	}
+	if s == nil {
+		p, err = o.Plan(q)
+	} else if p, err = o.ScanPlan(s); err == nil {
+		p.MaxBytes = min(p.MaxBytes, maxReplyBytes) // The caller may join it to the pages of other shards.
 	}
 	return o, p, err
 }
@@ -89,17 +105,18 @@ type page struct {
 func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
 	pg.QueryReply = &api.QueryReply{LagMs: new(uint32)}
 	var last []byte
-	size, examined, examinedBytes := 0, 0, 0
+	var size, examined, examinedBytes, hidden int
 	l.visit(o, p, func(key []byte, stored *wire.Stored) bool {
-		exhausted := p.Selective() && (examined == maxExaminedRows || examinedBytes >= maxExaminedBytes || p.Spent())
-		if len(pg.keys) == p.Limit || size >= p.MaxBytes || exhausted {
-			pg.end = last
+		full := len(pg.keys) == p.Limit || size >= p.MaxBytes
+		searchedEnough := examined >= maxExaminedRows || examinedBytes >= maxExaminedBytes || p.Spent()
+		if full || searchedEnough || hidden*hiddenRowBytes >= maxReplyBytes {
+			pg.end, pg.StoppedEarly = last, !full
 			return false
 		}
 		last = append(last[:0], key...)
 		examined++
 		if stored.Version == 0 { // A tombstone hides it.
-			size += hiddenRowBytes
+			hidden++
 			return true
 		}
 		examinedBytes += len(stored.Record)
@@ -165,7 +182,7 @@ func (o order) scanRows(r kv.Reader, p *schema.Plan, visit func(key, row []byte)
 
 // prefetchPage returns the engine's reads for a scan or a query, but for those of patches.
 func (m *machine) prefetchPage(req *shard.Request) func(kv.Reader) {
-	o, p, err := m.planOf(req)
+	o, p, err := m.planOf(req.GetScan(), req.GetQuery())
 	if err != nil {
 		return nil
 	}

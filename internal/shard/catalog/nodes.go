@@ -12,8 +12,8 @@ import (
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.millis(l.roll.origin), ClockDisputeMs: l.roll.dispute.Milliseconds()}
-	if l.hasFormat4() {
-		reply.AgreedTimeMs = l.roll.millis(l.roll.agreedOrigin)
+	if agreed := l.roll.millis(l.roll.agreedOrigin); agreed != 0 {
+		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)
 	}
 	// A store that has been forgotten is not listened to, but does get the news.
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
@@ -25,7 +25,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		}
 		l.outrunLostVersions(heartbeat.Reports)
 		if fresh && heartbeat.Moved != nil {
-			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
+			l.change(func(e *edit) { relocate(e, n, settingsAt(e.format, heartbeat.Moved)) })
 		}
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { e.node(n.Id).Incarnation = heartbeat.Incarnation })
@@ -68,7 +68,7 @@ func (l *leader) join(r *shard.Request, join *wire.Join) {
 
 // admit returns a store's node id, and makes the node if it is new.
 func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
-	n := join.Node
+	n := settingsAt(e.format, join.Node)
 	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
 		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
 	}

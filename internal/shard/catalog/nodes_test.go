@@ -157,7 +157,8 @@ func TestJoinIsIdempotentAndGuardsNames(t *testing.T) {
 	if id := w.ask(join).GetCatalog().GetNode(); id != 2 {
 		t.Errorf("the same store is now node %d", id)
 	}
-	join.GetJoin().Node = &api.Node{Name: "n2", Store: 99, Address: "elsewhere:7100"}
+	join.GetJoin().Node = w.describe("n2")
+	join.GetJoin().Node.Address = "elsewhere:7100"
 	w.refused(w.ask(join).Error, api.Error_UNAVAILABLE)
 }
 

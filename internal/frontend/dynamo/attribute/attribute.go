@@ -20,6 +20,9 @@ import (
 // Invalid begins many of DynamoDB's refusals.
 const Invalid = "One or more parameter values were invalid: "
 
+const tooDeep = "Nesting Levels have exceeded supported limits: " +
+	"Attributes in the item have nested levels beyond supported limit"
+
 const maxNameBytes = 1<<16 - 1
 
 // CheckName checks the name of an attribute.
@@ -154,6 +157,9 @@ func (r *reader) typed(typeName string, depth int) (record.Value, error) {
 	case "S", "N", "B":
 		return r.scalar(typeName)
 	case "SS", "NS", "BS":
+		if depth+1 >= record.MaxDepth { // A set is stored as a list in a map.
+			return r.refuse(tooDeep), r.SkipValue()
+		}
 		return r.set(typeName[:1])
 	case "BOOL", "NULL":
 		token, err := r.ReadToken()
@@ -170,16 +176,18 @@ func (r *reader) typed(typeName string, depth int) (record.Value, error) {
 		return record.Null(), nil
 	case "L", "M":
 		if depth >= record.MaxDepth {
-			return r.refuse("Nesting Levels have exceeded supported limits: Attributes in the item have nested levels beyond supported limit"), r.SkipValue()
+			return r.refuse(tooDeep), r.SkipValue()
 		}
 		if typeName == "M" {
 			doc, err := r.fields(depth + 1)
-			for _, name := range []string{record.BytesName, record.SetName} {
-				if v, has := doc.Get(name); has && len(doc) == record.FieldSize(name, v) {
-					r.refuse("Ledgerline reserves a map whose only key is %s", name)
-				}
+			if v, has := doc.Get(record.BytesName); has && len(doc) == record.FieldSize(record.BytesName, v) {
+				r.refuse("Ledgerline reserves a map whose only key is %s", record.BytesName)
 			}
-			return record.Map(doc), err
+			v := record.Map(doc)
+			if v.IsSet() { // It would be read back as SS, NS or BS.
+				r.refuse("Ledgerline reserves a map whose only key is %s, and holds a list of one type", record.SetName)
+			}
+			return v, err
 		}
 		items, err := r.sequence(func() (record.Value, error) { return r.value(depth + 1) })
 		return record.List(items...), err
@@ -227,11 +235,7 @@ func (r *reader) set(memberType string) (record.Value, error) {
 	case len(members) == 0:
 		return r.refuse(Invalid+"An %s set  may not be empty", map[string]string{"S": "string", "N": "number"}[memberType]), nil
 	}
-	set, distinct := record.Set(members...), 0
-	for range set.Items() {
-		distinct++
-	}
-	if distinct == len(members) {
+	if set := record.Set(members...); len(set.Members()) == len(members) {
 		return set, nil
 	}
 	var shown []string
@@ -251,13 +255,10 @@ func KindName(kind record.Kind) string { return typeNames[kind] }
 
 // Type returns the name of a value's type, such as "NS".
 func Type(v record.Value) string {
-	if v.Kind() != record.KindSet {
-		return typeNames[v.Kind()]
+	if members := v.MemberKind(); members != record.KindNull {
+		return typeNames[members] + "S"
 	}
-	for member := range v.Items() {
-		return typeNames[member.Kind()] + "S"
-	}
-	return "SS"
+	return typeNames[v.Kind()]
 }
 
 // Plain spells a value for a message.
@@ -285,21 +286,23 @@ func AppendItem(dst []byte, doc record.Doc) []byte {
 // AppendValue appends a checked value as an AttributeValue.
 func AppendValue(dst []byte, v record.Value) []byte {
 	dst = append(append(append(dst, `{"`...), Type(v)...), `":`...)
-	switch v.Kind() {
-	case record.KindNull:
+	switch kind := v.Kind(); {
+	case kind == record.KindNull:
 		dst = append(dst, "true"...)
-	case record.KindBool:
+	case kind == record.KindBool:
 		dst = v.AppendJSON(dst)
-	case record.KindMap:
+	case v.IsSet():
+		dst = append(dst, '[')
+		for _, member := range v.Members() {
+			dst = appendScalar(Separate(dst), member)
+		}
+		dst = append(dst, ']')
+	case kind == record.KindMap:
 		dst = AppendItem(dst, v.Raw())
-	case record.KindList, record.KindSet:
+	case kind == record.KindList:
 		dst = append(dst, '[')
 		for item := range v.Items() {
-			if v.Kind() == record.KindSet {
-				dst = appendScalar(Separate(dst), item)
-			} else {
-				dst = AppendValue(Separate(dst), item)
-			}
+			dst = AppendValue(Separate(dst), item)
 		}
 		dst = append(dst, ']')
 	default:

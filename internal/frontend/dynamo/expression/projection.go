@@ -95,7 +95,7 @@ func (node *Projection) keep(v record.Value) record.Value {
 	case node == nil:
 	case node.isLeaf():
 		return v
-	case v.Kind() == record.KindMap:
+	case v.Kind() == record.KindMap && !v.IsSet():
 		if part := node.Apply(v.Raw()); part != nil {
 			return record.Map(part)
 		}

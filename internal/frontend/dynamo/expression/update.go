@@ -62,7 +62,7 @@ func (p *parser) action(op api.Action_Op) *api.Action {
 	case api.Action_ADD, api.Action_DELETE:
 		a.Operand = p.value()
 		v := record.Value(a.Operand.Value)
-		if v.Kind() != record.KindSet && (op == api.Action_DELETE || v.Kind() != record.KindNumber) {
+		if !v.IsSet() && (op == api.Action_DELETE || v.Kind() != record.KindNumber) {
 			p.refuse("Incorrect operand type for operator or function; operator: %s, operand type: %s, typeSet: ALLOWED_FOR_%[1]s_OPERAND", op, longTypeNames[attribute.Type(v)])
 		}
 	}

@@ -53,6 +53,25 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 	if cfg.Binary == "" {
 		cfg.Binary = Binary(t)
 	}
+	// A give-up waits only briefly, so a test of the real wait must pass --give-up-watch 0.
+	return StartAnyRelease(t, withFlags(cfg, "--give-up-watch", "500ms"))
+}
+
+// withFlags puts flags before each node's own, which so override them.
+func withFlags(cfg local.Config, flags ...string) local.Config {
+	own := cfg.Args
+	cfg.Args = func(i int) []string {
+		if own == nil {
+			return flags
+		}
+		return slices.Concat(flags, own(i))
+	}
+	return cfg
+}
+
+// StartAnyRelease is Start for a given binary. It adds no flag that the last release lacks.
+func StartAnyRelease(t testing.TB, cfg local.Config) *local.Cluster {
+	t.Helper()
 	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}
@@ -60,15 +79,7 @@ func Start(t testing.TB, cfg local.Config) *local.Cluster {
 		cfg.Nodes = 3
 	}
 	// Tests run side by side, so none may size itself for the whole machine.
-	// A give-up waits only briefly, so a test of the real wait must pass --give-up-watch 0.
-	args := cfg.Args
-	cfg.Args = func(i int) []string {
-		small := []string{"--cores", "2", "--memory", "512MiB", "--give-up-watch", "500ms"}
-		if args == nil {
-			return small
-		}
-		return append(small, args(i)...)
-	}
+	cfg = withFlags(cfg, "--cores", "2", "--memory", "512MiB")
 	t.Cleanup(func() { checkLogs(t, cfg.Dir) })
 
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)

@@ -1,0 +1,39 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// permit keeps a request from being sent while its shard's leader may be too old to understand all of it.
+func permit(view *topology.View, req *api.NativeRequest) *api.Error {
+	if !version.Behind(view.Format) {
+		return nil
+	}
+	return cmp.Or(
+		version.Permit(view.Format, req),
+		schema.PermitQuery(view.Format, req.Query),
+		schema.PermitWrite(view.Format, req.Write, nil, req.Write.GetFields()),
+	)
+}
+
+// CheckFormat applies a check to the cluster's data format. It reads the catalog before it refuses,
+// so that a feature works through every node from the moment that the format has risen.
+func (d *Dispatcher) CheckFormat(ctx context.Context, check func(format uint32) *api.Error) error {
+	refusal := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) error {
+		if refusal := check(view.Format); refusal != nil {
+			return refusal
+		}
+		return nil
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package upgrade
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// lastRelease is the commit from which clusters are upgraded.
+const lastRelease = "07279f2b"
+
+// release is a program, and the newest data format that it knows.
+type release struct {
+	program string
+	format  uint32
+}
+
+func thisRelease(t *testing.T) release { return release{localtest.Binary(t), version.Format4} }
+
+func oldRelease(t *testing.T) release {
+	t.Helper()
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease).Run(); err != nil {
+		t.Skipf("this copy of the source lacks commit %s: test a full clone (%v)", lastRelease, err)
+	}
+	program, err := buildLastRelease()
+	must(t, err)
+	return release{program, version.FirstFormat}
+}
+
+// buildLastRelease keeps the program in the user's cache, since a commit never changes.
+var buildLastRelease = sync.OnceValues(func() (string, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		cache = os.TempDir()
+	}
+	dir := filepath.Join(cache, "ledgerline-test", lastRelease)
+	program := filepath.Join(dir, "ledgerline")
+	if _, err := os.Stat(program); err == nil {
+		return program, nil
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	source, err := os.MkdirTemp(dir, "source")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(source)
+	archive := filepath.Join(source, "source.tar")
+	for _, argv := range [][]string{
+		{"git", "-C", "../..", "archive", "-o", archive, lastRelease},
+		{"tar", "-C", source, "-xf", archive},
+		{"go", "build", "-C", source, "-buildvcs=false", "-o", "built", "./cmd/ledgerline"},
+	} {
+		if output, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%q: %w\n%s", argv, err, output)
+		}
+	}
+	return program, os.Rename(filepath.Join(source, "built"), program)
+})
+
+// fleet is a cluster whose nodes may run different releases.
+type fleet struct {
+	*local.Cluster
+	t      *testing.T
+	client *client.Client
+	// link leads to the program with which the next node starts.
+	link string
+}
+
+// startFleet starts a cluster of one release.
+func startFleet(t *testing.T, r release, config local.Config) *fleet {
+	t.Helper()
+	config.Binary = filepath.Join(t.TempDir(), "ledgerline")
+	must(t, os.Symlink(r.program, config.Binary))
+	cluster := localtest.StartAnyRelease(t, config)
+	return &fleet{Cluster: cluster, t: t, client: connect(t, cluster), link: config.Binary}
+}
+
+// install restarts one node with a release, as docs/upgrading.md tells an operator to.
+func (f *fleet) install(node int, r release) {
+	f.t.Helper()
+	f.Terminate(node)
+	must(f.t, os.Remove(f.link))
+	must(f.t, os.Symlink(r.program, f.link))
+	must(f.t, f.Restart(node))
+	name := f.Nodes()[node].Name
+	awaitStatus(f.t, f.client, "the return of "+name, func(s *api.StatusReply) bool {
+		for _, n := range s.Nodes {
+			if n.Node.Name == name {
+				return n.Node.NewestFormat == r.format
+			}
+		}
+		return false
+	})
+}
+
+func (f *fleet) gateway(node int) gateway { return gateway{f.t, f.Nodes()[node]} }

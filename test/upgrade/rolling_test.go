@@ -1,0 +1,130 @@
+package upgrade
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
+	t.Parallel()
+	old, this := oldRelease(t), thisRelease(t)
+	f := startFleet(t, old, local.Config{})
+	past := makePast(f.gateway(0))
+	f.gateway(0).do("PUT new", `{"key": ["id"], "shards": 3}`)
+	load := startLoad(t, f.client)
+	install := func(node int, r release) {
+		f.install(node, r)
+		load.goOn()
+		past.check(f.gateway(node))
+	}
+
+	install(1, this)
+	checkFeaturesAreRefused(f.gateway(1))
+	checkTheGoClientRefuses(t, f.client)
+	f.changeSchema(1, "beside_one")
+	install(0, this) // The first node is the one that the catalog prefers as its leader.
+	f.changeSchema(0, "beside_two")
+	checkLeadersRefuse(f.gateway(2))
+	past.check(f.gateway(2))
+	run(t, old.program, f.Cluster, "replicas", "verify")
+
+	install(0, old)
+	install(1, old)
+	awaitFormat(t, f.client, old.format)
+
+	for node := range f.Nodes() {
+		install(node, this)
+	}
+	awaitFormat(t, f.client, this.format)
+	checkFeaturesWork(f.gateway(2))
+	reshard(t, f.client, "accounts", 8)
+	reshard(t, f.client, "orders", 5)
+	load.goOn()
+	load.stop()
+	past.check(f.gateway(0))
+	run(t, this.program, f.Cluster, "replicas", "verify")
+	run(t, this.program, f.Cluster, "index", "verify", "accounts", "by_email")
+	checkTheOldCommand(t, old.program, f.Cluster)
+}
+
+// changeSchema makes the ordinary changes to the catalog, which nodes of both releases must be able to apply.
+func (f *fleet) changeSchema(node int, table string) {
+	g := f.gateway(node)
+	g.do("PUT "+table, `{"key": ["id"], "shards": 3}`)
+	for id := range 10 {
+		g.do("POST "+table+"/put", `{"record": {"id": %d, "a": %[1]d}}`, id)
+	}
+	index := table + "/indexes/by_a"
+	g.do("PUT "+index, `{"partition": ["a"], "unique": true, "shards": 3}`)
+	eventually(f.t, index, func() bool { return g.do("GET "+index, "").State == "ready" })
+	if found := g.do("POST "+index+"/query", `{"match": {"a": 7}}`); len(found.Rows) != 1 {
+		f.t.Errorf("a new index answers %s", found.text)
+	}
+	g.do("POST orders/indexes/open/spread", `{"match": {"merchant": %d}, "width": 2}`, node)
+	// The catalog logs this refusal, which has a reason in this release.
+	if err := f.client.Table("absent").Drop(f.t.Context()); err == nil {
+		f.t.Error("a table that does not exist was dropped")
+	}
+	g.do("DELETE "+table, "")
+}
+
+// checkTheGoClientRefuses matters since the client sends its calls straight to the leaders, of whatever release.
+func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
+	for merchant := range int64(4) {
+		match := record.Doc{}.With("merchant", record.Int(merchant))
+		_, err := c.Query(t.Context(), &api.QueryRequest{Table: "orders", Index: "open", Match: match, Count: true})
+		if !errors.Is(err, &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}) {
+			t.Errorf("a count before the format has risen got %v", err)
+		}
+	}
+}
+
+// checkTheOldCommand runs the last release's command line, and with it that release's Go client.
+func checkTheOldCommand(t *testing.T, program string, cluster *local.Cluster) {
+	if got := strings.Count(run(t, program, cluster, "export", "orders"), "\n"); got != orders {
+		t.Errorf("the old command exported %d of %d orders", got, orders)
+	}
+	run(t, program, cluster, "update", "orders", "id=8", "--set", "note=seen")
+	got := run(t, program, cluster, "query", "orders", "open", "merchant=0", "--filter", "note=seen", "--full", "--json")
+	if strings.Count(got, `"merchant"`) != 1 || !strings.Contains(got, "seen") {
+		t.Errorf("the old command's filtered query found %s", got)
+	}
+	if got := run(t, program, cluster, "get", "new", "id=1", "--json"); !strings.Contains(got, `"$set"`) {
+		t.Errorf("the old command shows a record with a set as %s", got)
+	}
+}
+
+// An operator may well give a node its new flag together with its new program.
+func TestANodeBecomesAnIndexNodeOnlyOnceTheFormatHasRisen(t *testing.T) {
+	t.Parallel()
+	old, this := oldRelease(t), thisRelease(t)
+	var flagged atomic.Bool
+	f := startFleet(t, old, local.Config{Nodes: 4, Args: func(node int) []string {
+		if node == 3 && flagged.Load() {
+			return []string{"--index-node"}
+		}
+		return nil
+	}})
+	indexNodes := func(s *api.StatusReply) (count int) {
+		for _, n := range s.Nodes {
+			if n.Node.IndexNode {
+				count++
+			}
+		}
+		return count
+	}
+	flagged.Store(true)
+	for _, node := range []int{0, 1, 3} {
+		f.install(node, this)
+	}
+	awaitStatus(t, f.client, "four ordinary nodes", func(s *api.StatusReply) bool { return indexNodes(s) == 0 })
+	f.install(2, this)
+	awaitStatus(t, f.client, "an index node", func(s *api.StatusReply) bool { return indexNodes(s) == 1 })
+}

@@ -63,14 +63,21 @@ func (s *Set) askHeirs(r *replica, confirmed []api.ShardID) {
 		return
 	}
 	s.Caller.Call(r.shard, heirs[0], question, heirTimeout, func(reply *wire.Reply) {
-		switch {
-		case reply.Error == nil:
-			s.askHeirs(r, append(confirmed, heirs[0]))
-		case reply.Error.Code == api.Error_INVALID && s.endWaitForHeirs(r):
-			s.putOnShelf(r)
-		default:
-			s.Lane.After(heirPause, func() { s.askHeirs(r, confirmed) })
+		if reply.Error == nil {
+			confirmed = append(confirmed, heirs[0])
 		}
+		lacksWrites, pause := reply.Error.GetCode() == api.Error_INVALID, time.Duration(0)
+		if reply.Error != nil {
+			pause = heirPause
+		}
+		// The answer to a read may overtake other work, and so come while the set is going through its replicas.
+		s.Lane.After(pause, func() {
+			if !lacksWrites {
+				s.askHeirs(r, confirmed)
+			} else if s.endWaitForHeirs(r) {
+				s.putOnShelf(r)
+			}
+		})
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
-	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -103,7 +102,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 		all.Shards = append(all.Shards, s.shard)
 		fetches.Add(&fetch)
 	}
-	if len(questions) == 0 || failpoint.Skip("index-fetch") {
+	if len(questions) == 0 {
 		return
 	}
 	all.Fetches, sp.refreshing = fetches.All, true

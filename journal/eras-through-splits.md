@@ -40,6 +40,7 @@ The replica waits closed. To leave it open in a new phase of the restart rule, a
   - The model took a shard's tokens for a set, and so assumed that a child could tell its own lost writes. But if a restore undoes the cutover, the parent's LSNs jump, and the same child
     starts again far beyond them. A token that named no era and a lower LSN passed. A child is now born in an era of its own. The model has that rule since, but only because we put it there.
   - The model has no leases. A child whose cutover was lost refused clients, but still renewed the leases of an index that had cut over, while its parent closed orders. A page showed one.
+    Our first fix answered such a fetch without proof, and an index shard that waited for proof asked again without a pause (seed 230062). The fetch is now refused.
 
 ## Other bugs on the way
 

@@ -98,6 +98,8 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 	case b == nil:
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "shard %d does not keep build %d", l.id, fetch.Build))
 	case req.Answered():
+	case l.inLimbo():
+		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d is in the middle of a cutover", l.id))
 	case !l.hasAllOf(fetch):
 		invariant.Check(afterBarrier, "only a leader that has passed a barrier says that a change is lost")
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
@@ -117,7 +119,7 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 		fetch = wire.Fetch{}
 		wire.MustReread(&fetch, encoded)
 		from, b := shard.Address{Node: all.Nodes[i], Shard: all.Shards[i]}, l.build(fetch.Build)
-		if b == nil || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) {
+		if b == nil || l.inLimbo() || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) {
 			feeds.Add((*wire.Feed)(nil))
 			continue
 		}
@@ -158,7 +160,6 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	case reply.More || reply.Trimmed:
 	case l.fenced: // Its children may have committed anything since, so it proves and promises nothing.
 		reply.Fence = topology.ParentIn(l.table, l.id)
-	case l.fencing: // The same holds if only the view gives its records to other shards.
 	default:
 		f.subscriber = from
 		f.pushed = 0

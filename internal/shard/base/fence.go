@@ -36,6 +36,9 @@ func (l *leader) disowned() bool {
 	return table.GetVersion() > l.table.GetVersion() && (!topology.Has(table.Ranges, l.id) || l.cutsOverAgain(table))
 }
 
+// inLimbo reports whether the shard can tell an index shard neither that it is current, nor where its changes end.
+func (l *leader) inLimbo() bool { return l.fencing && !l.fenced }
+
 // contradicts reports whether a definition would lift this shard's fence, or take its records away without naming
 // children. Both come from a catalog that has lost a cutover, and which learns of that from the shard's report.
 func (l *leader) contradicts(table *api.Table) bool {

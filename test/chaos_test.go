@@ -32,7 +32,9 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 	cfg := smallChaos(t, 1)
 	cfg.Duration = 45 * time.Second
 	// Each of these would take a quarter of such a run or more.
-	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "restored-majority" || name == "lost-majority" })
+	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool {
+		return name == "restored-majority" || name == "lost-majority" || name == "long-absence"
+	})
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}

@@ -50,6 +50,7 @@ var faults = []fault{
 	{"lost-majority", 3, (*nemesis).lostMajority},
 	{"reshard-index", 4, (*nemesis).reshardIndex},
 	{"reshard-table", 5, (*nemesis).reshardTable},
+	{"long-absence", 1, (*nemesis).longAbsence},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -120,6 +121,17 @@ func (n *nemesis) away() (string, func()) {
 	n.hold = max(n.hold, awayAfter+2*time.Second)
 	did, undo := n.remove(n.node())
 	return did + ", until its replicas are rebuilt elsewhere", undo
+}
+
+// longAbsence stops or pauses most nodes, or all, for so long that each has to ask whether it was given up.
+// It keeps clear of the faults that lose disks, since the catalog would then rightly wait for an operator.
+func (n *nemesis) longAbsence() (string, func()) {
+	if !n.damaged.IsZero() {
+		return "", nil
+	}
+	n.damaged, n.hold = time.Now(), max(n.hold, api.GiveUpWatch)
+	leave := []func(...int) (string, func()){n.kill, n.freeze}[n.aim.IntN(2)]
+	return leave(n.some(n.Size() - n.aim.IntN((n.Size()+1)/2))...)
 }
 
 // outage takes a shard's majority, for longer than a lease lasts.

@@ -9,4 +9,5 @@
 
 **What an operator can try.** None of this was tested. The first plan is only in memory, so stop the catalog's nodes together and start them again. For the second, stop the node that `status` names, and give it up. For the third, drop the index and create it again.
 
-**Test.** `TestRestoresThatStallSettleWithoutAnOperator` plays the first and the third, and is expected to fail. The second passes at `bfb25a82`, perhaps only because its timing has shifted, so no test shows it.
+**Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends, and is expected to fail. No test shows the other two.
+A test used to play the seeds themselves, but each change of timing shifts them. The second has passed since `bfb25a82`, and the first and third stall only up to `07279f2b`. Nothing suggests that they are fixed.

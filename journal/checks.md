@@ -579,7 +579,7 @@ With the fix its first half passed 108 times of 108, six or twelve at once, on a
 | `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials` | Stricter. It fails if a drained node is not named. |
 | `TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp` | As strict. Its staging follows the new rule, and it fails without either half of that. |
 | The former test of a give-up under a revoked certificate | **Looser** in its early case, which now also takes a node that drops the word and keeps its store. Stricter in demanding health, and the majority's stores. Both cases failed, in one run, when such an era was heeded. |
-| `TestRestoresThatStallSettleWithoutAnOperator` | **Looser:** seed 810282 was dropped without a fix, so that stall has no test. Any error passes for the other two, which do still stall. |
+| The former test of restores that stall | **Looser:** seed 810282 was dropped without a fix, so that stall has no test. Any error passes for the other two, which do still stall. |
 | The two simulated operators | **Looser,** as said above. The fuzzer's excuses a stale replica's wait in any shard, and not only in the catalog. |
 | The five plants that now name a test | They hold their rules, but no longer show that schedules would find the bug. |
 | `TestATablesMajorityThatWasGivenUpServesNobody`; the other changed tests and helpers | Stricter or the same. |

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -29,20 +28,6 @@ func TestRandomRestoresKeepWhatSomeDiskHas(t *testing.T) {
 			if r := playRestores(seed); r.err != nil {
 				t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
 			}
-		})
-	}
-}
-
-// A change to the store may shift a seed so that it passes with its bug still there. Search for another before you take it for fixed.
-func TestRestoresThatStallSettleWithoutAnOperator(t *testing.T) {
-	t.Parallel()
-	for issue, seed := range map[string]uint64{
-		"replicas wait for a member that only a lost plan lists": 809726,
-		"a restored leader needs a voter that has been deleted":  810728,
-	} {
-		t.Run(issue, func(t *testing.T) {
-			t.Parallel()
-			xfail.Known(t, issue, playRestores(seed).err)
 		})
 	}
 }

@@ -124,3 +124,32 @@ func TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn(t *testing.T) {
 		t.Error("it tells everyone")
 	}
 }
+
+// A later disk of the catalog told its plan to the others, and was then set back too. So no view has that plan any more.
+// A node answers for a replica that it has never heard of only if the question names a later version than its view's.
+func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
+	voters := []*api.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}
+	unknown := &api.Member{Replica: 39, Node: 1}
+	lost := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{voters[1], voters[2], unknown}, Version: 31}
+	const viewVersion = 10
+	f := Facts{
+		Node: 2, Group: &wire.Group{Voters: voters, Index: 1}, Plan: lost, PlanIsHearsay: true, PlanMayBeOld: true,
+		Lost: func(api.NodeID) bool { return false }, Down: func(api.NodeID) bool { return false },
+	}
+	s := Resume(2, nil)
+	s.Recover(Start{})
+	for _, m := range s.ToAsk(f) {
+		if m != unknown {
+			s.Answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Group: f.Group, Plan: lost}, f)
+		} else if s.ListedBy(f, m.Replica) > viewVersion {
+			s.Answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Absent: true}, f)
+		}
+	}
+	var waits error
+	for _, m := range s.WaitingFor(f) {
+		if waits = fmt.Errorf("it waits for replica %d", m.Replica); m != unknown {
+			t.Fatal(waits)
+		}
+	}
+	xfail.Known(t, "replicas wait for a member that only a lost plan lists", waits)
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -197,7 +195,7 @@ func TestAnAbandonedGiveUpGivesWayToAMajorityThatServes(t *testing.T) {
 	})
 }
 
-// The two forget, when they restart, that they have had a leader under a plan without the word.
+// The same, but the two restart just as the torn copy does.
 func TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts(t *testing.T) {
 	t.Parallel()
 	besideAMajorityThatServes(t, func(w *lostGiveUp, live []*machine) {
@@ -212,11 +210,15 @@ func TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts(t *testing.T) {
 			m.boot()
 		}
 		w.sleep(10 * time.Second)
-		var shelved error
-		if live[0].hasShelved(w.id) && live[1].hasShelved(w.id) {
-			shelved = errors.New("both replicas that have the live history's writes are shelved")
+		if live[0].hasShelved(w.id) || live[1].hasShelved(w.id) {
+			w.fail("a replica that has the live history's writes is shelved")
 		}
-		xfail.Known(t, "a directory that was copied file by file outranks a majority that restarts", shelved)
+		for m := range w.backups {
+			if !m.hasShelved(w.id) {
+				w.fail("the torn copy has not kept its records")
+			}
+		}
+		w.demand("the live history")
 	})
 }
 

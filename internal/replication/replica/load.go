@@ -15,7 +15,8 @@ import (
 // takes an orphan that lists it as a member: any whole state is one that its shard has committed.
 
 // Load opens the replicas that the last run left, and deletes the spaces that none of them needs.
-func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) {
+// If it reports a torn copy, the caller must sync the log before it saves another view, which would hide the tear.
+func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) (torn bool) {
 	site := setOf(api.CatalogShard)
 	found := findSpaces(site.Engine)
 	metas := make([]*wire.ReplicaMeta, len(logs))
@@ -38,7 +39,9 @@ func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID
 		s.shelve(s.byShard[meta.Shard])
 	}
 	for _, i := range open {
-		setOf(metas[i].Shard).load(logs[i], metas[i], found)
+		s := setOf(metas[i].Shard)
+		s.load(logs[i], metas[i], found)
+		torn = s.shelveIfTorn(metas[i].Shard, view) || torn
 	}
 	for _, sh := range view.Shards() {
 		for _, m := range sh.Members {
@@ -52,6 +55,7 @@ func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID
 			site.Engine.Drop(space.id)
 		}
 	}
+	return torn
 }
 
 func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {

@@ -35,6 +35,10 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 // One that is damaged stays so, and remembers whose entries it has lost, since it may seem stale only for what it has lost.
 func (r *replica) startAfresh(restarts []*wire.Restart) {
 	r.logger.Error("the shard has gone on from another copy of this disk, so this replica gives up its state, and will be rebuilt from the others")
+	r.forgetHistory(restarts)
+}
+
+func (r *replica) forgetHistory(restarts []*wire.Restart) {
 	r.meta.Vector, r.meta.PlanAtGiveUp, r.meta.Target, r.meta.TargetIn, r.meta.Restarts = nil, nil, nil, 0, restarts
 	if !r.meta.Damaged {
 		r.meta.LoggedUnder = nil

@@ -32,7 +32,9 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 	cfg := smallChaos(t, 1)
 	cfg.Duration = 45 * time.Second
 	// Each of these would take a quarter of such a run or more.
-	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool { return name == "restored-majority" || name == "lost-majority" })
+	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool {
+		return slices.Contains(chaos.LongRestores, name)
+	})
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +62,15 @@ func TestFeedsAndBackupsHoldThroughKillsAndResharding(t *testing.T) {
 	sideBySide(t)
 	cfg := smallChaos(t, 3)
 	cfg.Duration, cfg.Changes, cfg.Faults = 15*time.Second, true, []string{"kill-leader", "kill-majority", "reshard-table"}
+	if err := chaos.Run(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEveryPromiseHoldsThroughCopiesThatNobodyAdopts(t *testing.T) {
+	sideBySide(t)
+	cfg := smallChaos(t, 4)
+	cfg.Duration, cfg.Faults = 5*time.Second, []string{"mistaken-copies"} // That is one round.
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)
 	}

@@ -48,6 +48,8 @@ var faults = []fault{
 	{"broken-links", 2, (*nemesis).brokenLinks},
 	{"restored-majority", 3, (*nemesis).restoredMajority},
 	{"lost-majority", 3, (*nemesis).lostMajority},
+	{"unadopted-copy", 2, (*nemesis).unadoptedCopy},
+	{"mistaken-copies", 2, (*nemesis).mistakenCopies},
 	{"reshard-index", 4, (*nemesis).reshardIndex},
 	{"reshard-table", 5, (*nemesis).reshardTable},
 }

@@ -13,6 +13,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
 )
 
+// LongRestores names the restores that begin alone, and take ten seconds or more.
+var LongRestores = []string{"restored-majority", "lost-majority", "unadopted-copy", "mistaken-copies"}
+
 // restoredMajority reboots two of a shard's three machines from backups of different ages. The checker excuses no lost write,
 // so every write must be on some third machine. Hence it begins alone, and the two go down one after the other.
 func (n *nemesis) restoredMajority() (string, func()) {
@@ -107,7 +110,7 @@ func (n *nemesis) lostMajority() (string, func()) {
 // beginOthers draws from those of the run's faults that need not be alone.
 func (n *nemesis) beginOthers(count int) {
 	others := slices.DeleteFunc(slices.Clone(n.faults), func(f fault) bool {
-		return f.name == "lost-majority" || f.name == "restored-majority" || f.name == "broken-links"
+		return slices.Contains(LongRestores, f.name) || f.name == "broken-links"
 	})
 	for _, i := range n.aim.Perm(len(others)) {
 		if count > 0 && n.begin(others[i]) {

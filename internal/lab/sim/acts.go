@@ -54,7 +54,8 @@ func (w *world) drawLoss() func() {
 	case w.chance(30):
 		return w.damageDisk
 	}
-	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.cloneNewcomer, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove)
+	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.cloneNewcomer, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove,
+		w.startCopiesByMistake)
 }
 
 func (w *world) hurt(length time.Duration) {

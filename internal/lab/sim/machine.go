@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog/agent"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -69,6 +70,7 @@ type disk struct {
 	files  *vfs.MemFS
 	engine *memkv.Engine
 	hasLog bool
+	origin birthmark.Origin
 	// used holds the replicas that have applied an entry here.
 	used map[api.ReplicaID]bool
 }
@@ -198,9 +200,14 @@ func (m *machine) start(run uint64) {
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
+		Origin: d.origin, StoreOrigin: func(origin birthmark.Origin) error {
+			d.origin = origin
+			return nil
+		},
 		Agent: func(env shard.AgentEnv) shard.Agent {
 			return agent.New(env, agent.Config{Node: m.identity(), Run: run, TooOld: p.stop, Expelled: p.expel, Outnumbered: p.outnumbered,
-				Disk: m.space, Save: func(view *api.Delta) {
+				ViewIsCopied: func() bool { return p.host.Origin() == birthmark.Copied },
+				Disk:         m.space, Save: func(view *api.Delta) {
 					p.checkDeleted(d)
 					d.view = view
 				}})

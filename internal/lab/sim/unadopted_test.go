@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+func filesOf(machines ...*machine) map[*machine]*disk {
+	copies := map[*machine]*disk{}
+	for _, m := range machines {
+		copies[m] = m.copyFiles()
+	}
+	return copies
+}
+
+// staysDown fails if a shard gets a leader within several times as long as it takes to recover from a power cut.
+func (w *world) staysDown(id api.ShardID) {
+	w.sleep(time.Second) // A former leader notices that it has lost its majority.
+	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
+	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
+		w.fail("shard %d has gone on by the word of a copy", id)
+	}
+}
+
+// apartFromTheCatalog returns a world under load, and a shard that has no machine in common with its catalog.
+func apartFromTheCatalog(t *testing.T) (*world, api.ShardID) {
+	for seed := uint64(0); ; seed++ {
+		w, load := worldWithTables(t, seed, 8)
+		if id := w.baseShardApartFromTheCatalog(); id != 0 || w.err != nil {
+			load.startClients()
+			return w, id
+		}
+	}
+}
+
+func TestAMajorityOfCopiesDecidesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, load := worldWithTables(t, seed, 3)
+		load.startClients()
+		copies := filesOf(w.othersThan(nil)[:2+seed%2]...)
+		w.sleep(time.Second)
+		undo := w.runOn(copies)
+		w.staysDown(api.CatalogShard)
+		undo()
+		w.serves("on the own disks")
+	}
+}
+
+// The live catalog confirms the copies' views, so only their birthmarks hold them back, also after a power cut.
+func TestCopiesDecideNothingBesideALiveCatalog(t *testing.T) {
+	t.Parallel()
+	w, id := apartFromTheCatalog(t)
+	pair := w.holders(id)[:2]
+	copies := filesOf(pair...)
+	w.sleep(time.Second)
+	undo := w.runOn(copies)
+	w.staysDown(id)
+	for _, m := range pair {
+		m.reboot()
+	}
+	w.staysDown(id)
+	undo()
+	w.serves("on the own disks")
+}
+
+// The pair's disks are their own, and only the third machine's own disk knows that they were given up.
+func TestACopyDoesNotVouchForAPairThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithTables(t, 1, 3)
+	last, pair := w.machines[0], w.machines[1:]
+	copies, lost := filesOf(last), &wire.Lost{}
+	for _, m := range pair {
+		m.crash(true)
+		lost.Nodes = append(lost.Nodes, m.disk.node)
+	}
+	w.sleep(15 * time.Second)
+	w.forgetTruths(func(*api.Shard) bool { return true })
+	w.declareLost(lost)
+	w.sleep(5 * time.Second)
+	w.allCommit(settleTimeout, "on the last machine")
+	w.runOn(copies)
+	for _, m := range pair {
+		m.boot()
+	}
+	w.staysDown(api.CatalogShard)
+}
+
+// The power fails at many instants from when the copy has saved the live catalog's view.
+func TestOneCopyCatchesUpThroughAPowerCut(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+*restores; seed++ {
+		w, load := worldWithTables(t, seed, 3+int(seed%3))
+		load.startClients()
+		m := w.holders(api.CatalogShard)[0]
+		copies := filesOf(m)
+		w.sleep(time.Second)
+		w.runOn(copies)
+		w.await("the copy to hear the catalog", func() bool { return m.disk.origin != birthmark.Copied })
+		w.sleep(oneOf(w.schedule, 0, w.upTo(500*time.Millisecond)))
+		for _, m := range w.machines {
+			m.reboot()
+		}
+		w.sleep(time.Second)
+		w.serves("after the power cut")
+		w.await("the copy to become the node's own", func() bool { return m.disk.origin == birthmark.Own })
+	}
+}
+
+// The cluster changes in all the ways of the random restores, and then every machine that it had gets an old copy.
+func TestRandomCopiesLoseNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+*restores/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRestorer(seed)
+			r.startClient()
+			copies := filesOf(r.machines...)
+			r.sleep(r.upTo(time.Second))
+			r.play(r.changes, 3)
+			replaced := func(m *machine) bool { return copies[m] == nil || copies[m].store != m.disk.store }
+			if !slices.ContainsFunc(r.machines, replaced) {
+				r.say("copies")
+				undo := r.runOn(copies)
+				r.play(r.faults, 2)
+				r.sleep(5 * time.Second)
+				undo()
+			}
+			if r.recovers(); r.err != nil {
+				t.Errorf("%s\nseed %d: %v", r.story, seed, r.err)
+			}
+		})
+	}
+}

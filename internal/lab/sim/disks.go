@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 )
 
 // The faults that lose a disk's contents. An act has at most one, and it
@@ -40,7 +41,7 @@ func (w *world) oldDisk() {
 // keepCopies is for later acts, by when the other disks that a copy knows of may all be gone.
 func (w *world) keepCopies() {
 	for _, m := range w.machines {
-		if m.process != nil && (m.backup == nil || m.backup.store != m.disk.store) {
+		if m.process != nil && m.disk.origin == birthmark.Own && (m.backup == nil || m.backup.store != m.disk.store) {
 			m.backup = m.image()
 		}
 	}

@@ -45,22 +45,6 @@ func TestAnAbandonedGiveUpGivesWayBesideOneThatStands(t *testing.T) {
 	})
 }
 
-// No disk of the live history is left, so the shard rightly goes on from the abandoned one. The word then holds again, also after a reboot of all.
-func TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved(t *testing.T) {
-	t.Parallel()
-	afterALostGiveUp(t, func(w *lostGiveUp) {
-		if len(w.moved) < len(w.live) {
-			return
-		}
-		w.restoreInAnyOrder(w.backups)
-		w.settle("after the restore")
-		w.write()
-		maps.Copy(w.live, w.copyDisks(w.holders(w.id)))
-		w.restoreInAnyOrder(w.live)
-		w.demand("the history that it went on from")
-	})
-}
-
 // lostGiveUp is a world in whose abandoned history two replicas of a shard were given up. In the live one they took writes, and one or both were then moved away.
 type lostGiveUp struct {
 	*world

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ledgerline/ledgerline/api"
+	replication "github.com/ledgerline/ledgerline/internal/replication/replica"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -444,6 +445,9 @@ func (p *process) checkAligned(states map[uint64]*wire.Applied) {
 		var meta wire.ReplicaMeta
 		wire.MustDecode(&meta, l.Meta())
 		applied := states[meta.Space]
+		if l.ID() >= replication.FirstCopyID { // This start may have replayed a torn copy, and then shelved that state.
+			applied = appliedBySpace(p.machine.disk)[meta.Space]
+		}
 		if term, err := l.Term(applied.GetIndex()); applied != nil && l.LastIndex() > 0 && (err != nil || api.Term(term) != applied.Term) {
 			p.fail("the log of shard %d on %s does not go on from its state", meta.Shard, p.machine)
 		}

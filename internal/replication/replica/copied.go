@@ -31,11 +31,13 @@ func (s *Set) hasSavedView() bool { return s.saved != nil && s.saved.Version >= 
 //
 // A running node never leaves that behind, since it saves a view before it acts on a give-up. But a directory that is
 // copied file by file can have a later log than view. If a restore has undone the give-up, no view would show the fork,
-// and the intact replicas would take the word and withdraw. The catalog's replicas do hear of a give-up before any view
-// has it, and have rules of their own.
+// and the intact replicas would take the word and withdraw.
+//
+// Two kinds of replica do not wait for the view. One that is itself given up withdraws at once, so a power cut can
+// tear it too. To shelve it costs nothing. The catalog's replicas have rules of their own.
 func (r *replica) isTorn(view *topology.View) bool {
-	if view.Version >= r.set.SavedView || r.shard == api.CatalogShard || r.disk().Current ||
-		r.rejoin.Phase() == rejoin.GivenUp {
+	heardEarly := view.Version < r.set.SavedView || r.rejoin.Phase() == rejoin.GivenUp
+	if !heardEarly || r.shard == api.CatalogShard || r.disk().Current {
 		return false
 	}
 	return slices.ContainsFunc(r.rejoin.Unrecorded(view.Shard(r.shard)), func(id api.ReplicaID) bool {

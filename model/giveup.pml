@@ -5,6 +5,10 @@
  * have moved it away since. The successor is empty, and passes on any vector. All three have rebooted.
  * If the former's node has nothing, the shard rightly goes on from the survivor. A backup of the former may still turn up afterwards.
  *
+ * Nobody who hears the word can take it back, so the survivor must not be heard at all. If its view has the word, that shows
+ * a fork, and its frames are fenced. If its view lacks it, the copy is torn, and is shelved at the start (replica/copied.go).
+ * The survivor's own steps are checked without those two rules, since the catalog's replicas have neither.
+ *
  * Versions are only "the view has passed the word" or not. Histories are only "the survivor is stale to the former".
  *
  * Each -DNO_* removes one rule, and must fail.
@@ -12,6 +16,7 @@
 bool moved, marked, passed;   /* the catalog's plan */
 bool hasWrites;               /* the former's node */
 bool answered, emptied, leads, wentOn;   /* the survivor */
+bool fenced, shelved;         /* the survivor, at its start */
 bool told;                    /* the successor has the word */
 
 #ifdef NO_MARK_ON_REMOVAL
@@ -25,19 +30,19 @@ bool told;                    /* the successor has the word */
 #else
 #define trustsPlan passed
 #endif
-#if defined(NO_WITHHOLDING)
-#define speaks (writtenOff(passed) || answered)
-#elif defined(NO_JUDGING_FIRST)
-#define speaks passed
-#else
-#define speaks (passed && (writtenOff(passed) || answered))
-#endif
-
 init {
   atomic {
     if :: moved = true :: skip fi;
     if :: passed = true :: skip fi;
-    if :: hasWrites = true :: skip fi
+    if :: hasWrites = true :: skip fi;
+    if
+    :: fenced = true
+#ifdef NO_SHELVING
+    :: skip
+#else
+    :: shelved = true
+#endif
+    fi
   }
   do
   /* The survivor reports its version, and an era begins beyond it. */
@@ -59,7 +64,7 @@ init {
      }
   :: d_step { wentOn -> hasWrites = true; leads = false; answered = false }
 
-  :: d_step { !emptied && !told && speaks -> told = true }
+  :: d_step { !emptied && !told && !fenced && !shelved -> told = true }
 
   /* The successor and the former meet. The word may have come by a replica that cannot say from whom it has it, so the former takes it and is shelved. */
   :: d_step { told && hasWrites -> assert(wentOn) }

@@ -659,10 +659,8 @@ type Lineage struct {
 	// The replica knows that it has been given up.
 	GivenUp bool `protobuf:"varint,60,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Of one that holds nothing: the disk from which it has its crash vector, and the restarts by which it judges others.
-	Informant *Informant `protobuf:"bytes,70,opt,name=informant,proto3" json:"informant,omitempty"`
-	Told      []*Restart `protobuf:"bytes,71,rep,name=told,proto3" json:"told,omitempty"`
-	// Of a current disk: the latest version of the plan under which it has had a leader, or 0.
-	LedUnder      uint64 `protobuf:"varint,72,opt,name=led_under,json=ledUnder,proto3" json:"led_under,omitempty"`
+	Informant     *Informant `protobuf:"bytes,70,opt,name=informant,proto3" json:"informant,omitempty"`
+	Told          []*Restart `protobuf:"bytes,71,rep,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,13 +735,6 @@ func (x *Lineage) GetTold() []*Restart {
 		return x.Told
 	}
 	return nil
-}
-
-func (x *Lineage) GetLedUnder() uint64 {
-	if x != nil {
-		return x.LedUnder
-	}
-	return 0
 }
 
 // Informant is a disk that may be an old copy, as it was when an empty replica took incarnations from it.
@@ -2519,15 +2510,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
-	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\x93\x02\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\xfc\x01\n" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +
 	"\bharmless\x18\x03 \x01(\bR\bharmless\x12\x19\n" +
 	"\bgiven_up\x18< \x01(\bR\agivenUp\x128\n" +
 	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12,\n" +
-	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04told\x12\x1b\n" +
-	"\tled_under\x18H \x01(\x04R\bledUnder\"h\n" +
+	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04toldJ\x04\bH\x10I\"h\n" +
 	"\tInformant\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x122\n" +
 	"\alineage\x18\x02 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xdc\x01\n" +

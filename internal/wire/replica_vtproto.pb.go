@@ -246,7 +246,6 @@ func (m *Lineage) CloneVT() *Lineage {
 	r.Harmless = m.Harmless
 	r.GivenUp = m.GivenUp
 	r.Informant = m.Informant.CloneVT()
-	r.LedUnder = m.LedUnder
 	if rhs := m.Restarts; rhs != nil {
 		tmpContainer := make([]*Restart, len(rhs))
 		for k, v := range rhs {
@@ -1225,9 +1224,6 @@ func (this *Lineage) EqualVT(that *Lineage) bool {
 				return false
 			}
 		}
-	}
-	if this.LedUnder != that.LedUnder {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2734,13 +2730,6 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LedUnder != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedUnder))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
 	}
 	if len(m.Told) > 0 {
 		for iNdEx := len(m.Told) - 1; iNdEx >= 0; iNdEx-- {
@@ -4803,9 +4792,6 @@ func (m *Lineage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.LedUnder != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedUnder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7147,25 +7133,6 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LedUnder", wireType)
-			}
-			m.LedUnder = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LedUnder |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

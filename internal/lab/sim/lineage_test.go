@@ -10,7 +10,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -264,7 +263,7 @@ func TestAnEmptiedReplicaHoldsUpNoRestore(t *testing.T) {
 }
 
 // Nothing tells this from a restore that was meant. By the time that the intact disks are back, the others may have taken writes.
-func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
+func TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake(t *testing.T) {
 	t.Parallel()
 	w, load := worldWithTables(t, 1, 3)
 	id, snapshots := w.view.TableNamed(orders).Ranges[0].Shard, w.copyDisks(w.machines)
@@ -272,7 +271,7 @@ func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
 	w.sleep(time.Second)
 	load.stopped = true
 	w.await("the clients to finish", func() bool { return load.running == 0 })
-	own := w.copyDisks(w.machines)
+	own, written := w.copyDisks(w.machines), w.copyOn(w.machines[0], id).reach
 	w.putBack(snapshots)
 	w.bootAll(snapshots)
 	w.sleep(8 * time.Second)
@@ -280,11 +279,12 @@ func TestOwnDisksOutrankSnapshotsThatWereStartedByMistake(t *testing.T) {
 	m.crash(true)
 	m.disk, m.replaying = own[m], true
 	m.boot()
-	var shelved error
-	if w.sleep(5 * time.Second); m.hasShelved(id) {
-		shelved = fmt.Errorf("the records that only %s has are shelved", m)
+	w.sleep(5 * time.Second)
+	w.settle("beside the own disk")
+	keeps := func(c storedCopy) bool { return c.Shard == id && c.Shelved && w.truths[id].descends(c.reach, written) }
+	if !slices.ContainsFunc(w.copiesOn(m.image()), keeps) || m.process.host.Shelved() == 0 {
+		w.fail("%s does not keep, and report, the writes that only it has", m)
 	}
-	xfail.Known(t, "a cluster goes on from snapshots that were started by mistake", shelved)
 }
 
 // Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.

@@ -103,7 +103,7 @@ func (p *process) upgradeIfStopped() {
 
 // watchFormat is shown each view before it becomes the world's.
 func (w *world) watchFormat(view *topology.View) {
-	if view.Format <= w.view.Format {
+	if view.Format <= max(w.view.Format, version.Known.Newest) {
 		return
 	}
 	w.note("the cluster is at format %d", view.Format)

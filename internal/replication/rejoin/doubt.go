@@ -151,16 +151,6 @@ func (s *State) Unrecorded(plan *api.Shard) (ids []api.ReplicaID) {
 	return ids
 }
 
-// Unjudged returns the disputed give-ups that a replica in doubt keeps to itself, since a node that may hold their replicas has yet to answer.
-// Such a replica can tell that this disk is stale only if it hears the word from here. It would believe an empty replica that passed it on.
-func (s *State) Unjudged(f Facts) []api.ReplicaID {
-	disputed := s.disputed(f.Plan)
-	if len(disputed) == 0 || !slices.ContainsFunc(s.maybeHandedTo(f), func(m *api.Member) bool { return s.recovery.answers[m.Replica] == nil && !s.IsGivenUp(m.Replica) }) {
-		return nil
-	}
-	return disputed
-}
-
 func (s *State) disputed(plan *api.Shard) []api.ReplicaID {
 	return slices.DeleteFunc(s.Unrecorded(plan), func(id api.ReplicaID) bool { return !s.IsDisputed(id, plan) })
 }

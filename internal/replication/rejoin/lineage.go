@@ -66,14 +66,6 @@ func Misinformed(empty, other *wire.Lineage, contests bool) bool {
 	return from != nil && (other.GetHarmless() || contests && !other.GetGivenUp()) && Stale(from.Replica, from.Lineage, &wire.Lineage{Restarts: restarts})
 }
 
-// Overruled reports whether a disk that may be old has a give-up which a current replica has served without, under a later plan that lacks it too.
-// The give-up was undone by a restore. If no two replicas have rebooted since, no restart shows that the disk is of the abandoned history.
-func Overruled(disk, judge *wire.Lineage, words, judges []*wire.Incarnation, plan *api.Shard) bool {
-	return disk != nil && !disk.Harmless && plan.GetVersion() >= judge.GetLedUnder() && slices.ContainsFunc(words, func(i *wire.Incarnation) bool {
-		return i.Number == givenUp && i.Nonce < judge.GetLedUnder() && !IsStandIn(i.Replica) && !GivesUp(judges, i.Replica) && !recordsGiveUp(plan, i.Replica)
-	})
-}
-
 // Names reports whether another's last restart names an incarnation that a replica's disk has lived through.
 func Names(replica api.ReplicaID, disk, other *wire.Lineage) bool {
 	then := vector(lastOf(other.GetRestarts()).GetVector()).of(replica)

@@ -111,7 +111,7 @@ func TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica(t *testing.T) {
 }
 
 // One old disk and one that is given up are no majority of five.
-func TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn(t *testing.T) {
+func TestADisputedGiveUpAmongFiveRaisesADoubt(t *testing.T) {
 	var five []*api.Member
 	for id := range api.ReplicaID(5) {
 		five = append(five, &api.Member{Replica: id + 1, Node: api.NodeID(id + 1)})
@@ -120,7 +120,7 @@ func TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn(t *testing.T) {
 	s.Recover(Start{})
 	s.GiveUp(2, 50)
 	f := Facts{Node: 1, Group: &wire.Group{Voters: five, Index: 1}, Plan: &api.Shard{Id: 2, Members: five, Version: 99}, Lost: func(api.NodeID) bool { return false }}
-	if len(s.Unjudged(f)) == 0 {
-		t.Error("it tells everyone")
+	if len(s.maybeHandedTo(f)) == 0 {
+		t.Error("it does not ask the node that it takes for given up")
 	}
 }

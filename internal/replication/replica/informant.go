@@ -36,16 +36,14 @@ func (r *replica) noteInformant(from api.ReplicaID, theirs *wire.Lineage, news [
 	}
 }
 
-// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector from a stale disk, or a give-up that is overruled or comes too early.
+// eitherIsMisinformed reports whether a message must be dropped, because its sender or this replica has its vector
+// from a stale disk, or because it brings a give-up too early.
 func (r *replica) eitherIsMisinformed(node api.NodeID, other api.ReplicaID, theirs *wire.Lineage, vector []*wire.Incarnation) bool {
-	switch mine, plan := r.lineage(), r.set.View().Shard(r.shard); {
+	switch mine := r.lineage(); {
 	case rejoin.Misinformed(mine, theirs, r.rejoin.IsDisputed(other, r.plan())):
 		theirs = theirs.CloneVT()
 		r.after(0, func() { r.forgetVector(slices.Concat(theirs.Restarts, theirs.Told)) })
-	case rejoin.Overruled(mine, theirs, r.rejoin.Vector(), vector, plan) && !r.rejoin.IsWrittenOff(other, plan):
-		restarts := theirs.CloneVT().Restarts
-		r.after(0, func() { r.startAfresh(restarts) })
-	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)), rejoin.Overruled(theirs, mine, vector, r.rejoin.Vector(), plan):
+	case rejoin.Misinformed(theirs, mine, rejoin.GivesUp(vector, r.id)):
 		r.tellVectorSoon(node, other)
 	case r.shard != api.CatalogShard && r.set.saved != nil && !rejoin.GivesUp(vector, r.id) && r.rejoin.LacksGiveUpAfter(vector, r.set.saved.Version): // See HeedGiveUps.
 	default:

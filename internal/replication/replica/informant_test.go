@@ -68,29 +68,6 @@ func TestAPlanFromBeyondTheViewIsDoubtedAndReported(t *testing.T) {
 	}
 }
 
-// A restore may have undone that word, and nobody who hears it can take it back.
-func TestAGiveUpFromBeyondTheViewIsWithheldUntilTheViewHasIt(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	whole := r.set.View().Whole().CloneVT()
-	whole.Version++
-	plan := whole.Shards[0]
-	plan.Version, plan.Members[2].GivenUp = whole.Version, true
-	r.meta.PlanAtGiveUp = plan
-	r.rejoin.GiveUp(3, plan.Version)
-	r.recoverAgain()
-	for name, speak := range map[string]func(){
-		"asks":  func() { r.askAt = 0; r.tickRejoin(0) },
-		"tells": func() { r.tellVector(2, 2) },
-	} {
-		for view, speaks := range map[*topology.View]bool{r.set.saved: false, new(topology.View).Apply(whole): true} {
-			r.node.view, r.unsynced, r.node.sent = view, 0, nil
-			if speak(); (len(r.node.sent) > 0) != speaks {
-				t.Errorf("with version %d of the view it %s its peers: %t", view.Version, name, !speaks)
-			}
-		}
-	}
-}
-
 // An empty replica has passed this one's new incarnation on, and the shard has logged a restart that names it.
 func TestAStaleReplicaStaysSoWhileItWaitsForItsView(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)

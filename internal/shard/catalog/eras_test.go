@@ -182,6 +182,20 @@ func TestAGiveUpThatOnlyItsShardRemembersIsFinished(t *testing.T) {
 	})
 }
 
+// Otherwise the give-up would stay disputed, and an old disk of that replica could contest it.
+func TestAGiveUpOfAFormerMemberThatItsShardGoesOnByIsRecorded(t *testing.T) {
+	w := worldWithOrders(t, 4)
+	w.rest()
+	const former = 999
+	id := w.orders().Ranges[0].Shard
+	w.tamper = func(of *api.Shard, report *wire.Report) {
+		if of.Id == id {
+			report.GivenUp = []api.ReplicaID{former}
+		}
+	}
+	w.until("the give-up to be recorded", func() bool { return slices.Contains(w.view().Shard(id).WrittenOff, former) })
+}
+
 func TestStatusSaysThatEveryReplicaOfAShardIsEmpty(t *testing.T) {
 	w := worldWithOrders(t, 3)
 	empty := Heard{Reports: []*wire.Report{{Shard: w.orders().Ranges[0].Shard, Empty: true}}}

@@ -429,14 +429,22 @@ func logFiles(d *disk) (contents []string) {
 func appliedBySpace(d *disk) map[uint64]*wire.Applied {
 	states := map[uint64]*wire.Applied{}
 	for _, id := range d.engine.Spaces() {
-		space := d.engine.Space(id)
-		if stored := space.Get([]byte{0}); stored != nil {
-			states[id] = &wire.Applied{}
-			wire.MustDecode(states[id], stored)
+		if applied := appliedIn(d, id); applied != nil {
+			states[id] = applied
 		}
-		space.Close()
 	}
 	return states
+}
+
+// appliedIn returns the position of a space that is not open, or nil if it has none.
+func appliedIn(d *disk, id uint64) (applied *wire.Applied) {
+	space := d.engine.Space(id)
+	defer space.Close()
+	if stored := space.Get([]byte{0}); stored != nil {
+		applied = &wire.Applied{}
+		wire.MustDecode(applied, stored)
+	}
+	return applied
 }
 
 // checkAligned finds a log that a start has left at odds with its state. Its leader would probe it for ever.
@@ -445,8 +453,9 @@ func (p *process) checkAligned(states map[uint64]*wire.Applied) {
 		var meta wire.ReplicaMeta
 		wire.MustDecode(&meta, l.Meta())
 		applied := states[meta.Space]
-		if l.ID() >= replication.FirstCopyID { // This start may have replayed a torn copy, and then shelved that state.
-			applied = appliedBySpace(p.machine.disk)[meta.Space]
+		// This start may have replayed a torn copy, and then shelved that state.
+		if applied != nil && l.ID() >= replication.FirstCopyID && !p.shelved[api.ReplicaID(l.ID())] {
+			applied = appliedIn(p.machine.disk, meta.Space)
 		}
 		if term, err := l.Term(applied.GetIndex()); applied != nil && l.LastIndex() > 0 && (err != nil || api.Term(term) != applied.Term) {
 			p.fail("the log of shard %d on %s does not go on from its state", meta.Shard, p.machine)

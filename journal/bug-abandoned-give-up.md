@@ -46,12 +46,26 @@ A third tester showed that rule to be incomplete, since the replicas forget it w
 But every one of these cases needed a disk whose log had the word while its saved view did not, and none showed without that. **So that is now the first rule:** a replica carries out a give-up, from its view or from a peer, only once it has saved a view as new.
 A restore that undoes the word then shows as a fork. Until the save a stale replica gives way to nobody, which the random restores showed to be needed (seed 905158). The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
 
-**Tests.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+**Tests, then.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
 
 **Cost.** A give-up takes up to a quarter of a second longer, and a replica that has missed the view waits for the catalog. After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.
 
-## What is left
+## A torn copy is shelved
 
-A directory that was copied file by file while its node ran can have a give-up in its log that its view lacks. If the two live replicas restart as it comes, they have forgotten the plan under which they had a leader, take the word, and shelve their writes.
-`TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts` shows that, and is expected to fail. With only one restart the tester saw all three withdraw, on real processes and before the first rule. That form has no test.
-A fix would log the version of the plan with the first write under it.
+A directory that was copied file by file while its node ran can have a give-up in its log that its view lacks. If the two live replicas restarted as it came, they had forgotten
+the plan under which they had a leader, took the word, and shelved their writes. We had meant to log that plan, which would have been one more rule for judging such a disk.
+
+**Fix.** It is not judged at all. No running node writes such a disk, so the replica is shelved at the start and rebuilt (`isTorn`).
+
+- It is not enough that the word's version is beyond the view. A word takes the version of the node's *unsaved* plan, so a plain crash can leave that, and the last copy of a shard would be shelved.
+  The view must also lack the word, and the log must have noted a later saved view.
+- Two paths still acted on a word before the save: giving up deleted voters, and an abandoned replica. Both now wait.
+- A replica that is itself given up withdraws before the save, so a power cut can tear it too. It is shelved as well.
+
+**Deleted.** `Overruled`, `isAheadOfView`, `withholdsVector`, `Unjudged` and `Lineage.led_under`, with three planted bugs. The catalog's replicas hear a word before any view has it, so disputes stay for them.
+`TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved` demanded going on from a torn copy, and went too. `TestAGiveUpOfAFormerMemberThatItsShardGoesOnByIsRecorded` holds its planted bug.
+
+**Cost.** If a torn copy is all that is left of a shard, its records come back only by `extract`.
+
+**Tests.** `TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts` and `TestWhichReplicasAreTorn`. The simulation's check that a log goes on from its state first failed on the shelved copy.
+It compared with the state from before the start, which replays the log before it shelves. It now reads that copy's state afresh.

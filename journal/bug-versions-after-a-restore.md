@@ -9,7 +9,9 @@
 **What is left, and why no rule removes it.** Take one backup, boot it, write a record and read its version. Then do all that again from the same backup, with the clocks as they were and another write.
 The second boot has nothing but its random numbers to tell it from the first. So both versions are drawn from one distribution, and they are equal with a chance of at least one in as many versions as there are.
 That is 2^-53, since a reader of JSON must keep them exact. Ours is at most n / 2^49: whatever the lost history did, one value of the nth draw at most gives the record the stale version.
-A clock does not help, since it may be set back too, nor does asking the other nodes, which may all be restored. `TestAVersionDoesNotPassAfterASecondRestoreThatDrawsTheSameNumbers` forces the draw, and is expected to fail.
+A clock does not help, since it may be set back too, nor does asking the other nodes, which may all be restored.
+We checked that again once copied directories showed. `adopt` could draw a number, but two adoptions of one backup are two draws like any others. A wider version would only lower the chance, and would break every client that keeps one in a JSON number.
+So it is a limit. The test that forced equal draws gave way to `TestRestoresOfOneBackupGiveOutDifferentVersions`: none of 190 stale versions passes across 20 restores, and the draws span over 2^47.
 It was 2^-36 while all eras had equal shares. A token also names its era, which has 63 random bits, so for a token the chance is below 2^-63.
 
 An attack then found a version that came again before the era. A backup may end in a commit that the next leader abandoned, and a restore makes that good. It had the LSN of a lost write, whose

@@ -26,10 +26,10 @@ At first a bound node took only an era that followed the very version that it ha
 
 ## What is left
 
-- An operator who starts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
+- An operator who adopts an old backup and gives up the rest outranks the live cluster, unless that has begun an era since the backup.
 - The writes that the smaller side of a fork takes before the two meet end in stores that are set aside.
 - A cluster that has been started from old snapshots, even by mistake, goes on from those. Its own disks are stale afterwards, and their records are shelved.
-  The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. `TestOwnDisksOutrankSnapshotsThatWereStartedByMistake` is expected to fail.
+  The two histories: the disks were destroyed and the restore was meant, or they were only out of reach. No node can tell, and to wait would be to refuse every restore. That holds only for block-exact snapshots: [copied files now show](copied-directories.md).
   A copy [does not start](bug-backup-beside-its-original.md) beside an original that answers.
 - A voter that the catalog has dropped asks every member when it reboots, even beside a current majority. That is more than it needs. `TestADroppedVoterDoesNotWaitForALearnerThatIsDown` is expected to fail.
 - A forked disk counts stores that have been replaced since as its silent allies, and waits if that makes a tie. The two histories: they are gone, or they run behind a cut and have taken writes. `TestAnOldDiskGivesWayThoughItCountsAReplacedStore` is expected to fail.

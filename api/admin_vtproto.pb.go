@@ -49,6 +49,7 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r.RequestId = m.RequestId
 	r.RequestMs = m.RequestMs
 	r.SeenVersion = m.SeenVersion
+	r.Stamped = m.Stamped
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -953,11 +954,6 @@ func (m *GiveUpRequest) CloneVT() *GiveUpRequest {
 		copy(tmpContainer, rhs)
 		r.Nodes = tmpContainer
 	}
-	if rhs := m.Shards; rhs != nil {
-		tmpContainer := make([]ShardID, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Shards = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1072,6 +1068,9 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.SeenVersion != that.SeenVersion {
+		return false
+	}
+	if this.Stamped != that.Stamped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2574,15 +2573,6 @@ func (this *GiveUpRequest) EqualVT(that *GiveUpRequest) bool {
 			return false
 		}
 	}
-	if len(this.Shards) != len(that.Shards) {
-		return false
-	}
-	for i, vx := range this.Shards {
-		vy := that.Shards[i]
-		if vx != vy {
-			return false
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2764,6 +2754,18 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Stamped {
+		i--
+		if m.Stamped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SeenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenVersion))
@@ -5091,26 +5093,6 @@ func (m *GiveUpRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Shards) > 0 {
-		var pksize2 int
-		for _, num := range m.Shards {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.Shards {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Nodes[iNdEx])
@@ -5306,6 +5288,9 @@ func (m *AlterRequest) SizeVT() (n int) {
 	}
 	if m.SeenVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenVersion))
+	}
+	if m.Stamped {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6298,13 +6283,6 @@ func (m *GiveUpRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Shards) > 0 {
-		l = 0
-		for _, e := range m.Shards {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7217,6 +7195,26 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &AlterRequest_FinishRestore{FinishRestore: v}
 			}
 			iNdEx = postIndex
+		case 115:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stamped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12352,82 +12350,6 @@ func (m *GiveUpRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Nodes = append(m.Nodes, stringValue)
 			iNdEx = postIndex
-		case 2:
-			if wireType == 0 {
-				var v ShardID
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= ShardID(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.Shards = append(m.Shards, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.Shards) == 0 {
-					m.Shards = make([]ShardID, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v ShardID
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= ShardID(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Shards = append(m.Shards, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

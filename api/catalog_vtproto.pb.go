@@ -468,6 +468,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.CheckOnRead = m.CheckOnRead
 	r.IncludeAll = m.IncludeAll
 	r.Local = m.Local
+	r.Normalized = m.Normalized
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -676,6 +677,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Replicas = m.Replicas
 	r.Load = m.Load
 	r.Child = m.Child
+	r.Inherited = m.Inherited
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1600,6 +1602,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 	if this.Local != that.Local {
 		return false
 	}
+	if this.Normalized != that.Normalized {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1971,6 +1976,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 		return false
 	}
 	if this.Child != that.Child {
+		return false
+	}
+	if this.Inherited != that.Inherited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3318,6 +3326,18 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Normalized {
+		i--
+		if m.Normalized {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Local {
 		i--
 		if m.Local {
@@ -3846,6 +3866,18 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Inherited {
+		i--
+		if m.Inherited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Child {
 		i--
@@ -4738,6 +4770,9 @@ func (m *IndexDefinition) SizeVT() (n int) {
 	if m.Local {
 		n += 3
 	}
+	if m.Normalized {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4966,6 +5001,9 @@ func (m *Shard) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
 	if m.Child {
+		n += 3
+	}
+	if m.Inherited {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8517,6 +8555,26 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Local = bool(v != 0)
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Normalized", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Normalized = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9987,6 +10045,26 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Child = bool(v != 0)
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inherited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Inherited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -20,12 +19,18 @@ have rebooted together. So does a shard that has lost a
 node while another was long absent. If the disks that are left are those that the
 nodes stopped with, and undamaged, giving up the missing node loses nothing.
 
+Nodes that were stopped or paused together for over ten seconds wait likewise for a
+missing member of the catalog, which may have given them up meanwhile.
+
 Or a shard has lost most of its copies. It then goes on with the best that is left.
 Indexes that no longer agree with their tables are rebuilt.
 
 In the second case, or if a disk is damaged or restored, ACKNOWLEDGED WRITES
 MAY BE LOST FOR GOOD. Bringing a node back, even for a minute, is always safer.
-A node that returns after it was given up is filled again from the others.`
+A node that returns after it was given up is filled again from the others.
+
+The command first watches the nodes stay silent for 12.5 s, on top of its --timeout.
+A node that was off for that long asks before it serves again.`
 
 func giveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -33,27 +38,19 @@ func giveUpCommand() *cobra.Command {
 		Short:   "Go on without nodes that are lost for good",
 		Long:    giveUpRisk,
 		Example: "  ledgerline give-up n3 --accept-data-loss",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	// --accept-data-loss ends the shards' wait for the nodes. The gain was not measured. It is off since acknowledged writes may be lost,
 	// and a node that is only cut off looks dead too. Turn it on only for nodes that will never return. See
 	// journal/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
-	shard := cmd.Flags().Uint32("shard", 0, "in place of nodes, a shard that status names: it goes on without the records that it lacks")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		switch {
-		case (len(args) == 0) == (*shard == 0):
-			return errors.New("name the nodes that are lost, or else give --shard")
-		case *accepted:
+		if *accepted {
 			return nil
-		case *shard != 0:
-			return fmt.Errorf("nothing was done. The records that shard %d lacks WOULD BE LOST FOR GOOD. If no backup has them, run this again with --accept-data-loss", *shard)
 		}
 		return fmt.Errorf("nothing was done.\n\n%s\n\nIf %s will never return, run this again with --accept-data-loss", giveUpRisk, strings.Join(args, " and "))
 	}
-	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		if *shard != 0 {
-			return r.giveUpShard(ctx, api.ShardID(*shard))
-		}
+	return withRescue(cmd, func(ctx context.Context, r *remote, args []string) error {
 		reply, err := r.GiveUp(ctx, &api.GiveUpRequest{Nodes: args})
 		if err != nil {
 			return err
@@ -74,15 +71,6 @@ func giveUpCommand() *cobra.Command {
 	})
 }
 
-func (r *remote) giveUpShard(ctx context.Context, shard api.ShardID) error {
-	if _, err := r.GiveUp(ctx, &api.GiveUpRequest{Shards: []api.ShardID{shard}}); err != nil {
-		return err
-	}
-	return r.show(map[string]any{"recorded": true}, func() {
-		r.say("Shard %d goes on with the records that it has. Its table's indexes are rebuilt.", shard)
-	})
-}
-
 func describeRisk(risk *api.Risk) (lines []string) {
 	switch {
 	case risk.Table == "":
@@ -96,7 +84,7 @@ func describeRisk(risk *api.Risk) (lines []string) {
 	}
 	if len(risk.NoneLeft) > 0 {
 		lines = append(lines, fmt.Sprintf("Table %s: shards %v have no other copy, and go on waiting for a disk. "+
-			"To do without them, drop the table and then run this again.", risk.Table, risk.NoneLeft))
+			"To do without them, drop the table and then run this again. Its name is then retired.", risk.Table, risk.NoneLeft))
 	}
 	return lines
 }

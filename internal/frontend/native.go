@@ -32,7 +32,7 @@ func (s *Server) serveNative(conn *transport.ClientConn) {
 func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, hello *api.NativeHello) (session native.Config, refusal *api.Error) {
 	gateway, authorize := hello.Gateway && (s.TLS == nil || certs.RoleOf(conn.TLS) == certs.Node), s.authorize
 	if gateway {
-		authorize = s.authorizeRescue // The replicas judge its callers.
+		authorize = s.checkCredentials // The replicas judge its callers.
 	}
 	b, _, err := authorize(ctx, auth.AllTables, api.Grant_NONE)
 	if err != nil {
@@ -46,6 +46,7 @@ func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, h
 	if session.Gateway {
 		conn.Ingress.AdmitNode()
 	} else {
+		session.InDoubt = func() bool { return s.doubtsKeys(b) } // A session outlasts a pause of the node.
 		session.Account, refusal = s.admit(ctx, b, conn.Ingress)
 	}
 	if refusal == nil && hello.Cluster != b.Host.View().Cluster {

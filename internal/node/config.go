@@ -56,6 +56,8 @@ type Config struct {
 	Sizing         sizing.Limits
 	LogRetainBytes int64
 	AwayAfter      time.Duration
+	LongAbsence    time.Duration
+	GiveUpWatch    time.Duration
 	Silence        time.Duration
 	ShedAfter      time.Duration
 	CommitInterval time.Duration
@@ -92,7 +94,8 @@ func (c *Config) check() error {
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
 	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0,
-		c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
+		c.GiveUpWatch < 0 || c.LongAbsence < 0 ||
+			c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
 		return errors.New("sizes, times and rates cannot be negative")
 	}
 	for _, address := range c.Peers {

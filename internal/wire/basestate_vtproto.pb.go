@@ -33,6 +33,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Revealed = m.Revealed
 	r.Vouch = m.Vouch.CloneVT()
 	r.Reconciled = m.Reconciled
+	r.Fill = m.Fill.CloneVT()
 	r.Advance = m.Advance.CloneVT()
 	r.Load = m.Load.CloneVT()
 	if rhs := m.Define; rhs != nil {
@@ -50,13 +51,6 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Purge = tmpContainer
-	}
-	if rhs := m.Fill; rhs != nil {
-		tmpContainer := make([]*Pulled, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Fill = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -462,6 +456,8 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Unreconciled = m.Unreconciled
 	r.WrittenIn = m.WrittenIn
 	r.Dirty = m.Dirty.CloneVT()
+	r.EraDue = m.EraDue
+	r.EarlierEras = m.EarlierEras
 	r.Captured = m.Captured.CloneVT()
 	if rhs := m.Scans; rhs != nil {
 		tmpContainer := make([]*Scan, len(rhs))
@@ -548,7 +544,6 @@ func (m *Copy) CloneVT() *Copy {
 	r.ReadAt = m.ReadAt.CloneVT()
 	r.Epoch = m.Epoch
 	r.Final = m.Final.CloneVT()
-	r.Exact = m.Exact
 	r.Owed = m.Owed
 	r.Behind = m.Behind
 	if rhs := m.Cursor; rhs != nil {
@@ -594,6 +589,8 @@ func (m *Final) CloneVT() *Final {
 		return (*Final)(nil)
 	}
 	r := new(Final)
+	r.EraDue = m.EraDue
+	r.Eras = m.Eras
 	r.Captured = m.Captured.CloneVT()
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
@@ -722,11 +719,6 @@ func (m *StoredChange) CloneVT() *StoredChange {
 	r := new(StoredChange)
 	r.Version = m.Version
 	r.Patched = m.Patched
-	if rhs := m.Key; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Key = tmpBytes
-	}
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -758,6 +750,9 @@ func (m *Captured) CloneVT() *Captured {
 	r.TimeUs = m.TimeUs
 	r.Bytes = m.Bytes
 	r.Timeline = m.Timeline
+	r.Bare = m.Bare
+	r.SinceUs = m.SinceUs
+	r.Version = m.Version
 	if rhs := m.Ended; rhs != nil {
 		tmpContainer := make([]*EndedTimeline, len(rhs))
 		for k, v := range rhs {
@@ -783,6 +778,7 @@ func (m *EndedTimeline) CloneVT() *EndedTimeline {
 	r := new(EndedTimeline)
 	r.Id = m.Id
 	r.EndUs = m.EndUs
+	r.Bare = m.Bare
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -883,22 +879,8 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	if this.Reconciled != that.Reconciled {
 		return false
 	}
-	if len(this.Fill) != len(that.Fill) {
+	if !this.Fill.EqualVT(that.Fill) {
 		return false
-	}
-	for i, vx := range this.Fill {
-		vy := that.Fill[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Pulled{}
-			}
-			if q == nil {
-				q = &Pulled{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if !this.Advance.EqualVT(that.Advance) {
 		return false
@@ -1599,6 +1581,12 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if !this.Captured.EqualVT(that.Captured) {
 		return false
 	}
+	if this.EraDue != that.EraDue {
+		return false
+	}
+	if this.EarlierEras != that.EarlierEras {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1659,9 +1647,6 @@ func (this *Copy) EqualVT(that *Copy) bool {
 		return false
 	}
 	if !this.Final.EqualVT(that.Final) {
-		return false
-	}
-	if this.Exact != that.Exact {
 		return false
 	}
 	if len(this.Expired) != len(that.Expired) {
@@ -1736,6 +1721,12 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if !this.Captured.EqualVT(that.Captured) {
+		return false
+	}
+	if this.EraDue != that.EraDue {
+		return false
+	}
+	if this.Eras != that.Eras {
 		return false
 	}
 	if len(this.Ancestors) != len(that.Ancestors) {
@@ -1896,9 +1887,6 @@ func (this *StoredChange) EqualVT(that *StoredChange) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Key) != string(that.Key) {
-		return false
-	}
 	if this.Version != that.Version {
 		return false
 	}
@@ -1959,6 +1947,15 @@ func (this *Captured) EqualVT(that *Captured) bool {
 			}
 		}
 	}
+	if this.Bare != that.Bare {
+		return false
+	}
+	if this.SinceUs != that.SinceUs {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1979,6 +1976,9 @@ func (this *EndedTimeline) EqualVT(that *EndedTimeline) bool {
 		return false
 	}
 	if this.EndUs != that.EndUs {
+		return false
+	}
+	if this.Bare != that.Bare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2115,19 +2115,17 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.Fill) > 0 {
-		for iNdEx := len(m.Fill) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Fill[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2
-			i--
-			dAtA[i] = 0xd2
+	if m.Fill != nil {
+		size, err := m.Fill.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Reconciled {
 		i--
@@ -3222,6 +3220,25 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierEras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierEras))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.EraDue {
+		i--
+		if m.EraDue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3541,16 +3558,6 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.Exact {
-		i--
-		if m.Exact {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Final != nil {
 		size, err := m.Final.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3649,6 +3656,25 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xba
 		}
+	}
+	if m.Eras != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Eras))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.EraDue {
+		i--
+		if m.EraDue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
@@ -3977,13 +4003,6 @@ func (m *StoredChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Key) > 0 {
-		i -= len(m.Key)
-		copy(dAtA[i:], m.Key)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
-		i--
-		dAtA[i] = 0xa
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -4016,6 +4035,26 @@ func (m *Captured) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SinceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Bare {
+		i--
+		if m.Bare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Ended) > 0 {
 		for iNdEx := len(m.Ended) - 1; iNdEx >= 0; iNdEx-- {
@@ -4092,6 +4131,16 @@ func (m *EndedTimeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bare {
+		i--
+		if m.Bare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.EndUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUs))
@@ -4268,11 +4317,9 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Reconciled {
 		n += 3
 	}
-	if len(m.Fill) > 0 {
-		for _, e := range m.Fill {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.Fill != nil {
+		l = m.Fill.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Advance != nil {
 		l = m.Advance.SizeVT()
@@ -4761,6 +4808,12 @@ func (m *BaseState) SizeVT() (n int) {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EraDue {
+		n += 3
+	}
+	if m.EarlierEras != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierEras))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4813,9 +4866,6 @@ func (m *Copy) SizeVT() (n int) {
 	if m.Final != nil {
 		l = m.Final.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Exact {
-		n += 2
 	}
 	if len(m.Expired) > 0 {
 		for _, e := range m.Expired {
@@ -4870,6 +4920,12 @@ func (m *Final) SizeVT() (n int) {
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EraDue {
+		n += 3
+	}
+	if m.Eras != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Eras))
 	}
 	if len(m.Ancestors) > 0 {
 		for _, e := range m.Ancestors {
@@ -4971,10 +5027,6 @@ func (m *StoredChange) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Key)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
@@ -5020,6 +5072,15 @@ func (m *Captured) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Bare {
+		n += 2
+	}
+	if m.SinceUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUs))
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5035,6 +5096,9 @@ func (m *EndedTimeline) SizeVT() (n int) {
 	}
 	if m.EndUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUs))
+	}
+	if m.Bare {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5406,8 +5470,10 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Fill = append(m.Fill, &Pulled{})
-			if err := m.Fill[len(m.Fill)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if m.Fill == nil {
+				m.Fill = &Pulled{}
+			}
+			if err := m.Fill.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8356,6 +8422,45 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraDue = bool(v != 0)
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierEras", wireType)
+			}
+			m.EarlierEras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierEras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8695,26 +8800,6 @@ func (m *Copy) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Exact", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Exact = bool(v != 0)
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expired", wireType)
@@ -8968,6 +9053,45 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EraDue = bool(v != 0)
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Eras", wireType)
+			}
+			m.Eras = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Eras |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 135:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
@@ -9564,37 +9688,6 @@ func (m *StoredChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: StoredChange: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Key = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -9868,6 +9961,64 @@ func (m *Captured) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bare = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceUs", wireType)
+			}
+			m.SinceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= api.LSN(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9948,6 +10099,26 @@ func (m *EndedTimeline) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -40,18 +38,24 @@ func TestAGiveUpForgetsNoSplitThatANodeKnowsOf(t *testing.T) {
 	l.verify()
 	l.kill(append(catalog[1:], others...)...)
 	l.restart(survivor)
-	if _, err := l.giveUp(survivor, lost...); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), l.Nodes()[others[0]].Name) {
-		t.Fatalf("while the nodes that know better were down, the give-up got %v", err)
+	reply, err := l.giveUp(survivor, lost...)
+	if must(t, err); reply.Recorded {
+		t.Fatal("the catalog has gone on while the nodes that know better were down")
 	}
 	l.restart(others...)
-	l.mustGiveUp(survivor, lost...)
+	l.awaitStatus(func(status *api.StatusReply) error {
+		if !status.CatalogUp {
+			return errors.New("the catalog is down")
+		}
+		return nil
+	})
 	if lost := l.writeOffLosses(); lost > 0 {
 		t.Errorf("%d records were lost", lost)
 	}
 }
 
 // Three machines are restored to before a split, and the fourth has since removed the parents.
-func TestAChildWhoseParentsAreGoneWaitsForTheOperator(t *testing.T) {
+func TestAChildWhoseParentsAreGoneWaitsForTheLaterDisks(t *testing.T) {
 	l := newLab(t, 4, 100)
 	all := []int{a, b, c, 3}
 	l.awaitStatus(settled)
@@ -75,25 +79,57 @@ func TestAChildWhoseParentsAreGoneWaitsForTheOperator(t *testing.T) {
 	for _, node := range all {
 		l.PowerOff(node)
 	}
+	later := []func(){l.backUp(a), l.backUp(b), l.backUp(c), l.backUp(3)}
 	for _, restore := range restores {
 		restore()
 	}
 	l.restart(all...)
-
-	advice, given := regexp.MustCompile(`give-up --shard (\d+)`), 0
 	l.awaitStatus(func(status *api.StatusReply) error {
-		for _, match := range advice.FindAllStringSubmatch(fmt.Sprint(status.Problems), -1) {
-			shard, _ := strconv.Atoi(match[1])
-			if _, err := l.client.GiveUp(t.Context(), &api.GiveUpRequest{Shards: []api.ShardID{api.ShardID(shard)}}); err == nil {
-				given++
-			}
+		if !strings.Contains(fmt.Sprint(status.Problems), "Bring back") {
+			return fmt.Errorf("status does not ask for the later disks: %v", status.Problems)
 		}
-		if given == 0 {
-			return fmt.Errorf("no shard asks to be given up: %v", status.Problems)
-		}
-		return healthy(status)
+		return nil
 	})
-	l.writeOffLosses()
+
+	l.kill(all...)
+	for _, restore := range later {
+		restore()
+	}
+	l.restart(all...)
+	l.awaitStatus(healthy)
 	l.write(30)
 	l.verify()
+}
+
+// While one node is down the parents stay beside their children, and keep the records as they were.
+func TestExtractTakesEachRecordFromTheLatestShardThatHasIt(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.awaitStatus(settled)
+	whole, err := l.client.Catalog(t.Context())
+	must(t, err)
+	doubled := 2 * len(whole.Tables[0].Ranges)
+	l.kill(c)
+	must(t, l.table.Reshard(t.Context(), doubled))
+	eventually(t, func() error {
+		whole, err := l.client.Catalog(t.Context())
+		if err == nil && len(whole.Tables[0].Ranges) != doubled {
+			return errors.New("the table has not been split")
+		}
+		return err
+	})
+	const kept = 20
+	l.verify()
+	for _, id := range l.acknowledged()[kept:] {
+		_, err := l.table.Delete(t.Context(), client.Fields{"id": id})
+		must(t, err)
+	}
+	l.kill(a, b)
+
+	dir := t.TempDir()
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/*.jsonl > all"))
+	all, err := os.ReadFile(filepath.Join(dir, "all"))
+	must(t, err)
+	if lines := strings.Count(string(all), "\n"); lines != kept {
+		t.Errorf("the table has %d records, and %d were extracted", kept, lines)
+	}
 }

@@ -11,12 +11,11 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	t.Parallel()
-	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}
+	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true, Args: localtest.BriefStops})}
 	s.anonymous = s.TLS()
 	s.anonymous.Certificates = nil
 	stolen, good := s.cli(t, "api-key", "create", "stolen", "*:admin"), s.cli(t, "api-key", "create", "good", "*:read")
@@ -43,8 +42,8 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	for range 2 {
 		s.Kill(2)
 		restart(t, s.Cluster, 2)
-		eventually(t, "an admin's certificate to reach the status", func() bool {
-			code, _ := s.http(s.TLS(), 2, "GET /v1/status", "")
+		eventually(t, "an operator to reach the status", func() bool {
+			code, _ := s.http(s.rescue(t), 2, "GET /v1/status", "")
 			return code == http.StatusOK
 		})
 		for end := time.Now().Add(time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
@@ -67,6 +66,64 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	eventually(t, "the good key to work on the node alone", func() bool { return ask(good) == http.StatusOK })
 }
 
+// No revocation waits for such a node. It returns without a reboot, and finds only a disk from before the revocation.
+func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
+	t.Parallel()
+	for name, paused := range map[string]bool{"stopped": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const restored, lost = 2, 3
+			realWatch := func(int) []string { return []string{"--give-up-watch", "0"} }
+			s, _ := startApart(t, local.Config{Nodes: 4, Args: realWatch})
+			key := s.cli(t, "api-key", "create", "stolen", "*:admin")
+			ask := func(node int) int {
+				code, _ := s.http(s.anonymous, node, "GET /metrics", "", "Authorization", "Bearer "+key)
+				return code
+			}
+			for _, node := range []int{restored, lost} {
+				eventually(t, "the key to be saved", func() bool {
+					view, _ := os.ReadFile(filepath.Join(s.Nodes()[node].Dir, "view"))
+					return strings.Contains(string(view), "stolen") && ask(node) == http.StatusOK
+				})
+			}
+			dir, backup := s.Nodes()[restored].Dir, filepath.Join(t.TempDir(), "backup")
+			s.Kill(restored)
+			must(t, os.CopyFS(backup, os.DirFS(dir)))
+			restart(t, s.Cluster, restored)
+			awaitHealth(t, connect(t, s.Cluster), 4)
+
+			leave, comeBack := s.Kill, func(node int) { restart(t, s.Cluster, node) }
+			if paused {
+				leave, comeBack = s.Freeze, s.Thaw
+			}
+			leave(lost)
+			s.cli(t, "give-up", s.Nodes()[lost].Name, "--accept-data-loss")
+			s.cli(t, "drain", s.Nodes()[lost].Name)
+			s.cli(t, "api-key", "revoke", "stolen")
+
+			s.Kill(0)
+			s.Kill(1)
+			s.PowerOff(restored)
+			must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+			restart(t, s.Cluster, restored)
+			comeBack(lost)
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				for _, node := range []int{lost, restored} {
+					if ask(node) == http.StatusOK {
+						t.Fatalf("%s accepts the revoked key", s.Nodes()[node].Name)
+					}
+				}
+			}
+
+			restart(t, s.Cluster, 0)
+			restart(t, s.Cluster, 1)
+			eventually(t, "both to know that the key is revoked", func() bool {
+				return ask(lost) == http.StatusUnauthorized && ask(restored) == http.StatusUnauthorized
+			})
+		})
+	}
+}
+
 func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.T) {
 	t.Parallel()
 	s, revoke := startApart(t, local.Config{Nodes: 4})
@@ -79,7 +136,6 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	})
 	s.Kill(3)
 	s.cli(t, "api-key", "revoke", "stolen")
-	// The certificate would still reach its status.
 	revoke(0, serial).refuses(t, s.Nodes()[3].Name+" may accept")
 	s.cli(t, "give-up", s.Nodes()[3].Name, "--accept-data-loss")
 	revoke(0, serial).succeeds(t)
@@ -89,7 +145,7 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	}
 	restart(t, s.Cluster, 3)
 	eventually(t, "an operator to reach the status", func() bool {
-		code, _ := s.http(s.TLS(), 3, "GET /v1/status", "")
+		code, _ := s.http(s.rescue(t), 3, "GET /v1/status", "")
 		return code == http.StatusOK
 	})
 	if code, _ := s.http(s.anonymous, 3, "GET /v1/status", "", "Authorization", "Bearer "+key); code != http.StatusServiceUnavailable {
@@ -98,9 +154,7 @@ func TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials(t *testing.
 	if code, _ := s.http(alice, 3, "GET /metrics", ""); code != http.StatusServiceUnavailable {
 		t.Errorf("the revoked certificate got %d", code)
 	}
-	var broken error
-	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code == http.StatusOK {
-		broken = errors.New("a revoked certificate is shown the status")
+	if code, _ := s.http(alice, 3, "GET /v1/status", ""); code != http.StatusServiceUnavailable {
+		t.Errorf("the revoked certificate got %d for the status", code)
 	}
-	xfail.Known(t, "a node that was given up, and returns alone, lets a revoked certificate rescue it", broken)
 }

@@ -43,6 +43,18 @@ type Type struct {
 	MaxBytes uint32 `json:"max_bytes,omitzero"`
 }
 
+// FieldTypes returns some types as the protocol has them.
+func FieldTypes(given []Type) (types []*api.FieldType, _ error) {
+	for _, t := range given {
+		kind, known := api.FieldType_Kind_value[strings.ToUpper(t.Kind)]
+		if !known || t.Kind != strings.ToLower(t.Kind) {
+			return nil, api.Errorf(api.Error_INVALID, `types: a kind must be "text", "number" or "bytes"`)
+		}
+		types = append(types, &api.FieldType{Field: t.Field, Kind: api.FieldType_Kind(kind), MaxBytes: t.MaxBytes})
+	}
+	return types, nil
+}
+
 func newTypes(types []*api.FieldType) (shown []Type) {
 	for _, t := range types {
 		shown = append(shown, Type{t.Field, strings.ToLower(t.Kind.String()), t.MaxBytes})
@@ -108,6 +120,7 @@ type Index struct {
 	Table string `json:"table"`
 	Definition
 	Resharding
+	Normalized  bool          `json:"normalized,omitzero"`
 	State       string        `json:"state"`
 	Progress    float64       `json:"progress"`
 	LagMS       *uint32       `json:"lag_ms"`
@@ -151,7 +164,8 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 			Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
 			NoSpreading: def.GetNoSpreading(), CheckOnRead: def.GetCheckOnRead(), Shards: new(def.GetShards()),
 		},
-		State: "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
+		Normalized: def.GetNormalized(),
+		State:      "building", Progress: status.Progress, LagMS: status.LagMs, Paused: x.GetPaused() || status.ReshardPaused,
 		Resharding:  newResharding(x.GetWantedShards(), status.ReshardProgress),
 		RowsScanned: status.RowsScanned, RowsTotal: status.RowsTotal, Intents: status.Intents, Failure: x.GetFailure(),
 	}

@@ -1,18 +1,14 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -27,14 +23,56 @@ type batchGetBody struct {
 
 type batchWriteBody struct {
 	sending
-	Writes []batchedWrite `json:"writes"`
+	Writes batchedWrites `json:"writes"`
 }
+
+// batchedWrites stops decoding as soon as there is too much. Each write's lists are bounded, but not so all of them together.
+type batchedWrites []batchedWrite
+
+func (all *batchedWrites) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() != '[' {
+		return json.UnmarshalDecode(d, (*[]batchedWrite)(all))
+	}
+	_, err := d.ReadToken()
+	*all = batchedWrites{}
+	for elements := 0; err == nil && d.PeekKind() != ']'; {
+		var w batchedWrite
+		err = json.UnmarshalDecode(d, &w)
+		*all, elements = append(*all, w), elements+w.elements()
+		switch {
+		case len(*all) > api.MaxBatch:
+			return invalid("a batch may have at most %d gets or writes", api.MaxBatch)
+		case elements > maxBatchNodes:
+			return errBatchNodes
+		}
+	}
+	if err == nil {
+		_, err = d.ReadToken()
+	}
+	return err
+}
+
+var errBatchNodes = invalid("a batch's conditions and actions may have at most %d parts together", maxBatchNodes)
 
 // batchedWrite has one of its fields.
 type batchedWrite struct {
 	Put    *put      `json:"put"`
 	Update *update   `json:"update"`
 	Delete *deletion `json:"delete"`
+}
+
+// elements counts what the write's lists hold.
+func (w batchedWrite) elements() (n int) {
+	if w.Put != nil {
+		n += len(w.Put.Condition)
+	}
+	if w.Update != nil {
+		n += len(w.Update.Condition) + len(w.Update.Remove)
+	}
+	if w.Delete != nil {
+		n += len(w.Delete.Condition)
+	}
+	return n
 }
 
 func (w batchedWrite) request(t target, retry bool) (*api.WriteRequest, error) {
@@ -71,10 +109,13 @@ func (s server) batchWrite(ctx context.Context, t target, b batchWriteBody) (bat
 		if err != nil {
 			return batchWriteReply{}, within(fmt.Sprint("writes.", i), err)
 		}
-		if nodes += expr.Nodes(write.Condition, write.Actions); nodes > maxBatchNodes {
-			return batchWriteReply{}, invalid("a batch's conditions and actions may have at most %d parts together", maxBatchNodes)
+		if nodes += partsOf(write); nodes > maxBatchNodes {
+			return batchWriteReply{}, errBatchNodes
 		}
 		req.Writes = append(req.Writes, write)
+	}
+	if err := reserveParts(ctx, nodes, b.Retry); err != nil {
+		return batchWriteReply{}, err
 	}
 	reply, err := s.backend.BatchWrite(ctx, req)
 	if err != nil {
@@ -118,22 +159,15 @@ func (r batchWriteReply) appendJSON(dst []byte) []byte {
 // token stands for all the writes that succeeded, so that a caller need not take each one's apart. It is empty if none did.
 func (r batchWriteReply) token() string {
 	var all token.Token
-	latest := map[api.ShardID]token.Position{}
 	for _, result := range r.Results {
-		if result.Reply == nil {
-			continue
-		}
-		t, _ := token.Parse(result.Reply.Token) // A shard made it.
-		for _, p := range t.Positions {
-			if p.LSN > latest[p.Shard].LSN {
-				all.Cluster, latest[p.Shard] = t.Cluster, p
-			}
+		if result.Reply != nil {
+			t, _ := token.Parse(result.Reply.Token) // A shard made it.
+			all.Add(t)
 		}
 	}
-	if len(latest) == 0 {
+	if len(all.Positions) == 0 {
 		return ""
 	}
-	all.Positions = slices.SortedFunc(maps.Values(latest), func(a, b token.Position) int { return cmp.Compare(a.Shard, b.Shard) })
 	return all.String()
 }
 

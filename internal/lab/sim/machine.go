@@ -125,7 +125,7 @@ func (m *machine) String() string { return fmt.Sprint("m", m.number) }
 
 func (m *machine) identity() *api.Node {
 	return &api.Node{
-		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founder: m.soleFounder(),
+		Id: m.disk.node, Name: m.String(), Store: m.disk.store, Address: m.String(), Founder: m.soleFounder(), IndexNode: m.isIndexNode(),
 		OldestFormat: version.Known.Oldest, NewestFormat: m.newestFormat(),
 	}
 }
@@ -218,6 +218,8 @@ func (m *machine) start(run uint64) {
 		Clock:              p,
 		Postpone:           p.postpone,
 		Applying:           p.applying,
+		Uptime:             func() time.Duration { return m.now },
+		LongAbsence:        m.longAbsence,
 		AbsentAfter:        m.absentAfter,
 		CommitInterval:     m.commitInterval,
 		SnapshotChunkBytes: m.snapshotChunkBytes,

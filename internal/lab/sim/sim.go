@@ -183,6 +183,7 @@ type world struct {
 	spared api.ShardID
 
 	resharding *resharding
+	pretence   pretence
 	// readers follow the change feeds. Once those are drained, the history is complete.
 	readers      []*feedReader
 	feedsDrained bool
@@ -197,6 +198,8 @@ type settings struct {
 	awayAfter               time.Duration
 	// With a short wait, ordinary faults have voters demoted.
 	absentAfter time.Duration
+	// With a low bound, ordinary faults are long absences. It goes by the seed, so that it draws nothing.
+	longAbsence time.Duration
 	// With a long interval, a few writes make a node commit in groups. It goes by the seed, so that it draws nothing.
 	commitInterval time.Duration
 	// A link that gets no answer for this long is given up.
@@ -259,6 +262,10 @@ type settings struct {
 	shadowing bool
 	// hiding also has a close stay hidden while a shadow gets ready.
 	hiding bool
+	// selfSizing has the catalog reshard by itself.
+	selfSizing bool
+	// firstIndexNode, unless 0, is the number of the first machine that is an index node.
+	firstIndexNode int
 }
 
 // newWorld draws the settings of a seed.
@@ -298,10 +305,13 @@ func newWorld(seed uint64, trace Trace) *world {
 		stamping:           seed%13 == 4,
 		shadowing:          seed%4 == 1,
 		hiding:             seed%100 == 45,
+		selfSizing:         seed%22 == 1,
+		firstIndexNode:     map[uint64]int{3: 2, 10: 3}[seed%17],
 		forgetting:         forgettingOf(seed),
 		aim:                aimOf(seed),
 		suspending:         s.chance(50),
 		absentAfter:        oneOf[time.Duration](s, 0, 0, 100, 1000) * time.Millisecond,
+		longAbsence:        map[uint64]time.Duration{1: 1500 * time.Millisecond}[seed%3],
 		grown:              s.chance(15),
 	}}
 }

@@ -69,6 +69,10 @@ func (r *replica) serve(req *shard.Request) {
 			return
 		}
 	}
+	if refusal := r.checkFormat(req.Request); refusal != nil {
+		req.Fail(refusal)
+		return
+	}
 	if !r.takePlace(req) {
 		req.Fail(shard.Overloaded(r.set.Lane.Rand(), "shard %d has too many requests waiting", r.shard))
 		return
@@ -77,6 +81,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
+	case r.leadsAloneAfterAbsence():
+		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the replicas of shard %d differ, and none is known to be right: see `ledgerline status`", r.shard))
 	case r.term != nil && r.term.leader != nil:

@@ -12,8 +12,8 @@ import (
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.millis(l.roll.origin), ClockDisputeMs: l.roll.dispute.Milliseconds()}
-	if l.hasFormat4() {
-		reply.AgreedTimeMs = l.roll.millis(l.roll.agreedOrigin)
+	if agreed := l.roll.millis(l.roll.agreedOrigin); agreed != 0 {
+		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)
 	}
 	// A store that has been forgotten is not listened to, but does get the news.
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
@@ -25,7 +25,7 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		}
 		l.outrunLostVersions(heartbeat.Reports)
 		if fresh && heartbeat.Moved != nil {
-			l.change(func(e *edit) { relocate(e, n, heartbeat.Moved) })
+			l.change(func(e *edit) { relocate(e, n, settingsAt(e.format, heartbeat.Moved)) })
 		}
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { e.node(n.Id).Incarnation = heartbeat.Incarnation })
@@ -68,7 +68,7 @@ func (l *leader) join(r *shard.Request, join *wire.Join) {
 
 // admit returns a store's node id, and makes the node if it is new.
 func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
-	n := join.Node
+	n := settingsAt(e.format, join.Node)
 	if n.GetName() == "" || n.GetStore() == 0 || n.GetAddress() == "" {
 		return 0, api.Errorf(api.Error_INVALID, "a node needs a name, a store and an address to join")
 	}
@@ -108,7 +108,7 @@ func (l *leader) admit(e *edit, join *wire.Join) (api.NodeID, *api.Error) {
 // mayReplace makes a new store wait while the old one of its name may be running, or is needed. An empty data
 // directory may only be a volume that is not mounted, and replicas that were put there would vanish with it.
 func (l *leader) mayReplace(old *api.Node, run uint64) *api.Error {
-	if l.roll.silence(old.Id) < downAfter {
+	if l.roll.silence(old.Id) < l.machine.options.ReplaceAfter {
 		return api.Errorf(api.Error_UNAVAILABLE, "node %q was running at %s a moment ago; stop it, or choose another name", old.Name, old.Address)
 	}
 	if s := l.mayAwait(old); s != nil {

@@ -78,6 +78,12 @@ func (l *leader) setLabels(e *edit, c *api.SetLabels) *api.Error {
 	if err := schema.CheckLabels(labels); err != nil {
 		return shard.AsError(err)
 	}
+	labelled := t.CloneVT()
+	if labelled.Labels = labels; labelled.SizeVT() > t.SizeVT() {
+		if err := l.checkCapacity(t.Id, l.layoutOf(labelled)); err != nil {
+			return err
+		}
+	}
 	if !slices.EqualFunc(labels, t.Labels, (*api.Label).EqualVT) {
 		e.table(t.Id).Labels = labels
 	}
@@ -87,4 +93,10 @@ func (l *leader) setLabels(e *edit, c *api.SetLabels) *api.Error {
 func sortedLabels(labels []*api.Label) []*api.Label {
 	slices.SortFunc(labels, func(a, b *api.Label) int { return cmp.Compare(a.Name, b.Name) })
 	return labels
+}
+
+// chooseTextRule fixes how a new index compares text. Its rebuilds and shadows keep that, and so does its restore
+// from a backup: under another rule, two records that it had accepted could be duplicates, and fail the build.
+func (l *leader) chooseTextRule(def *api.IndexDefinition, restored bool) {
+	def.Normalized = def.CaseInsensitive && l.hasFormat4() && (def.Normalized || !restored)
 }

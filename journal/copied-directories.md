@@ -36,7 +36,10 @@ The first plan had only one rule: a replica on a copy does not go on while it is
 Then it is started on an old copy, and the two return on their own disks. They are a majority, the copy tells them that nothing has happened, and they go on.
 So a copy also answers no canvass until the live catalog has confirmed its view (`NO_SILENCE` in the model).
 
-That has a price. If most machines reboot before one new copy has reached the catalog, all wait for `adopt`. The two histories look the same to them.
+If the two were only stopped, they hold no canvass but [an inquiry](long-absence.md), which a copy does not answer either. That was not enough: the copy's *own* inquiry succeeded, and the two elected it.
+Neither model has both rules. `TestACopyDoesNotVouchForAPairThatWasGivenUp` showed it, and such a copy now counts no absent node's vote.
+
+That has a price. If most machines reboot, or are long absent, before one new copy has reached the catalog, all wait for `adopt`. The two histories look the same to them.
 To keep that short, the birthmark has a middle state, which a copy enters as soon as it has saved a confirmed view. A power cut during the rest of its catching up needs no operator.
 
 The model's first form did not break without the rule that such a copy still decides nothing. Its catalog was the shard itself, so no two copies could be in that state. It now has a catalog elsewhere.

@@ -73,23 +73,25 @@ func TestCopiesDecideNothingBesideALiveCatalog(t *testing.T) {
 // The pair's disks are their own, and only the third machine's own disk knows that they were given up.
 func TestACopyDoesNotVouchForAPairThatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	w, _ := worldWithTables(t, 1, 3)
-	last, pair := w.machines[0], w.machines[1:]
-	copies, lost := filesOf(last), &wire.Lost{}
-	for _, m := range pair {
-		m.crash(true)
-		lost.Nodes = append(lost.Nodes, m.disk.node)
+	for _, powerLost := range []bool{true, false} {
+		w, _ := worldWithTables(t, 1, 3)
+		last, pair := w.machines[0], w.machines[1:]
+		copies, lost := filesOf(last), &wire.Lost{}
+		for _, m := range pair {
+			m.crash(powerLost)
+			lost.Nodes = append(lost.Nodes, m.disk.node)
+		}
+		w.sleep(15 * time.Second)
+		w.forgetTruths(func(*api.Shard) bool { return true })
+		w.declareLost(lost)
+		w.sleep(5 * time.Second)
+		w.allCommit(settleTimeout, "on the last machine")
+		w.runOn(copies)
+		for _, m := range pair {
+			m.boot()
+		}
+		w.staysDown(api.CatalogShard)
 	}
-	w.sleep(15 * time.Second)
-	w.forgetTruths(func(*api.Shard) bool { return true })
-	w.declareLost(lost)
-	w.sleep(5 * time.Second)
-	w.allCommit(settleTimeout, "on the last machine")
-	w.runOn(copies)
-	for _, m := range pair {
-		m.boot()
-	}
-	w.staysDown(api.CatalogShard)
 }
 
 // The power fails at many instants from when the copy has saved the live catalog's view.

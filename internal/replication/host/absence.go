@@ -44,7 +44,8 @@ func (h *Host) withoutAbsentSupport(envelopes []*wire.Envelope) []*wire.Envelope
 	if !lasts {
 		return envelopes
 	}
-	catalogHeard := h.absences.catalogHeard.Load() == number
+	// It is no use to a copy that the others have all answered, since its own original may have given them up.
+	catalogHeard := h.absences.catalogHeard.Load() == number && h.Origin() != birthmark.Copied
 	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
 		return isSupport(e) && (e.ToShard != api.CatalogShard || !catalogHeard)
 	})

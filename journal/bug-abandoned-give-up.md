@@ -46,7 +46,7 @@ A third tester showed that rule to be incomplete, since the replicas forget it w
 But every one of these cases needed a disk whose log had the word while its saved view did not, and none showed without that. **So that is now the first rule:** a replica carries out a give-up, from its view or from a peer, only once it has saved a view as new.
 A restore that undoes the word then shows as a fork. Until the save a stale replica gives way to nobody, which the random restores showed to be needed (seed 905158). The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
 
-**Tests, then.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveIsJudgedBeforeItIsPassedOn` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
+**Tests, then.** `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, `TestAnAbandonedGiveUpGivesWayBesideOneThatStands`, `TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica`, `TestADisputedGiveUpAmongFiveRaisesADoubt` and `TestAnAbandonedGiveUpGivesWayToAMajorityThatServes`, with ten planted bugs. `model/giveup.pml` has five of the rules, and was written after the code.
 
 **Cost.** A give-up takes up to a quarter of a second longer, and a replica that has missed the view waits for the catalog. After such a restore the shard waits for the former holders, until they start or are given up again. A replica that reboots between a give-up and the saving of its view waits for the catalog. `Shard.written_off` and `Lineage.led_under` are new in format 3.
 
@@ -63,7 +63,7 @@ the plan under which they had a leader, took the word, and shelved their writes.
 - A replica that is itself given up withdraws before the save, so a power cut can tear it too. It is shelved as well.
 
 **Deleted.** `Overruled`, `isAheadOfView`, `withholdsVector`, `Unjudged` and `Lineage.led_under`, with three planted bugs. The catalog's replicas hear a word before any view has it, so disputes stay for them.
-`TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved` demanded going on from a torn copy, and went too. `TestAGiveUpOfAFormerMemberThatItsShardGoesOnByIsRecorded` holds its planted bug.
+The simulated test that a give-up holds again once its shard goes on by it demanded going on from a torn copy, and went too. `TestAGiveUpOfAFormerMemberThatItsShardGoesOnByIsRecorded` holds its planted bug.
 
 **Cost.** If a torn copy is all that is left of a shard, its records come back only by `extract`.
 

@@ -7,10 +7,12 @@
 // Indexes are not copied. A restore builds them again.
 //
 //	backup.go   the rounds
+//	holds.go    having the cluster keep changes meanwhile
 //	segment.go  reading one part of a table into files
 //	persist.go  waiting through outages
-//	restore.go  making the tables, and building their indexes
-//	fill.go     working out a table's records at a moment, and loading them
+//	restore.go  making and loading the tables, and building their indexes
+//	replay.go   working out a table's records at a moment
+//	prune.go    giving up old moments
 package backup
 
 import (
@@ -66,6 +68,7 @@ type Backup struct {
 	Options
 	client *client.Client
 	store  store.Store
+	id     uint64
 	// tables has those that the cluster had at the start of the round.
 	tables map[api.TableID]*table
 
@@ -92,7 +95,7 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 		return nil, err
 	}
 	m, err := archive.Load(ctx, s)
-	if damage, ok := errors.AsType[*archive.Damage](err); ok && damage.Missing {
+	if errors.Is(err, archive.ErrNoBackup) {
 		m = archive.New(rand.Uint64()|1, view.Cluster)
 		err = m.Save(ctx, s) // A hold is made only under an id that a later run will find.
 	}
@@ -102,7 +105,10 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 	if m.Cluster != view.Cluster {
 		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s, api.ClusterName(m.Cluster))
 	}
-	return &Backup{Options: options, client: c, store: s, manifest: m, tables: map[api.TableID]*table{}, heldAt: map[string]time.Time{}}, nil
+	return &Backup{
+		Options: options, client: c, store: s, id: m.ID, manifest: m,
+		tables: map[api.TableID]*table{}, heldAt: map[string]time.Time{},
+	}, nil
 }
 
 // Manifest must not be changed.
@@ -118,7 +124,14 @@ func (b *Backup) Cut(ctx context.Context) error {
 	renewer.Go(func() { b.renewHolds(ctx, done) })
 
 	err := b.round(ctx)
-	for restarts := 0; (errors.Is(err, errLostPlace) || errors.Is(err, errNewTable)) && restarts < maxRestarts; restarts++ {
+	for range maxRestarts {
+		if errors.Is(err, store.ErrChanged) {
+			if err := b.reload(ctx); err != nil {
+				return err
+			}
+		} else if !errors.Is(err, errLostPlace) && !errors.Is(err, errNewTable) {
+			break
+		}
 		err = b.round(ctx)
 	}
 	if err != nil {
@@ -128,6 +141,21 @@ func (b *Backup) Cut(ctx context.Context) error {
 	if err := b.client.NoteProgress(ctx, progress); err != nil {
 		b.Warn(fmt.Errorf("the cluster could not be told of the backup: %w", err))
 	}
+	return nil
+}
+
+// reload goes on from a manifest that somebody else has saved, as a new run would.
+func (b *Backup) reload(ctx context.Context) error {
+	m, err := archive.Load(ctx, b.store)
+	if err != nil {
+		return err
+	}
+	if m.ID != b.manifest.ID {
+		return fmt.Errorf("%v now has another backup than the one that this run began with", b.store)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.manifest, b.tables = m, map[api.TableID]*table{}
 	return nil
 }
 
@@ -147,7 +175,7 @@ func (b *Backup) round(ctx context.Context) error {
 		return err
 	}
 	if len(b.tables) == 0 {
-		b.manifest.ReachedUs = max(b.manifest.ReachedUs, time.Now().UnixMicro())
+		b.manifest.ReachedUs = max(b.manifest.ReachedUs, b.client.Now().UnixMicro())
 	}
 	cutUs := max(b.manifest.ReachedUs, b.manifest.ThroughUs+1)
 	if err := b.checkNoNewTable(ctx); err != nil {
@@ -188,7 +216,7 @@ func (b *Backup) noteCut(cutUs int64) {
 	m := b.manifest
 	m.ThroughUs = cutUs
 	for _, c := range m.Copies {
-		if b.tables[c.TableID] == nil {
+		if t := b.tables[c.TableID]; t == nil || t.Table != c.Table { // A restored catalog may use an id again.
 			c.GoneUs, c.Cursors = cmp.Or(c.GoneUs, cutUs), nil
 		}
 	}
@@ -236,7 +264,7 @@ func (b *Backup) copyOf(t *api.Table) *archive.Copy {
 	m := b.manifest
 	next := &archive.Copy{Table: t.Name, TableID: t.Id, SinceUs: m.ThroughUs, Cursors: make([]string, len(t.Ranges))}
 	for _, c := range m.Copies {
-		if c.TableID == t.Id && c.Cursors != nil {
+		if c.TableID == t.Id && c.Table == t.Name && c.Cursors != nil {
 			return c
 		}
 	}
@@ -284,76 +312,13 @@ func (b *Backup) read(ctx context.Context, untilUs int64) error {
 	for _, t := range b.tables {
 		if lost := t.lost.Load(); lost != nil {
 			t.Cursors, err = nil, cmp.Or(err, *lost)
+			if t.ThroughUs != 0 && !errors.Is(*lost, client.ErrNoTable) {
+				b.Warn(fmt.Errorf("%w; it is copied again, and the moments from %s until then cannot be restored",
+					*lost, archive.Moment(t.ThroughUs)))
+			}
 		}
 	}
 	return err
-}
-
-func (b *Backup) hold(ctx context.Context, table string) error {
-	err := b.setHold(ctx, table, &api.ChangeRetention{KeepS: uint32(b.Keep.Seconds())})
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if errors.Is(err, client.ErrNoTable) {
-		delete(b.heldAt, table)
-	} else if err == nil {
-		b.heldAt[table] = time.Now()
-	}
-	return err
-}
-
-func (b *Backup) setHold(ctx context.Context, table string, keep *api.ChangeRetention) error {
-	return alter(ctx, b.client, &api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: table, Backup: b.manifest.ID, Retention: keep}}})
-}
-
-// renewHolds is seldom at work, since a hold is part of its table's definition, which every shard logs.
-func (b *Backup) renewHolds(ctx context.Context, done <-chan struct{}) {
-	for {
-		b.mu.Lock()
-		heldAt := maps.Clone(b.heldAt)
-		b.mu.Unlock()
-		for table, at := range heldAt {
-			if time.Since(at) > b.Keep/8 {
-				_ = b.hold(ctx, table) // It is tried again, and a hold that lapses is noticed.
-			}
-		}
-		select {
-		case <-time.After(b.Keep / 16):
-		case <-done:
-			return
-		}
-	}
-}
-
-// Release lets the cluster stop keeping changes for this backup. A later run then copies the records again, beside what is there.
-func (b *Backup) Release(ctx context.Context) error {
-	var releases errgroup.Group
-	releases.SetLimit(b.Workers)
-	for table := range b.heldAt {
-		releases.Go(func() error {
-			if err := b.setHold(ctx, table, nil); !errors.Is(err, client.ErrNoTable) {
-				return err
-			}
-			return nil
-		})
-	}
-	return releases.Wait()
-}
-
-// ReleaseAll ends the holds of all backups, and returns how many there were.
-func ReleaseAll(ctx context.Context, c *client.Client) (released int, _ error) {
-	view, err := readCatalog(ctx, c)
-	if err != nil {
-		return 0, err
-	}
-	for _, t := range view.Tables() {
-		for _, hold := range t.Backups {
-			if err := alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: t.Name, Backup: hold.Backup}}}); err != nil {
-				return released, err
-			}
-			released++
-		}
-	}
-	return released, nil
 }
 
 // Follow cuts again and again, until the context ends or the cluster refuses the caller.

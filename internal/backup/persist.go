@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -35,8 +34,8 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
+// alter makes a change that may be repeated. The client draws each call's request id, by the cluster's time.
 func alter(ctx context.Context, c *client.Client, req *api.AlterRequest) error {
-	req.RequestId, req.RequestMs = rand.Uint64()|1, time.Now().UnixMilli()
 	return persist(ctx, func() error {
 		_, err := c.Alter(ctx, req)
 		return err

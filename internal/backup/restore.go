@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -22,9 +23,6 @@ import (
 //	made, and serving nobody → loaded, which may be repeated → given indexes, which ends the loading → serving
 //
 // No table serves until every one has been loaded, and so every file has been checked.
-
-// versionGap is more versions than the table that was backed up can have given out since.
-const versionGap = 1 << 40
 
 // RestoreOptions may be left zero.
 type RestoreOptions struct {
@@ -59,13 +57,14 @@ type restore struct {
 	// from names the backup and the moment.
 	from   string
 	result Restored
+	loaded atomic.Int64
 }
 
 // target is one table to be restored.
 type target struct {
 	name       string
 	definition *api.Table
-	files      []archive.File
+	replay     *replay
 	origin     *api.Origin
 }
 
@@ -76,15 +75,11 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 		options.Progress = func(string, int64, int64) {}
 	}
 	r := &restore{RestoreOptions: options, client: c, store: s}
-	targets, err := r.plan(ctx)
+	targets, err := r.loadAll(ctx)
 	if err != nil {
 		return Restored{}, err
 	}
-	for _, t := range targets {
-		if err := r.load(ctx, t); err != nil {
-			return Restored{}, r.abandonIfDamaged(ctx, targets, err)
-		}
-	}
+	r.result.Records = r.loaded.Load()
 	for _, t := range targets {
 		if err := r.createIndexes(ctx, t); err != nil {
 			return Restored{}, err
@@ -109,14 +104,32 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 	return r.result, failures
 }
 
-// plan returns the tables that do not serve yet.
-func (r *restore) plan(ctx context.Context) (targets []*target, _ error) {
-	if r.As != "" && len(r.Tables) != 1 {
-		return nil, errors.New("a new name is for a single table; choose that with --table")
-	}
+// loadAll makes and fills the tables. If a prune has deleted files under it, it goes on from the new ones.
+func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 	m, err := archive.Load(ctx, r.store)
 	if err != nil {
 		return nil, err
+	}
+	targets, err := r.plan(ctx, m)
+	for i := 0; i < len(targets) && err == nil; i++ {
+		err = r.load(ctx, targets[i])
+	}
+	if _, damaged := errors.AsType[*archive.Damage](err); !damaged {
+		return targets, err
+	}
+	if latest, failure := archive.Load(ctx, r.store); failure == nil && latest.Prunes != m.Prunes {
+		if _, _, err = latest.Choose(r.store, r.atUs, r.Tables); err == nil {
+			r.At = r.result.At
+			return r.loadAll(ctx)
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("nothing was restored: %w", err), r.abandon(ctx, targets))
+}
+
+// plan returns the tables that do not serve yet.
+func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*target, _ error) {
+	if r.As != "" && len(r.Tables) != 1 {
+		return nil, errors.New("a new name is for a single table; choose that with --table")
 	}
 	view, err := readCatalog(ctx, r.client)
 	if err != nil {
@@ -127,7 +140,7 @@ func (r *restore) plan(ctx context.Context) (targets []*target, _ error) {
 	if r.atUs, copies, err = m.Choose(r.store, r.moment(view, backup), r.Tables); err != nil {
 		return nil, err
 	}
-	r.from, r.result.At = backup+archive.Moment(r.atUs), time.UnixMicro(r.atUs).UTC()
+	r.from, r.result = backup+archive.Moment(r.atUs), Restored{At: time.UnixMicro(r.atUs).UTC()}
 	resuming := slices.ContainsFunc(view.Tables(), func(t *api.Table) bool { return t.Restoring && t.Origin.From == r.from })
 	for _, c := range copies {
 		t := &target{name: cmp.Or(r.As, c.Table), definition: c.SchemaAt(r.atUs)}
@@ -139,10 +152,9 @@ func (r *restore) plan(ctx context.Context) (targets []*target, _ error) {
 		case !existing.Restoring:
 			continue
 		}
-		if t.files, err = c.AllFiles(ctx, r.store); err != nil {
+		if t.replay, err = newReplay(ctx, r.store, c, r.atUs); err != nil {
 			return nil, err
 		}
-		t.files = slices.DeleteFunc(t.files, func(f archive.File) bool { return f.FirstUs > r.atUs })
 		t.origin = r.originOf(t, c, m.Cluster == view.Cluster)
 		targets = append(targets, t)
 	}
@@ -166,9 +178,9 @@ func (r *restore) moment(view *topology.View, backup string) int64 {
 }
 
 func (r *restore) originOf(t *target, c *archive.Copy, sameCluster bool) *api.Origin {
-	origin := &api.Origin{From: r.from, AfterVersion: versionGap}
-	for _, f := range t.files {
-		origin.AfterVersion = max(origin.AfterVersion, f.MaxVersion+versionGap)
+	origin := &api.Origin{From: r.from}
+	for _, f := range t.replay.files {
+		origin.AfterVersion = max(origin.AfterVersion, f.MaxVersion)
 	}
 	if sameCluster && t.name == c.Table {
 		origin.Replaces = append(slices.Clone(t.definition.Origin.GetReplaces()), c.TableID)
@@ -196,6 +208,23 @@ func (r *restore) load(ctx context.Context, t *target) error {
 	}
 }
 
+// fill gives each key only its last record, so the order of the loads does not matter.
+func (r *restore) fill(ctx context.Context, t *target, table *api.Table) error {
+	t.replay.workers, t.replay.memoryBytes = r.Workers, r.MemoryBytes
+	t.replay.progress = func(done, total int64) { r.Progress("Loading "+t.name, done, total) }
+	return t.replay.run(ctx, func(ctx context.Context, records []*api.Change) error {
+		req := &api.LoadRequest{Table: table.Id, Records: make([][]byte, len(records))}
+		for i, c := range records {
+			req.Records[i] = c.Record
+		}
+		r.loaded.Add(int64(len(records)))
+		return persist(ctx, func() (err error) {
+			req.Records, err = r.client.Load(ctx, req)
+			return err
+		})
+	})
+}
+
 // creation gives up five replicas on a cluster that has no room for them.
 func (r *restore) creation(t *target, view *topology.View) *api.AlterRequest {
 	d := t.definition
@@ -213,18 +242,18 @@ func (r *restore) creation(t *target, view *topology.View) *api.AlterRequest {
 	return &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}
 }
 
-// abandonIfDamaged drops the tables, since no second run could finish them.
-func (r *restore) abandonIfDamaged(ctx context.Context, targets []*target, cause error) error {
-	if _, damaged := errors.AsType[*archive.Damage](cause); !damaged {
-		return cause
-	}
-	view, err := readCatalog(ctx, r.client)
-	for _, t := range targets {
-		if made := view.TableNamed(t.name); err == nil && made.GetRestoring() && made.Origin.From == r.from {
-			err = alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.name}})
+// abandon drops the tables, since no second run could finish them. It looks again before each try, so that a drop whose
+// outcome is unknown is not repeated on a later table of the name.
+func (r *restore) abandon(ctx context.Context, targets []*target) error {
+	return persist(ctx, func() error {
+		view, err := readCatalog(ctx, r.client)
+		for _, t := range targets {
+			if made := view.TableNamed(t.name); err == nil && made.GetRestoring() && made.Origin.From == r.from {
+				err = r.client.Table(t.name).Drop(ctx)
+			}
 		}
-	}
-	return errors.Join(fmt.Errorf("nothing was restored: %w", cause), err)
+		return err
+	})
 }
 
 // createIndexes leaves alone those that an earlier run has made.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -27,7 +28,7 @@ func backupCommand() *cobra.Command {
 has every write that was acknowledged before it began. Run again after a crash, it goes on.
 With --follow it then keeps adding changes, and "restore --at" reaches any moment since.`,
 		Example: `  ledgerline backup --to /backups/monday
-  ledgerline backup --to s3://backups/shop --follow
+  ledgerline backup --to s3://backups/shop --follow --retain 168h
   ledgerline backup verify --from /backups/monday`,
 		Args: argsFrom(0, 0),
 	}
@@ -37,12 +38,24 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	follow := flags.Bool("follow", false, "go on adding changes until Ctrl-C")
 	interval := flags.Duration("every", 5*time.Second, "with --follow, the pause between cuts")
 	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep, "how long the cluster keeps changes for this backup, should it be slow or stop")
+	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many shards are read at a time")
-	cmd.AddCommand(backupVerifyCommand(), backupReleaseCommand())
+	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupReleaseCommand())
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := store.Open(*to)
 		if err != nil {
 			return fmt.Errorf("--to: %w", err)
+		}
+		switch {
+		case options.Keep < time.Second || options.Keep > 365*24*time.Hour:
+			return errors.New("--keep must be from a second to a year")
+		case *follow && (*interval <= 0 || *interval > options.Keep/2):
+			return errors.New("--every must be above 0, and at most half of --keep")
+		case flags.Changed("retain") && *retain < time.Second:
+			return errors.New("--retain must be at least a second")
+		}
+		if err := checkWorkers(options.Workers); err != nil {
+			return err
 		}
 		bar, total := progress.New(r.notes, "Backing up", "records"), r.records(ctx)
 		options.Progress = func(records int64) { bar.Set(records, total) }
@@ -62,12 +75,30 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			if err := b.Release(ctx); err != nil {
 				options.Warn(fmt.Errorf("the cluster may go on keeping changes for it, until `ledgerline backup release` is run: %w", err))
 			}
-			return nil
+			if *retain > 0 {
+				_, err = backup.PruneOlder(ctx, place, *retain)
+			}
+			return err
+		}
+		if *retain > 0 {
+			var pruner sync.WaitGroup
+			defer pruner.Wait()
+			pruning, stop := context.WithCancel(ctx)
+			defer stop()
+			pruner.Go(func() { backup.KeepPruned(pruning, place, *retain, options.Warn) })
 		}
 		fmt.Fprintln(r.notes, "Following changes until Ctrl-C.")
 		err = b.Follow(ctx, *interval)
 		return errors.Join(err, r.backup(b.Manifest(), place, "has stopped, and can go on without a gap for "+options.Keep.String()))
 	})
+}
+
+func checkWorkers(workers int) error {
+	const most = 1024
+	if workers < 1 || workers > most {
+		return fmt.Errorf("--workers must be from 1 to %d", most)
+	}
+	return nil
 }
 
 // records returns how many the cluster has, or 0 if that is not known.
@@ -90,7 +121,7 @@ func (p printer) backup(m *archive.Manifest, place store.Store, verdict string) 
 		Through string `json:"through"`
 		Records int64  `json:"records"`
 	}
-	var spans []span
+	spans := []span{}
 	rows := [][]any{{"TABLE", "FROM", "THROUGH", "RECORDS AT THE START"}}
 	for _, c := range m.Copies {
 		if s := (span{c.Table, archive.Moment(c.FromUs), archive.Moment(c.ThroughUs), c.Records}); c.ThroughUs != 0 {
@@ -133,6 +164,47 @@ func backupVerifyCommand() *cobra.Command {
 	return cmd
 }
 
+func backupPruneCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "prune --from PLACE (--retain DURATION | --before MOMENT)",
+		Short: "Delete a backup's old moments; this needs no cluster",
+		Long: `Folds old changes into the records, and deletes the files that no later moment needs.
+The backup's last moment is always kept. The backup may be running meanwhile.`,
+		Example: `  ledgerline backup prune --from s3://backups/shop --retain 168h
+  ledgerline backup prune --from /backups/shop --before 2027-01-01T00:00:00Z`,
+		Args: argsFrom(0, 0),
+	}
+	flags := cmd.Flags()
+	from := flags.String("from", "", placeHelp)
+	retain := flags.Duration("retain", 0, "keep the moments of so long before the backup's end")
+	before := flags.Time("before", time.Time{}, []string{time.RFC3339Nano}, "keep the moments from this one on")
+	asJSON := flags.Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		place, err := store.Open(*from)
+		var pruned backup.Pruned
+		switch {
+		case err != nil:
+			return fmt.Errorf("--from: %w", err)
+		case flags.Changed("retain") == flags.Changed("before"):
+			return errors.New("say what to keep, with either --retain or --before")
+		case *retain < 0:
+			return errors.New("--retain must not be negative")
+		case before.After(time.Now().Add(time.Minute)): // A mistyped year would give up every moment but the last.
+			return errors.New("--before is in the future; to keep only the last moment, use --retain 0")
+		case flags.Changed("retain"):
+			pruned, err = backup.PruneOlder(cmd.Context(), place, *retain)
+		default:
+			pruned, err = backup.Prune(cmd.Context(), place, *before)
+		}
+		if err != nil {
+			return err
+		}
+		verdict := fmt.Sprintf("is pruned (files deleted: %d)", pruned.Deleted)
+		return printer{cmd.OutOrStdout(), *asJSON}.backup(pruned.Manifest, place, verdict)
+	}
+	return cmd
+}
+
 func backupReleaseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "release",
@@ -146,46 +218,5 @@ func backupReleaseCommand() *cobra.Command {
 			return err
 		}
 		return r.show(map[string]any{"released": released}, func() { r.say("No table keeps changes for a backup now. Holds ended: %d.", released) })
-	})
-}
-
-func restoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore --from PLACE",
-		Short: "Restore tables from a backup, as they were at one moment",
-		Long: `Makes the backup's tables in a cluster of any size that lacks them, builds their indexes, and
-exits once they serve. None serves before every file has been checked. Run again after a crash, it goes on.`,
-		Example: `  ledgerline restore --from /backups/monday
-  ledgerline restore --from s3://backups/shop --at 2027-01-05T14:30:00Z --table orders --as orders_before`,
-		Args: argsFrom(0, 0),
-	}
-	var options backup.RestoreOptions
-	flags := cmd.Flags()
-	from := flags.String("from", "", placeHelp)
-	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano}, "the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
-	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
-	flags.StringVar(&options.As, "as", "", "another name for the one table")
-	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
-	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many files are loaded at a time")
-	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		place, err := store.Open(*from)
-		if err != nil {
-			return fmt.Errorf("--from: %w", err)
-		}
-		bar, shown := new(progress.Bar), ""
-		options.Progress = func(step string, done, total int64) {
-			if step != shown {
-				bar.Clear()
-				bar, shown = progress.New(r.notes, step, "rows"), step
-			}
-			bar.Set(done, total)
-		}
-		restored, err := backup.Restore(ctx, r.Client, place, options)
-		if bar.Clear(); restored.At.IsZero() {
-			return err
-		}
-		return errors.Join(err, r.show(restored, func() {
-			r.say("Restored as of %s, and serving: %s.", moment(restored.At), list(restored.Tables))
-		}))
 	})
 }

@@ -3,9 +3,11 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -37,8 +39,9 @@ type File struct {
 	// Rows counts its records or changes, which take RawBytes before compression.
 	Rows     int64 `json:"rows,omitempty"`
 	RawBytes int64 `json:"raw_bytes,omitempty"`
-	// FirstUs is the time of its earliest change.
+	// FirstUs and LastUs are the times of its earliest and its latest change.
 	FirstUs    int64   `json:"first_us,omitempty"`
+	LastUs     int64   `json:"last_us,omitempty"`
 	MaxVersion api.LSN `json:"max_version,omitempty"`
 }
 
@@ -56,14 +59,17 @@ var (
 
 func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// put names the file after its content, so that no run of a backup can overwrite another's.
+// fileName matches the names that put gives.
+var fileName = regexp.MustCompile(`^[^/]+/(records|changes|list)-[A-Z2-7]{26,}\.(zst|json)$`)
+
+// put gives the file a name that is never used again, so that a prune cannot delete a new file in place of an old one.
 func (f *File) put(ctx context.Context, s store.Store, table string, data []byte) error {
 	suffix := "zst"
 	if f.Kind == List {
 		suffix = "json"
 	}
 	f.Bytes, f.SHA256 = int64(len(data)), checksum(data)
-	f.Name = fmt.Sprintf("%s/%s-%.32s.%s", table, f.Kind, f.SHA256, suffix)
+	f.Name = fmt.Sprintf("%s/%s-%s.%s", table, f.Kind, rand.Text(), suffix)
 	return s.Put(ctx, f.Name, data)
 }
 
@@ -112,7 +118,7 @@ func (b *Buffer) Add(c *api.Change) {
 	b.raw = protowire.AppendVarint(protowire.AppendTag(b.raw, changesField, protowire.BytesType), uint64(size))
 	b.raw = slices.Grow(b.raw, size)[:len(b.raw)+size]
 	_, _ = c.MarshalToSizedBufferVT(b.raw) // It cannot fail.
-	b.count(File{Rows: 1, FirstUs: c.TimeUs, MaxVersion: c.Version})
+	b.count(File{Rows: 1, FirstUs: c.TimeUs, LastUs: c.TimeUs, MaxVersion: c.Version})
 }
 
 // Append takes all that another buffer has.
@@ -125,7 +131,8 @@ func (b *Buffer) Append(other *Buffer) {
 
 func (b *Buffer) count(more File) {
 	f := &b.file
-	f.Rows, f.FirstUs, f.MaxVersion = f.Rows+more.Rows, min(cmp.Or(f.FirstUs, more.FirstUs), more.FirstUs), max(f.MaxVersion, more.MaxVersion)
+	f.Rows, f.MaxVersion = f.Rows+more.Rows, max(f.MaxVersion, more.MaxVersion)
+	f.FirstUs, f.LastUs = min(cmp.Or(f.FirstUs, more.FirstUs), more.FirstUs), max(f.LastUs, more.LastUs)
 }
 
 // Write stores the buffer, and leaves it as it is.
@@ -139,7 +146,7 @@ func (b *Buffer) Write(ctx context.Context, s store.Store, table string, kind Ki
 // Verify reads every file of a backup, and returns an error that names each one that is damaged. It calls progress for each file, from any goroutine.
 func (m *Manifest) Verify(ctx context.Context, s store.Store, progress func(done, total int64)) error {
 	var files []File
-	faults := []error{m.complete(s)}
+	faults := []error{m.Complete(s)}
 	var done, total int64
 	for _, c := range m.Copies {
 		all, err := c.AllFiles(ctx, s)

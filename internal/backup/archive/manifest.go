@@ -1,12 +1,13 @@
 // Package archive is the format of a backup, and says which moments one can restore.
 //
 //	manifest.json                   the only file that ever changes
-//	TABLE/records-SUM.zst           records, as they were when the table's copy began
-//	TABLE/changes-SUM.zst           changes since, each with its commit time
-//	TABLE/list-SUM.json             a list of older files, which keeps the manifest short
+//	TABLE/records-ID.zst            records, as they were when the table's copy began or was pruned
+//	TABLE/changes-ID.zst            changes since, each with its commit time
+//	TABLE/list-ID.json              a list of older files, which keeps the manifest short
 //
 // A .zst file is one api.ChangesReply, compressed. The manifest has its own checksum, and that of every file and list.
 // A file is stored before the manifest that names it, so a crash at any point leaves a whole backup, and perhaps files that nothing names.
+// The manifest is replaced only by somebody who has read the one before, so a backup and a prune may run side by side.
 package archive
 
 import (
@@ -41,6 +42,12 @@ type Manifest struct {
 	ReachedUs int64 `json:"reached_us"`
 	// Copies are in the order in which they began.
 	Copies []*Copy `json:"copies"`
+	// PrunedUs, unless 0, is its first moment: the earlier ones have been pruned. Prunes counts how often.
+	PrunedUs int64 `json:"pruned_us,omitempty"`
+	Prunes   int   `json:"prunes,omitempty"`
+
+	// stored is the file as it was last read or written.
+	stored []byte
 }
 
 // Copy is one table's records, and an unbroken run of its changes. A backup that has lost its place in those begins another.
@@ -53,6 +60,8 @@ type Copy struct {
 	// The table did not exist up to SinceUs, nor from GoneUs on, unless that is 0.
 	SinceUs int64 `json:"since_us"`
 	GoneUs  int64 `json:"gone_us"`
+	// BaseUs, unless 0, says that its records have every change up to then. Some files may still hold such changes.
+	BaseUs int64 `json:"base_us,omitempty"`
 	// Schemas has one for each cut that found the definition changed.
 	Schemas []Schema `json:"schemas"`
 	// Its files are those in the Lists, and then the Files.
@@ -117,24 +126,30 @@ func seal(body []byte) []byte {
 	return fmt.Append(nil, sealHead, checksum(body), sealMiddle, string(body), sealTail)
 }
 
+// ErrNoBackup says that a place has no manifest.
+var ErrNoBackup = errors.New("there is no backup")
+
 // Load reads a backup's manifest.
 func Load(ctx context.Context, s store.Store) (*Manifest, error) {
-	sealed, err := get(ctx, s, manifestName)
-	if err != nil {
+	sealed, err := s.Get(ctx, manifestName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w at %v: it has no %s", ErrNoBackup, s, manifestName)
+	} else if err != nil {
 		return nil, err
 	}
 	_, body, _ := bytes.Cut(bytes.TrimSuffix(sealed, []byte(sealTail)), []byte(sealMiddle))
 	if !bytes.Equal(seal(body), sealed) {
 		return nil, damaged(s, manifestName, "its checksum is wrong")
 	}
-	m := &Manifest{}
+	m := &Manifest{stored: sealed}
 	if err := json.Unmarshal(body, m); err != nil || m.Format != format {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
 	}
 	return m, nil
 }
 
-// Save stores the manifest.
+// Save stores the manifest, or returns store.ErrChanged. The caller must then load it again, and forget the files that
+// it has not yet saved in one: a prune may have deleted them.
 func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 	for _, c := range m.Copies {
 		if len(c.Files) < listedFiles {
@@ -154,7 +169,12 @@ func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 	if err != nil {
 		return err
 	}
-	return s.Put(ctx, manifestName, seal(body))
+	sealed := seal(body)
+	if err := s.Swap(ctx, manifestName, m.stored, sealed); err != nil {
+		return err
+	}
+	m.stored = sealed
+	return nil
 }
 
 // AllFiles returns a copy's files of records and of changes.

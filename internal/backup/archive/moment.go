@@ -14,7 +14,8 @@ import (
 // Moment spells a commit time in full, as RFC 3339 does.
 func Moment(us int64) string { return time.UnixMicro(us).UTC().Format("2006-01-02T15:04:05.000000Z") }
 
-func (m *Manifest) complete(s store.Store) error {
+// Complete refuses a backup that has yet to reach its first cut.
+func (m *Manifest) Complete(s store.Store) error {
 	if m.ThroughUs == 0 {
 		return fmt.Errorf("the backup is incomplete, as %v/%s says; run `ledgerline backup` again to finish it", s, manifestName)
 	}
@@ -24,7 +25,7 @@ func (m *Manifest) complete(s store.Store) error {
 // Choose returns the copies that restore a moment: of some tables, or of all that existed then. It never leaves one out
 // in silence. With no moment it takes the last that has them all, which for a table that was dropped is its last cut.
 func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, chosen []*Copy, _ error) {
-	if err := m.complete(s); err != nil {
+	if err := m.Complete(s); err != nil {
 		return 0, nil, err
 	}
 	latest := m.ThroughUs
@@ -37,6 +38,9 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 	}
 	if atUs = cmp.Or(atUs, latest); atUs > m.ThroughUs {
 		return 0, nil, fmt.Errorf("the backup ends at %s, before %s", Moment(m.ThroughUs), Moment(atUs))
+	}
+	if atUs < m.PrunedUs {
+		return 0, nil, fmt.Errorf("the backup has been pruned, and begins at %s, after %s", Moment(m.PrunedUs), Moment(atUs))
 	}
 	if len(tables) == 0 {
 		for _, c := range m.Copies {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -40,33 +41,89 @@ func openBucket(u *url.URL) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, fmt.Errorf("the endpoint %q must begin with https:// or http://", address)
 	}
+	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
+		sources = append(sources, &credentials.IAM{})
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		Creds:  credentials.NewChainCredentials(sources),
 		Secure: endpoint.Scheme == "https", Region: region,
 	})
-	return bucket{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, err
+	return bucket{minio.Core{Client: client}, u.Host, strings.Trim(path.Clean("/"+u.Path), "/")}, err
 }
 
 func (b bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
+	return b.explain(name, b.put(ctx, name, data, minio.PutObjectOptions{}))
+}
+
+func (b bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	options.DisableMultipart, options.SendContentMd5, options.DisableContentSha256 = true, true, true
+	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b bucket) key(name string) string { return strings.TrimPrefix(b.prefix+"/"+name, "/") }
+
+func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	data, _, err := b.get(ctx, name)
+	return data, err
+}
+
+func (b bucket) get(ctx context.Context, name string) (data []byte, etag string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, "", b.explain(name, err)
+	}
+	defer body.Close()
+	data, err = io.ReadAll(body)
+	return data, info.ETag, b.explain(name, err)
+}
+
+// Swap is a conditional write. On a server that lacks those, only the comparison just before it guards the file.
+func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
+	var condition minio.PutObjectOptions
+	switch found, etag, err := b.get(ctx, name); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case !bytes.Equal(found, old):
+		return ErrChanged
+	case err != nil:
+		condition.SetMatchETagExcept("*")
+	default:
+		condition.SetMatchETag(etag)
+	}
+	err := b.put(ctx, name, data, condition)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed, http.StatusConflict:
+		return ErrChanged
+	case http.StatusNotImplemented:
+		return b.Put(ctx, name, data)
+	}
 	return b.explain(name, err)
 }
 
-func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
+func (b bucket) List(ctx context.Context) (names []string, _ error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}) {
+		if object.Err != nil {
+			return nil, b.explain("", object.Err)
+		}
+		if name := strings.TrimPrefix(object.Key, b.key("")); strings.Count(name, "/") == 1 {
+			names = append(names, name)
+		}
+	}
+	return names, ctx.Err()
+}
+
+func (b bucket) Delete(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, b.explain(name, err)
-	}
-	defer body.Close()
-	data, err := io.ReadAll(body)
-	return data, b.explain(name, err)
+	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
 }
 
 func (b bucket) explain(name string, err error) error {

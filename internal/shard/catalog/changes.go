@@ -62,8 +62,11 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	if err != nil {
 		return err
 	}
-	if t.Dropping || !t.Restoring || t.Origin.From != c.From {
+	if t.Dropping || t.Origin == nil || t.Origin.From != c.From {
 		return api.Errorf(api.Error_CONDITION_FAILED, "table %q is not being restored from this backup", t.Name)
+	}
+	if subject.Table = t.Id; !t.Restoring { // The restore asks again, since it got no answer.
+		return nil
 	}
 	for _, err := range []error{schema.CheckExpiry(t.Key, c.Expires), schema.CheckRetention(c.Changes)} {
 		if err != nil {
@@ -72,7 +75,6 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	}
 	next := e.table(t.Id)
 	next.Restoring, next.Expires, next.Changes, next.MinShards = false, c.Expires, c.Changes, min(c.MinShards, next.MinShards)
-	subject.Table = t.Id
 	l.term.Log().Info("table restored", "table", t.Name, "from", c.From)
 	return nil
 }

@@ -1,0 +1,187 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+)
+
+const (
+	defaultMemoryBytes = 1 << 30
+	// heldRowBytes is what a change takes in memory besides its own bytes.
+	heldRowBytes = 100
+)
+
+// replay works out a table's records at a moment. A key's record is that of its last change up to then, or else the one
+// in the files of records. The changes are held in memory, for one span of hashes at a time.
+type replay struct {
+	store store.Store
+	table *api.Table
+	files []archive.File
+	// The changes after baseUs and up to atUs count.
+	baseUs, atUs int64
+
+	workers     int
+	memoryBytes int64
+	// progress is told how many rows have been read. Its calls do not overlap.
+	progress func(done, total int64)
+}
+
+// useRows takes some rows of a backup. Its calls may overlap.
+type useRows func(context.Context, []*api.Change) error
+
+func newReplay(ctx context.Context, s store.Store, c *archive.Copy, atUs int64) (*replay, error) {
+	files, err := c.AllFiles(ctx, s)
+	return &replay{
+		store: s, table: c.SchemaAt(atUs), baseUs: c.BaseUs, atUs: atUs,
+		files:   slices.DeleteFunc(files, func(f archive.File) bool { return f.FirstUs > atUs }),
+		workers: DefaultWorkers, memoryBytes: defaultMemoryBytes, progress: func(int64, int64) {},
+	}, err
+}
+
+// run passes on each record once, in no order.
+func (r *replay) run(ctx context.Context, emit useRows) error {
+	var held, rows, done int64
+	for _, f := range r.files {
+		if rows += f.Rows; f.Kind == archive.Changes {
+			held += f.RawBytes + f.Rows*heldRowBytes
+		}
+	}
+	passes := held/r.memoryBytes + 1
+	advance := func(more int64) {
+		done += more
+		r.progress(done/passes, rows)
+	}
+	advance(0)
+	for i := range uint32(passes) {
+		p := &pass{replay: r, span: schema.Segment(i, uint32(passes)), emit: emit, advance: advance, last: map[string]lastChange{}}
+		if err := p.eachFile(ctx, archive.Changes, p.noteChanges); err != nil {
+			return err
+		}
+		if err := p.eachFile(ctx, archive.Records, p.emitUnchanged); err != nil {
+			return err
+		}
+		if err := p.emitChanged(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pass replays the keys of one span.
+type pass struct {
+	*replay
+	span *api.HashSpan
+	emit useRows
+	// advance counts rows that have been read. It needs mu.
+	advance func(rows int64)
+
+	mu   sync.Mutex
+	last map[string]lastChange // by key
+}
+
+// lastChange has no record if it is a delete.
+type lastChange struct {
+	timeUs  int64
+	version api.LSN
+	record  []byte
+}
+
+func (p *pass) eachFile(ctx context.Context, kind archive.Kind, use useRows) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(p.workers)
+	for _, f := range p.files {
+		if f.Kind != kind {
+			continue
+		}
+		workers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			rows, err := f.Read(ctx, p.store)
+			if err == nil {
+				err = use(ctx, rows)
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.advance(f.Rows)
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// keyOf returns nil for a key that is not this pass's.
+func (p *pass) keyOf(c *api.Change) (key []byte, err error) {
+	if len(c.Record) > 0 {
+		key, err = schema.Key(p.table, c.Record)
+	} else {
+		key, err = schema.ExactKey(p.table, c.Key)
+	}
+	if err != nil {
+		return nil, errors.Join(errors.New("a record of the backup does not fit its table"), err)
+	}
+	if hash := schema.RecordHash(p.table, key); hash < p.span.First || hash > p.span.Last {
+		return nil, nil
+	}
+	return key, nil
+}
+
+func (p *pass) noteChanges(_ context.Context, changes []*api.Change) (err error) {
+	keys := make([][]byte, len(changes))
+	for i, c := range changes {
+		if keys[i], err = p.keyOf(c); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, c := range changes {
+		if key := keys[i]; key != nil && c.TimeUs <= p.atUs && c.TimeUs > max(p.last[string(key)].timeUs, p.baseUs) {
+			p.last[string(key)] = lastChange{c.TimeUs, c.Version, bytes.Clone(c.Record)}
+		}
+	}
+	return nil
+}
+
+func (p *pass) emitUnchanged(ctx context.Context, records []*api.Change) error {
+	unchanged := records[:0]
+	for _, c := range records {
+		key, err := p.keyOf(c)
+		if err != nil {
+			return err
+		}
+		if _, changed := p.last[string(key)]; key != nil && !changed {
+			unchanged = append(unchanged, c)
+		}
+	}
+	return p.emit(ctx, unchanged)
+}
+
+func (p *pass) emitChanged(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(p.workers)
+	emit := func(records []*api.Change) { workers.Go(func() error { return p.emit(ctx, records) }) }
+	var records []*api.Change
+	size := 0
+	for _, c := range p.last {
+		if len(c.record) > 0 {
+			records, size = append(records, &api.Change{Record: c.record, Version: c.version}), size+len(c.record)+heldRowBytes
+		}
+		if size >= defaultFileBytes {
+			emit(records)
+			records, size = nil, 0
+		}
+	}
+	emit(records)
+	return workers.Wait()
+}

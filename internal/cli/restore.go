@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/cli/progress"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+)
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore --from PLACE",
+		Short: "Restore tables from a backup, as they were at one moment",
+		Long: `Makes the backup's tables in a cluster of any size that lacks them, builds their indexes, and
+exits once they serve. None serves before every file has been checked. Run again after a crash, it goes on.`,
+		Example: `  ledgerline restore --from /backups/monday
+  ledgerline restore --from s3://backups/shop --at 2027-01-05T14:30:00Z --table orders --as orders_before`,
+		Args: argsFrom(0, 0),
+	}
+	var options backup.RestoreOptions
+	flags := cmd.Flags()
+	from := flags.String("from", "", placeHelp)
+	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano}, "the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
+	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
+	flags.StringVar(&options.As, "as", "", "another name for the one table")
+	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
+	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many files are loaded at a time")
+	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		place, err := store.Open(*from)
+		if err != nil {
+			return fmt.Errorf("--from: %w", err)
+		}
+		if options.Shards < 0 || options.Shards > schema.MaxShards {
+			return fmt.Errorf("--shards must be from 1 to %d", schema.MaxShards)
+		}
+		if err := checkWorkers(options.Workers); err != nil {
+			return err
+		}
+		bar, shown := new(progress.Bar), ""
+		options.Progress = func(step string, done, total int64) {
+			if step != shown {
+				bar.Clear()
+				bar, shown = progress.New(r.notes, step, "rows"), step
+			}
+			bar.Set(done, total)
+		}
+		restored, err := backup.Restore(ctx, r.Client, place, options)
+		if bar.Clear(); restored.At.IsZero() {
+			return err
+		}
+		return errors.Join(err, r.show(restored, func() {
+			r.say("Restored as of %s, and serving: %s.", moment(restored.At), list(restored.Tables))
+		}))
+	})
+}

@@ -89,7 +89,11 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		}
 		fmt.Fprintln(r.notes, "Following changes until Ctrl-C.")
 		err = b.Follow(ctx, *interval)
-		return errors.Join(err, r.backup(b.Manifest(), place, "has stopped, and can go on without a gap for "+options.Keep.String()))
+		saved, failure := archive.Load(context.WithoutCancel(ctx), place) // The last cut may not have been stored.
+		if failure != nil {
+			return errors.Join(err, failure)
+		}
+		return errors.Join(err, r.backup(saved, place, "has stopped, and can go on without a gap for "+options.Keep.String()))
 	})
 }
 

@@ -2,12 +2,12 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,15 +17,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/johannesboyne/gofakes3"
-	"github.com/johannesboyne/gofakes3/backend/s3mem"
-
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 type rig struct {
@@ -78,7 +76,7 @@ func (r rig) restore(s store.Store, options backup.RestoreOptions) error {
 // run returns what a command prints, and that as an error too if it fails.
 func (r rig) run(args ...string) (string, error) {
 	cmd := exec.CommandContext(r.Context(), localtest.Binary(r), args...)
-	cmd.Env = append(os.Environ(), "LEDGERLINE_ADDR="+r.cluster.Addresses()[0], "GORACE=atexit_sleep_ms=0", "AWS_ACCESS_KEY_ID=a", "AWS_SECRET_ACCESS_KEY=b")
+	cmd.Env = append(os.Environ(), "LEDGERLINE_ADDR="+r.cluster.Addresses()[0], "GORACE=atexit_sleep_ms=0")
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, out)
@@ -151,6 +149,20 @@ func (f *faulty) Put(ctx context.Context, name string, data []byte) error {
 	return f.Store.Put(ctx, name, data)
 }
 
+func (f *faulty) Swap(ctx context.Context, name string, old, data []byte) error {
+	if f.left.Add(-1) < 0 {
+		return errFaulty
+	}
+	return f.Store.Swap(ctx, name, old, data)
+}
+
+func (f *faulty) Delete(ctx context.Context, name string) error {
+	if f.left.Add(-1) < 0 {
+		return errFaulty
+	}
+	return f.Store.Delete(ctx, name)
+}
+
 func (f *faulty) Get(ctx context.Context, name string) ([]byte, error) {
 	if f.left.Add(-1) < 0 {
 		return nil, errFaulty
@@ -160,8 +172,12 @@ func (f *faulty) Get(ctx context.Context, name string) ([]byte, error) {
 
 // The scenarios share a cluster, and each drops what it has made, since a backup takes every table.
 func TestBackup(t *testing.T) {
+	t.Parallel()
 	shared := newRig(t, local.Config{})
-	for name, scenario := range map[string]func(rig){"moments": moments, "crashes": crashes, "bucket": throughABucket, "handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces} {
+	for name, scenario := range map[string]func(rig){
+		"moments": moments, "crashes": crashes, "folder": throughAFolder, "bucket": throughABucket,
+		"handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces, "values": everyValue,
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
 			scenario(r)
@@ -273,13 +289,11 @@ func crashes(r rig) {
 	}
 }
 
-func throughABucket(r rig) {
-	backend := s3mem.New()
-	r.check(backend.CreateBucket("backups"))
-	server := httptest.NewServer(gofakes3.New(backend).Server())
-	defer server.Close()
-	place := "s3://backups/shop?region=local&endpoint=" + server.URL
+func throughAFolder(r rig) { byCommands(r, r.TempDir()) }
 
+func throughABucket(r rig) { byCommands(r, "s3://backups/shop?region=local&endpoint="+startS3(r)) }
+
+func byCommands(r rig, place string) {
 	r.createAccounts("accounts", 40)
 	lines := client.TableSpec{
 		Key: []string{"order", "line"}, Partition: []string{"order"}, Changes: client.Retention{Age: time.Hour},
@@ -296,8 +310,11 @@ func throughABucket(r rig) {
 		}
 	}
 	expect(r, "is complete", "backup", "--to", place, "--timeout", "1m")
+	expect(r, "is complete", "backup", "--to", place, "--timeout", "1m")
+	expect(r, "is pruned", "backup", "prune", "--from", place, "--retain", "0")
+	name, _, _ := strings.Cut(place, "?")
 	expect(r, "is whole", "backup", "verify", "--from", place)
-	expect(r, "s3://backups/shop", "status", "--timeout", "1m")
+	expect(r, name, "status", "--timeout", "1m")
 	expect(r, "Holds ended: 0", "backup", "release", "--timeout", "1m")
 
 	other := newRig(r, local.Config{Nodes: 1})
@@ -347,6 +364,35 @@ func handovers(r rig) {
 	for id, n := range before {
 		if a, ok := restored[id]; !ok || n > 0 && (a.Note == "first" || a.Note < fmt.Sprintf("%09d", n)) {
 			r.Errorf("write %d of account %d was acknowledged before the cut, which has %v", n, id, a)
+		}
+	}
+}
+
+func everyValue(r rig) {
+	ctx, table, place := r.Context(), r.Table("values"), r.folder()
+	r.check(table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	values := []string{
+		`{"$set":[2,1,2]}`, `{"$set":{"a":1}}`, `{"$set":[]}`, `{"$set":"x"}`, `{"a.b":{"":null}}`, `{"$bytes":"AP8="}`,
+		`123456789012345678901234567890.50`, `-1e-100`, `"\u0000é"`, `[[],{},true]`,
+		strings.Repeat("[", record.MaxDepth-1) + strings.Repeat("]", record.MaxDepth-1),
+		`"` + strings.Repeat("x", 400_000) + `"`,
+	}
+	for half := range 2 { // The first half comes in the snapshot, and the second as changes.
+		for i, value := range values {
+			doc, err := record.FromJSON(fmt.Appendf(nil, `{"id":%d,"v.w":%s}`, half*len(values)+i, value))
+			r.check(err)
+			_, err = table.Put(ctx, doc)
+			r.check(err)
+		}
+		r.check(r.open(place).Cut(ctx))
+	}
+	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"values"}, As: "again", Shards: 2}))
+	for id := range 2 * len(values) {
+		var want, got record.Doc
+		_, err := table.Get(ctx, client.Fields{"id": id}, &want)
+		r.check(err)
+		if _, err = r.Table("again").Get(ctx, client.Fields{"id": id}, &got); err != nil || len(got) == 0 || !bytes.Equal(got, want) {
+			r.Errorf("got %.100v, want %.100v: %v", got, want, err)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -78,7 +79,14 @@ func (f folder) Swap(ctx context.Context, name string, old, data []byte) error {
 	return f.Put(ctx, name, data)
 }
 
-func (f folder) List(context.Context) ([]string, error) { return fs.Glob(os.DirFS(string(f)), "*/*") }
+func (f folder) List(context.Context) ([]string, error) {
+	dir := os.DirFS(string(f))
+	names, err := fs.Glob(dir, "*/*")
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, err := fs.Stat(dir, name)
+		return err != nil || info.IsDir()
+	}), err
+}
 
 func (f folder) Delete(_ context.Context, name string) error {
 	path, err := f.path(name)

@@ -105,7 +105,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 	}
 	switch kind {
 	case api.Shard_CATALOG:
-		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node})
+		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node, Sizing: p.sizingLimits()})
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
 		if r := p.resharding; r != nil {
@@ -286,8 +286,11 @@ func (w *watched) Lead(term shard.Term) shard.Leader {
 	return watchedLeader{w.Machine.Lead(watchedTerm{term, w}), w, number}
 }
 
-func (w *watched) Heirs(view *topology.View) []api.ShardID {
-	return w.Machine.(shard.Parent).Heirs(view)
+func (w *watched) Heirs(view *topology.View) ([]api.ShardID, *wire.Request) {
+	if parent, ok := w.Machine.(shard.Parent); ok {
+		return parent.Heirs(view)
+	}
+	return nil, nil
 }
 
 func (w *watched) Read(env shard.Replica) shard.Reader {

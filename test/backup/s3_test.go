@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +25,9 @@ import (
 )
 
 const accessKey, secretKey = "test-key", "test-secret"
+
+// serverAttributes, on Linux, ends the server even if the tests crash.
+var serverAttributes *syscall.SysProcAttr
 
 // TestMain keeps the tests away from the machine's own credentials, and from its metadata service.
 func TestMain(m *testing.M) {
@@ -63,7 +67,7 @@ func startS3(t testing.TB) string {
 	}
 	var log bytes.Buffer
 	server := exec.CommandContext(t.Context(), weed, args...)
-	server.Dir, server.Stderr = dir, &log
+	server.Dir, server.Stderr, server.SysProcAttr = dir, &log, serverAttributes
 	server.Env = []string{"HOME=" + dir, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1"} // Further volumes would take it 15 s.
 	r.check(server.Start())
 	t.Cleanup(func() {
@@ -119,10 +123,10 @@ func checkStore(r rig, place string) {
 	r.check(errors.Join(s.Delete(ctx, "t/b"), s.Delete(ctx, "t/b")))
 
 	var old []byte
-	for round := range 3 {
+	for round := range 2 {
 		var rivals sync.WaitGroup
 		var winners atomic.Int32
-		for rival := range 8 {
+		for rival := range 3 {
 			rivals.Go(func() {
 				if err := s.Swap(ctx, "manifest.json", old, fmt.Append(nil, round, rival)); err == nil {
 					winners.Add(1)

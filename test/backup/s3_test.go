@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,10 +70,14 @@ func startS3(t testing.TB) string {
 	server := exec.CommandContext(t.Context(), weed, args...)
 	server.Dir, server.Stderr, server.SysProcAttr = dir, &log, serverAttributes
 	server.Env = []string{"HOME=" + dir, "WEED_MASTER_VOLUME_GROWTH_COPY_1=1"} // Further volumes would take it 15 s.
-	r.check(server.Start())
+	ended := make(chan error)
+	go func() {
+		runtime.LockOSThread() // Linux ends the server with the thread that started it, so nobody else may end that.
+		ended <- server.Run()
+	}()
 	t.Cleanup(func() {
-		if _ = server.Wait(); t.Failed() { // The end of the test has killed it.
-			t.Logf("SeaweedFS said:\n%s", log.Bytes()[max(log.Len()-4096, 0):])
+		if err := <-ended; t.Failed() { // The end of the test has killed it.
+			t.Logf("SeaweedFS ended with %v, and said:\n%s", err, log.Bytes()[max(log.Len()-4096, 0):])
 		}
 	})
 

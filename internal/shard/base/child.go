@@ -76,8 +76,8 @@ func (c *child) Tick() {
 	}
 }
 
-// next takes the shard one step further. It does nothing if its step has been cancelled. A copy goes at the pace that clients
-// leave over, but never more slowly than its parents' writes require: the busiest shard is the one that most needs to be split.
+// next takes the shard one step further. It does nothing if its step has been cancelled. A copy goes at a small, steady
+// pace, but never more slowly than its parents' writes require: the busiest shard is the one that most needs to be split.
 func (c *child) next() {
 	view := c.term.View()
 	listed := view.Shard(c.id)
@@ -95,7 +95,7 @@ func (c *child) next() {
 	case c.caughtUp || step.Cutover != 0 || slices.ContainsFunc(c.state.Copies, func(from *wire.Copy) bool { return from.Behind > 0 }):
 		c.round(step, func() {})
 	default:
-		c.term.Background(func(finish func()) { c.round(step, finish) })
+		c.term.Steady(func(finish func()) { c.round(step, finish) })
 	}
 }
 

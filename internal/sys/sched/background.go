@@ -30,6 +30,7 @@ type pacer struct {
 	running int
 	held    bool
 	open    float64 // clients' requests, on average
+	steady  steadyJobs
 
 	requests    int
 	windowStart time.Duration

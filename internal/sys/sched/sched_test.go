@@ -176,3 +176,26 @@ func TestOnlyAQueueThatNeverDrainsIsStanding(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadyWorkKeepsItsShareUnderAnyLoad(t *testing.T) {
+	const took = 10 * time.Millisecond
+	for open, rest := range map[int]time.Duration{0: 0, 1: took * (1/SteadyShare - 1), 1000: took * (1/SteadyShare - 1)} {
+		d := newDiary()
+		d.CountClients(open)
+		d.HoldBackground(true)
+		var starts []time.Duration
+		for range 2 {
+			d.Steady(func(finish func()) {
+				starts = append(starts, d.Now())
+				d.After(took, finish)
+			})
+		}
+		for ; d.clock.now < time.Second; d.clock.now += time.Millisecond {
+			for d.Turn() {
+			}
+		}
+		if len(starts) != 2 || starts[1]-starts[0] != took+rest {
+			t.Errorf("with %d requests open, the jobs started at %v", open, starts)
+		}
+	}
+}

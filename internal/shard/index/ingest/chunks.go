@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -49,6 +50,15 @@ func (p *pace) end(now time.Duration, share float64) time.Duration {
 	return p.freeAt - now
 }
 
+// chunkShare returns for what part of the time chunks may keep the log busy.
+func (in *Ingester) chunkShare() float64 {
+	share := maxShare * min(in.term.Spare(), 1)
+	if in.state.Index.Replaces != 0 { // Resharding goes on under any load.
+		return max(share, sched.SteadyShare)
+	}
+	return share
+}
+
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
 func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	if in.pace.bytes >= maxOpenBytes {
@@ -61,7 +71,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
-		pause := in.pace.end(in.term.Now(), maxShare*min(in.term.Spare(), 1))
+		pause := in.pace.end(in.term.Now(), in.chunkShare())
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))

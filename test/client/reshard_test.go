@@ -148,10 +148,12 @@ func TestAVerificationAndASessionFollowSplitsAndMerges(t *testing.T) {
 	if check(err); totals != (verify.Totals{Entries: members, Records: members}) || len(counts) > 0 {
 		t.Errorf("the verification came to %+v", totals)
 	}
-	// Of the four shards that it wrote to, it needs the last and any one of the others.
-	if held, err := token.Parse(session.Token()); err != nil || len(held.Positions) != 2 {
+	// It has written to four shards, and keeps the three that are gone as evidence. The index judges them all.
+	if held, err := token.Parse(session.Token()); err != nil || len(held.Positions) != 4 {
 		t.Errorf("the session holds %v (%v)", held.Positions, err)
 	}
+	_, err = table.Index("emails").Lookup(ctx, client.Fields{"email": "1@example.com"}, new(member))
+	check(err)
 }
 
 // One table is split for its load, and merged once that has ended. The other is idle for longer, and has only its user's number to keep it.

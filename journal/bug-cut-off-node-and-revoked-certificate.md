@@ -20,7 +20,9 @@ In the other a thief sends the same bytes. Nor can the node empty itself once it
 To tie a certificate to one node's id would not help, since one peer that lies can lead any shard. So an operator must empty the nodes that the command names.
 
 **Tests.** `TestNothingComesOfRevokedCredentialsWhenACutHeals`, `TestRevocationsTravelAheadOfFrames`, `TestNoMessageIsTakenOnceItsCertificateIsRevoked`, `TestAReplicaJudgesCredentialsAgain`, `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestANodeTakesNoGiveUpForRevokedCredentials`.
-`TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` holds the last rule, and shows the first remainder as an expected failure. `TestARevokedCertificateOfANodeDoesNotPassForAPeer` shows the second.
+`TestAnOldDiskTakesOnlyACertificateForARescue` holds the last rule, and shows the first remainder as an expected failure. `TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother` shows the second.
 
 **Cost.** A look into a map for each request. Each new connection between nodes carries the lists. A new key is `unavailable` at a shard whose leader has yet to hear of it.
 A rebooted node that nobody can vouch for shows a certificate no metrics, profiles or audit log. Scripts see `certs revoke` fail while a node is down, or is reached only by a detour.
+
+**Later.** The first argument was wrong: the operator need not show a certificate that can be revoked. [rescue-certificates](rescue-certificates.md) has the fix, and a check of the second argument. Neither test is expected to fail any more.

@@ -223,7 +223,7 @@ A fifth reader, who had made none of them, took those of credentials, joint grou
 | Test | Verdict |
 |---|---|
 | `TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown` | Stricter, by reading: the command must fail and name both dead nodes, and every other demand stays. |
-| `TestAnOldDiskLetsARevokedCertificateDoNoMoreThanARescueNeeds` | Stricter for an old disk, by reading. But its expected failure shows **less** than the one that it replaced: only `status`, where a node that has not rebooted still serves everything. And it gives no real node up, so it missed [what a give-up does](attack-security.md#a-third-round). |
+| `TestAnOldDiskTakesOnlyACertificateForARescue` | Stricter for an old disk, by reading. But its expected failure shows **less** than the one that it replaced: only `status`, where a node that has not rebooted still serves everything. And it gives no real node up, so it missed [what a give-up does](attack-security.md#a-third-round). |
 | `TestTheCatalogMakesNoChangeForRevokedCredentials`, `TestAChangeNamesItsCertificateToTheCatalog` | As strict. They fail if the catalog passes over the certificate, and if the account does not name it. |
 | The operator's `excuse`, for a joint group | **Looser,** as the rule is. If one of the two that move is lost while one that stays reboots, the shard waits and is excused. By reading, only the two that stay need that wait. Three voters wait in the same case. |
 | The operator's `catalogMayBeOld` | As strict, by reading. It is unchanged but for a joint group, where it asks for a majority of both halves. |
@@ -451,7 +451,7 @@ Each run took the latest commit, from `e6bc6a70` to `c44dc8da`. **None reached t
 | `TestAnOldDiskIsNotLetInByThePartnerThatItLastSawAlone` | It slept for 8 of the 10 s before a demotion. | It resets the links and sleeps for 1 s. It still fails if a replica trusts its disk. |
 | `TestANodeWhoseReadsHangCountsAsDown` | Its three nodes take 0.11 of a core when idle, with the race detector. Given just that much, beside busy loops, 100 writes took 18 to 36 s instead of 0.6, and the test did not end in 170 s. | Unchanged. The other timeouts of `durability` at loads over 500 fit this, but were **not each traced**. |
 | `overloaded` in `test/hostile` | The shop sends 1,000 lookups a second however slow the node, so after a stall it has over 256 open, and is itself the overload. With no attacker, and nodes stopped for 300 ms of every 310, 58 of 3,000 were refused. None was at 200 ms or at 500. | Unchanged |
-| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority`, suspected of a race | None showed in 16 runs, nor in 32 without the race detector that healed from 0 to 2.25 s after the word. | Unchanged |
+| The former test of a give-up under a revoked certificate, suspected of a race | None showed in 16 runs, nor in 32 without the race detector that healed from 0 to 2.25 s after the word. | Unchanged |
 
 The audit's lag of 2.7 s and the write that was `unavailable` in a rolling restart did not recur, and are **not traced**.
 
@@ -493,7 +493,7 @@ The simulation's tests now run once in CI, side by side, without the race detect
 The last small fixes of the advice, of logins at a standstill and of the shop's cookies were only read, or not attacked. One tester's script, `rightful.py`, can no longer be staged, since a hung save of the view now holds the give-up back. Its variant with a saved view passes.
 
 **The whole.** `.ci/run` **failed** at `4b7ae6a2`, under a load of up to 340 from our other jobs: `TestNoWriteFailsOrRepeatsWhileNodesDo` got `overloaded`, and `TestDataIsServedWhileTheCatalogHasNoMajority` ran out of time. Neither was traced further.
-A run at `85860781` was stopped, when `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` was seen to fail elsewhere. It passed at `f930ebfd`. At `d9357a8d` 120 of the 121 outside reproductions passed, and `late_snapshot_answer…` could not be staged, as before.
+A run at `85860781` was stopped, when the former test of a give-up under a revoked certificate was seen to fail elsewhere. It passed at `f930ebfd`. At `d9357a8d` 120 of the 121 outside reproductions passed, and `late_snapshot_answer…` could not be staged, as before.
 
 **Schedules.** 35,000 new seeds from 7002000 ran on the code as it changed, 6,000 of them at `85860781`, and six **failed.** Three were the store's and two the simulation's, all since mended.
 7029919 still fails: a report says that a shard waits for a lost node, while its leader serves. It seems to come from a removed replica, and was not traced further. The goal of 100,000 on the final code was not reached.
@@ -578,7 +578,7 @@ With the fix its first half passed 108 times of 108, six or twelve at once, on a
 | `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` | Stricter. It fails if a start deletes some of them. |
 | `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials` | Stricter. It fails if a drained node is not named. |
 | `TestALastCopyOfTheCatalogDoesNotWithdrawForAnOldGiveUp` | As strict. Its staging follows the new rule, and it fails without either half of that. |
-| `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` | **Looser** in its early case, which now also takes a node that drops the word and keeps its store. Stricter in demanding health, and the majority's stores. Both cases failed, in one run, when such an era was heeded. |
+| The former test of a give-up under a revoked certificate | **Looser** in its early case, which now also takes a node that drops the word and keeps its store. Stricter in demanding health, and the majority's stores. Both cases failed, in one run, when such an era was heeded. |
 | `TestRestoresThatStallSettleWithoutAnOperator` | **Looser:** seed 810282 was dropped without a fix, so that stall has no test. Any error passes for the other two, which do still stall. |
 | The two simulated operators | **Looser,** as said above. The fuzzer's excuses a stale replica's wait in any shard, and not only in the catalog. |
 | The five plants that now name a test | They hold their rules, but no longer show that schedules would find the bug. |

@@ -21,3 +21,12 @@ On 27 equal machines it lost. With six of them as index nodes a create's p99 fel
 Links are dialled on first use, and an index leader needs hundreds. On a network that is slow to make them, leaders that returned after a cut had failed 4,500 requests.
 Now each node probes, every 20 s, the nodes that it would call if it led its shards (`network/keepalive`, 758c2f2). After a start or a cut it asks for no leadership until nine in ten have answered, or 10 s have passed.
 We chose that over dialling at the hand-over, because it also serves a failover, which gives no notice. It costs a base node of Quillmart's one or two probes a second, and an index node about 17.
+
+This part is not in the present code. It was left out with the other speed work when index nodes were brought over, to be measured again.
+
+## Pools and the catalog's other rules
+
+Two faults showed by reading, and each then failed a test.
+
+- Five index nodes in the zones a, a, a, b and c passed for enough, though one zone would have had three of five replicas. A pool now goes by the same test of crowding as a drain does.
+- Each pool was charged for all shards, so three small index nodes refused a table that had no index. Pools that share no node now pay only for their own.

@@ -116,3 +116,9 @@ A shadow with `check_on_read` is warm without any lease. It was safe only becaus
 **A new index cannot have the same rule.** It has its name from the moment that it is ready, when a source may not even have heard of that: this is the model's `NO_WARM_BEFORE_NAME`.
 It would need one more stage, in which every source logs that the scan is over and reveals what it hides. We did not build that. Once `by_status` is ready each close changes
 several index shards and marks first anyway, so the gain would end with the build.
+
+## Since then
+
+- The paced reads and the rests of reclaiming are not in the present code. [The pace](resharding-pace.md) was made anew, and so was the overloaded case.
+- A table or an index from data format 3 has no record of its first shards, so the policy took its least number for 0. In a test it went on to merge a quiet table below its user's number. Its number now counts as a user's.
+- Sampled, declared and isolated values were neither bounded in bytes nor charged, though every base shard and every copy of the catalog has them. Each list now has at most 8 KB, and counts against the capacity with labels and local indexes.

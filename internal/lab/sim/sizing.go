@@ -32,10 +32,16 @@ func (w *world) sizingLimits() sizing.Limits {
 
 // pretendUntil changes the pretence every few seconds.
 func (w *world) pretendUntil(end time.Duration) {
-	if w.pretence = truthful; w.selfSizing && !w.calm && w.now < end {
-		w.pretence = oneOf(w.schedule, tooLarge, tooLarge, tooSmall, oneBusyValue)
-		w.after(between(w.schedule, time.Second, 4*time.Second), func() { w.pretendUntil(end) })
+	switch {
+	case !w.selfSizing || w.calm || w.now >= end:
+		w.pretence = truthful
+		return
+	case w.pretence == truthful || w.pretence == tooSmall || w.chance(30):
+		w.pretence = oneOf(w.schedule, tooLarge, tooLarge, oneBusyValue, oneBusyValue, tooSmall)
+	default: // Only what has grown can shrink.
+		w.pretence = tooSmall
 	}
+	w.after(between(w.schedule, 2*time.Second, 6*time.Second), func() { w.pretendUntil(end) })
 }
 
 // misreport replaces a leader's size and load. Once the faults have ended they call for no change, so that the cluster can settle.
@@ -52,6 +58,11 @@ func (w *world) misreport(r *wire.Report) {
 	r.Bytes, r.Load = middling, new(uint32(middling))
 	if r.Index != nil {
 		r.Index.Cool = nil
+		if t := w.truths[r.Shard]; t.busiest == nil { // There are too few calls for one value to stay the busiest.
+			t.busiest = r.Index.Busiest
+		} else {
+			r.Index.Busiest = t.busiest
+		}
 	}
 	switch {
 	case w.healed:

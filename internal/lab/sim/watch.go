@@ -25,6 +25,8 @@ import (
 // truth is what any replica of one shard has ever done. It catches a fault in
 // replication when it happens, whether or not a client would have noticed.
 type truth struct {
+	// busiest is the first value that an index shard has reported as such.
+	busiest []byte
 	// digests holds, for each command, a digest of the log up to it.
 	digests []uint64
 	// entries holds a digest of each entry applied, by index. Not every entry has commands.

@@ -103,3 +103,22 @@ func TestAScanStopsBeforeAShardThatFailsAndDoesNotPassIt(t *testing.T) {
 	_, err = scanWithin(t, c, page.Cursor)
 	wantError(t, err, ErrUnavailable)
 }
+
+func TestACountAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
+	f := newFake(t)
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		if req.Query.Cursor == "" {
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, Cursor: "further"}}
+		}
+		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+	}
+	c, req := f.dial(patient), &api.QueryRequest{Table: "t", Index: "x", Count: true}
+	req.Match = record.Doc{}.With("id", record.Int(1))
+	page, err := c.Query(t.Context(), req)
+	if wantError(t, err, nil); page.Count != 1000 || !page.StoppedEarly {
+		t.Fatalf("got %v", page)
+	}
+	req.Cursor = page.Cursor
+	_, err = c.Query(t.Context(), req)
+	wantError(t, err, ErrInvalid)
+}

@@ -104,14 +104,15 @@ type gateway struct {
 
 // reply has the parts of any answer that the tests look at. Records stay as they were spelled.
 type reply struct {
-	Status  int `json:"-"`
-	Record  json.RawMessage
-	Version uint64
-	Token   string
-	Rows    []struct{ Record json.RawMessage }
-	Cursor  string
-	State   string
-	text    string
+	Status     int `json:"-"`
+	Record     json.RawMessage
+	Version    uint64
+	Token      string
+	Rows       []struct{ Record json.RawMessage }
+	Cursor     string
+	State      string
+	Resharding bool
+	text       string
 }
 
 func (g gateway) send(method, path, body string, header ...string) (r reply) {
@@ -134,11 +135,15 @@ func (g gateway) send(method, path, body string, header ...string) (r reply) {
 	return r
 }
 
-// try sends a call such as "POST orders/get" to the tables.
-func (g gateway) try(call, body string) reply {
+// try sends a call such as "POST orders/get" to the tables. Like any caller, it asks again while the node is overloaded.
+func (g gateway) try(call, body string) (r reply) {
 	g.t.Helper()
 	method, path, _ := strings.Cut(call, " ")
-	return g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
+	eventually(g.t, "room for "+call, func() bool {
+		r = g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
+		return r.Status != http.StatusTooManyRequests
+	})
+	return r
 }
 
 // do is try for a call that must succeed. It formats the body.

@@ -52,6 +52,7 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	run(t, this.program, f.Cluster, "replicas", "verify")
 	run(t, this.program, f.Cluster, "index", "verify", "accounts", "by_email")
 	checkTheOldCommand(t, old.program, f.Cluster)
+	f.queryWhileAnIndexIsResharded(old.program)
 }
 
 // changeSchema makes the ordinary changes to the catalog, which nodes of both releases must be able to apply.
@@ -99,6 +100,20 @@ func checkTheOldCommand(t *testing.T, program string, cluster *local.Cluster) {
 	if got := run(t, program, cluster, "get", "new", "id=1", "--json"); !strings.Contains(got, `"$set"`) {
 		t.Errorf("the old command shows a record with a set as %s", got)
 	}
+}
+
+// queryWhileAnIndexIsResharded has a client read the catalog afresh at each stage, since it is started for each query.
+func (f *fleet) queryWhileAnIndexIsResharded(program string) {
+	g := f.gateway(0)
+	g.do("POST orders/indexes/open/reshard", `{"shards": 3}`)
+	eventually(f.t, "the end of resharding", func() bool {
+		ended := !g.do("GET orders/indexes/open", "").Resharding
+		got := run(f.t, program, f.Cluster, "query", "orders", "open", "merchant=3", "--limit", "100", "--json")
+		if rows := strings.Count(got, `"merchant"`); rows != orders/4 {
+			f.t.Fatalf("while the index is resharded, the old command finds %d rows", rows)
+		}
+		return ended
+	})
 }
 
 // An operator may well give a node its new flag together with its new program.

@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"cmp"
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"slices"
 )
 
 // Redact returns what the caller may see of a delta: the nodes, which it routes by, and
@@ -25,7 +27,7 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 	for _, table := range delta.Tables {
 		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
 		if !hidden[table.Id] {
-			shown.Tables = append(shown.Tables, table)
+			shown.Tables = append(shown.Tables, shadowsFirst(table))
 		}
 	}
 	// A shard whose table this node has yet to hear of passes. It names nothing, and
@@ -44,6 +46,17 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 		}
 	}
 	return shown
+}
+
+// shadowsFirst returns a table with the shadows of its indexes at the start of their list. A Go client of data format 3
+// knows nothing of shadows and queries the last build of a name, so it would call an index unready while it is resharded.
+func shadowsFirst(table *api.Table) *api.Table {
+	if !slices.ContainsFunc(table.Indexes, func(x *api.Index) bool { return x.Replaces != 0 }) {
+		return table
+	}
+	table = table.CloneVT()
+	slices.SortStableFunc(table.Indexes, func(a, b *api.Index) int { return cmp.Compare(b.Replaces, a.Replaces) })
+	return table
 }
 
 // onlyTables returns the names that the rights are on, or nil if they are on all tables.

@@ -89,3 +89,15 @@ func TestAKeyExpires(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastBuildOfANameThatAClientSeesIsNeverAShadow(t *testing.T) {
+	indexes := []*api.Index{{Name: "x", Build: 1}, {Name: "x", Build: 2}, {Name: "x", Build: 3, Replaces: 2}}
+	view := new(topology.View).Apply(&api.Delta{Version: 1, Format: 4, Tables: []*api.Table{{Id: 1, Indexes: indexes}}})
+	shown := Rights{{Table: AllTables, Right: api.Grant_READ}}.Redact(view, view.Whole())
+	if got := shown.Tables[0].Indexes; len(got) != 3 || got[2].Build != 2 || shown.Format != 4 {
+		t.Errorf("a client sees %v", shown)
+	}
+	if indexes[2].Build != 3 {
+		t.Error("the node's own view has changed")
+	}
+}

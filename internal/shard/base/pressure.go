@@ -34,7 +34,7 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	if bytes := largeBytesOf(c); bytes > 0 {
 		backlog = max(backlog, l.longestChase())
 		// A write for many indexes needs no more room than a write for one, or it might never find any.
-		if l.largeBytes+min(bytes, record.MaxBytes) > maxUnloggedBytes {
+		if l.largeBytes+min(bytes, max(record.MaxBytes, largestEntryOf(c))) > maxUnloggedBytes {
 			backlog = refuseAll
 		}
 	}
@@ -45,6 +45,14 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 		return 0, l.indexIsSlow()
 	}
 	return min(backlog, refuseAll) / 20, nil
+}
+
+// largestEntryOf passes record.MaxBytes only for a record of very many tiny values, which takes more than it counts for.
+func largestEntryOf(c *wire.Commit) (bytes int) {
+	for _, e := range c.Mutations {
+		bytes = max(bytes, len(e.Fields))
+	}
+	return bytes
 }
 
 // backlogOf returns what an index shard has lately told of its backlog.

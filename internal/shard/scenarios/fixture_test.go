@@ -110,7 +110,7 @@ func doc(fields string, args ...any) record.Doc {
 func keyOf(id string) record.Doc { return doc(`"id":%q`, id) }
 
 func (s *scenario) hash(id string) uint64 {
-	return schema.RecordHash(s.table, must(schema.Key(s.table, keyOf(id))))
+	return schema.RecordHash(s.table, must(schema.Partition(s.table, keyOf(id))))
 }
 
 // home returns the base shard that holds a record.

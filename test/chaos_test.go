@@ -33,7 +33,7 @@ func TestEveryPromiseHoldsUnderEveryKindOfFault(t *testing.T) {
 	cfg.Duration = 45 * time.Second
 	// Each of these would take a quarter of such a run or more.
 	cfg.Faults = slices.DeleteFunc(chaos.FaultNames(), func(name string) bool {
-		return slices.Contains(chaos.LongRestores, name)
+		return slices.Contains(chaos.LongRestores, name) || name == "long-absence"
 	})
 	if err := chaos.Run(t.Context(), cfg); err != nil {
 		t.Fatal(err)

@@ -51,6 +51,6 @@ The replica waits closed. To leave it open in a new phase of the restart rule, a
 | A child counted the rows behind tombstones as records. | The first test of tombstones in a split. | `TestARecordThatWasDeletedOnAFullDiskStaysDeletedInTheChildren` |
 | A parent that had lost its fence served until it could log that again, which a lease can delay by seconds. | Reading. | `TestAParentThatHasLostItsFenceAnswersNoClient` |
 | A pull looked at its size after every eighth commit, and a merge logged the pulls of eight parents as one command. That could be 64 of the largest records. | Reading. | `TestAChildLogsLargeRecordsAFewAtATime` |
-| Children filled full disks, and a replica on one kept the parents for ever, whose removal would have made room. | Reading. | `TestAStepThatFillsADiskIsCancelledAndWaitsForRoom` holds the first half. |
+| Children filled full disks, and a replica on one kept the parents for ever, whose removal would have made room. | Reading. | `TestAStepThatFillsADiskIsCancelledAndWaitsForRoom`, `TestAChildsReplicaOnAFullDiskDoesNotKeepItsParents` |
 
 Our first rule for full disks began no step while any disk was full. But a split onto new nodes is a way to relieve a full one. So the catalog asks placement where the children would go.

@@ -130,3 +130,31 @@ func TestStatusNamesAShardThatWasSetBackIntoAStepThatIsOver(t *testing.T) {
 	w.run(3 * time.Second)
 	w.hasProblem("the catalog has been set back to before that")
 }
+
+// The replica on the full disk is sent nothing, and the parents may be what fills that disk.
+func TestAChildsReplicaOnAFullDiskDoesNotKeepItsParents(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.cutsOver()
+	m.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Child {
+			r.Base.Filled = []api.ReplicaID{member(s, 1).Replica, member(s, 2).Replica}
+		}
+	}
+	if m.run(10 * time.Second); m.step() == nil {
+		t.Fatal("the parents have gone before a replica with room was filled")
+	}
+	m.nodes[2].disk = &api.Disk{State: api.Disk_FULL}
+	m.until("the parents to go", func() bool { return m.step() == nil })
+}
+
+func TestATableThatHasLostOnlyAnInheritedParentCanBeCreatedAgain(t *testing.T) {
+	m := beginMerging(t, 3)
+	m.cutsOver()
+	m.filled[m.child], m.logged = true, m.orders().Version
+	m.run(3 * time.Second)
+	m.giveUpWhole(m.first)
+	m.giveUpWhole(m.second)
+	m.do(m.dropTable("orders"))
+	m.release()
+	m.do(m.createTable("orders", 1))
+}

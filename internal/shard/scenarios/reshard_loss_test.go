@@ -151,8 +151,8 @@ func TestAChildWithholdsWhatItsParentHadYetToReconcile(t *testing.T) {
 			other, r := s.home("bob"), s.mergeAll().catchesUp()
 			s.Hold(of(other, sent(pull)))
 			s.Run(time.Second)
-			r.cutsOver()
-			s.get("ann").waits(2 * time.Second)
+			r.cutsOver().Run(3 * time.Second)
+			s.get("ann").waits(time.Second)
 		} else {
 			s.split("ann").catchesUp().cutsOver().Run(3 * time.Second)
 			s.get("ann").gets(api.Error_UNAVAILABLE)

@@ -53,6 +53,7 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	run(t, this.program, f.Cluster, "index", "verify", "accounts", "by_email")
 	checkTheOldCommand(t, old.program, f.Cluster)
 	f.queryWhileAnIndexIsResharded(old.program)
+	f.lookUpCombiningAccents(old.program)
 }
 
 // changeSchema makes the ordinary changes to the catalog, which nodes of both releases must be able to apply.
@@ -114,6 +115,20 @@ func (f *fleet) queryWhileAnIndexIsResharded(program string) {
 		}
 		return ended
 	})
+}
+
+// lookUpCombiningAccents uses a new index, whose keys for such text are not those by which the last release routes.
+func (f *fleet) lookUpCombiningAccents(program string) {
+	g := f.gateway(0)
+	g.do("PUT people", `{"key": ["id"], "shards": 1, "indexes": [
+		{"name": "by_name", "partition": ["name"], "unique": true, "case_insensitive": true, "shards": 3}]}`)
+	for id, name := range []string{"E\u0301va", "Rene\u0301", "Zoe\u0308", "Jose\u0301"} {
+		g.do("POST people/put", `{"record": {"id": %d, "name": %+q}}`, id, name)
+		got := run(f.t, program, f.Cluster, "query", "people", "by_name", "name="+name, "--json")
+		if !strings.Contains(got, name) {
+			f.t.Errorf("the old command looks up %+q, and finds %s", name, got)
+		}
+	}
 }
 
 // An operator may well give a node its new flag together with its new program.

@@ -90,11 +90,12 @@ func Encode(cluster uint64, table api.TableID, shard api.ShardID, era uint64, ls
 // String returns the token's text.
 func (t Token) String() string {
 	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 144), format), t.Cluster)
-	for _, p := range t.Positions {
-		b = p.append(b)
-	}
+	// Names come first, where a client that sorts by shard puts them, so merging a token with nothing leaves it as it is.
 	for _, n := range t.Names {
 		b = Position{Table: n.Table, Era: n.Hash, LSN: api.LSN(n.Table)}.append(b)
+	}
+	for _, p := range t.Positions {
+		b = p.append(b)
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 	return string(encoding.AppendEncode(b[len(b):], b))

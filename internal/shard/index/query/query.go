@@ -122,11 +122,23 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 		s.relay(req, q, p)
 	case req.GetBucket() != nil:
 		s.serveBucket(req, p)
+	case s.state.Index.Definition.Normalized && req.From.Shard == 0 && !s.state.IsFirstBucket(p.Value):
+		s.redirect(req, q, p)
 	case !s.state.IsFirstBucket(p.Value):
 		req.Fail(api.Errorf(api.Error_INVALID, "the value does not belong to shard %d", s.state.ID))
 	default:
 		s.serveValue(req, q, p)
 	}
+}
+
+// redirect has a value's own shard answer a client's query. A Go client of data format 3 does not normalize text,
+// so it sends a value that has a combining accent to the shard of another key.
+func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
+	owner := schema.BucketShard(s.state.Index.Ranges, p.Value, 0)
+	call := &wire.Request{Account: req.Account, Op: &wire.Request_Query{Query: q}}
+	s.env.CallFor(req, owner, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
+		req.Reply(&wire.Reply{Error: reply.Error, Result: reply.Result})
+	})
 }
 
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.

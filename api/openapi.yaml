@@ -266,7 +266,7 @@ components:
         <<: *write
         key: &key {$ref: "#/components/schemas/Key"}
         set: &optionalObject {type: [object, "null"]}
-        remove: {type: [array, "null"], maxItems: 1000, items: {type: string}}
+        remove: {type: [array, "null"], maxItems: 1000, items: {oneOf: [{type: string}, {type: array, minItems: 1, items: {type: [string, integer]}}]}}
         add: *optionalObject
         discard: *optionalObject
         append: *optionalObject

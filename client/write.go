@@ -89,9 +89,16 @@ func RetryOf(id []byte) WriteOption {
 // Upsert has an update begin with just the key, if there is no record.
 func Upsert() WriteOption { return option(func(req *api.WriteRequest) { req.Upsert = true }) }
 
-// Remove makes an update take away the values at some paths.
-func Remove(paths ...string) WriteOption {
-	return option(func(req *api.WriteRequest) { req.Remove = append(req.Remove, paths...) })
+// Remove makes an update take away some fields. They are named as in the set of [Table.Update].
+func Remove(fields ...string) WriteOption {
+	return option(func(req *api.WriteRequest) { req.Remove = append(req.Remove, fields...) })
+}
+
+// RemoveAt makes an update take away the value at a path, which may be an item of a list, as "lines[0]" is.
+func RemoveAt(path string) WriteOption {
+	return option(func(req *api.WriteRequest) {
+		req.Actions = append(req.Actions, &api.Action{Op: api.Action_REMOVE, Path: expr.ParsePath(path)})
+	})
 }
 
 // Add makes an update add to a number, or add the members of a [record.SetOf] to a set. Neither need exist.
@@ -124,7 +131,8 @@ func (t Table) Put(ctx context.Context, value any, options ...WriteOption) (Comm
 	return t.write(ctx, Put(value, options...))
 }
 
-// Update changes a record, or fails with [ErrNotFound]. Set has values by their paths, and may be nil.
+// Update changes a record, or fails with [ErrNotFound]. Set has values by their names, and may be nil.
+// A name such as "a.b" goes inside the field a if that is a map, and is otherwise a field of its own. [Set] takes any path.
 func (t Table) Update(ctx context.Context, key, set any, options ...WriteOption) (Commit, error) {
 	return t.write(ctx, Update(key, set, options...))
 }

@@ -44,6 +44,11 @@ func TestIncrementsConditionsAndBatches(t *testing.T) {
 		t.Errorf("counted %d (%v)", n, err)
 	}
 
+	shortened, err := table.Update(ctx, first, nil, client.RemoveAt("log[0]"))
+	if log, _ := shortened.Record.Get("log"); log.String() != "[2]" {
+		t.Errorf("without its first item the log is %v (%v)", log, err)
+	}
+
 	_, noTable := r.client.Table("none").Get(ctx, first, &got)
 	_, noIndex := table.Index("none").Lookup(ctx, first, &got)
 	for want, err := range map[error]error{client.ErrNoTable: noTable, client.ErrNoIndex: noIndex} {

@@ -18,6 +18,7 @@ var features = []feature{
 	{"POST new/update", `{"key": {"id": 2}, "set": {"a": 1}, "upsert": true}`},
 	// This record counts for under 400 KB, and takes more than that when it is stored.
 	{"POST new/put", `{"record": {"id": 3, "l": [` + strings.Repeat("true,", 150_000) + `true]}}`},
+	{"POST new/update", `{"key": {"id": 3}, "remove": [["l", 0]]}`},
 	{"POST new/batch_get", `{"keys": [{"id": 1}]}`},
 	{"POST new/batch_write", `{"writes": [{"put": {"record": {"id": 4}}}]}`},
 	{"POST orders/scan", `{"count": true}`},

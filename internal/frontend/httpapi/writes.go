@@ -48,15 +48,15 @@ type put struct {
 
 type update struct {
 	write
-	Key         record.Doc `json:"key"`
-	Set         record.Doc `json:"set"`
-	Remove      []string   `json:"remove"`
-	Add         record.Doc `json:"add"`
-	Discard     record.Doc `json:"discard"`
-	Append      record.Doc `json:"append"`
-	SetIfAbsent record.Doc `json:"set_if_absent"`
-	Compute     record.Doc `json:"compute"`
-	Upsert      bool       `json:"upsert"`
+	Key         record.Doc   `json:"key"`
+	Set         record.Doc   `json:"set"`
+	Remove      record.Value `json:"remove"`
+	Add         record.Doc   `json:"add"`
+	Discard     record.Doc   `json:"discard"`
+	Append      record.Doc   `json:"append"`
+	SetIfAbsent record.Doc   `json:"set_if_absent"`
+	Compute     record.Doc   `json:"compute"`
+	Upsert      bool         `json:"upsert"`
 }
 
 type deletion struct {
@@ -88,7 +88,8 @@ func (b put) request(t target, retry bool) (*api.WriteRequest, error) {
 
 func (b update) request(t target, retry bool) (*api.WriteRequest, error) {
 	var p expr.Parser
-	actions := p.Actions(nil, b.Add, expr.Add)
+	names, actions := p.Removals(b.Remove)
+	actions = p.Actions(actions, b.Add, expr.Add)
 	actions = p.Actions(actions, b.Discard, expr.Discard)
 	actions = p.Actions(actions, b.Append, expr.Append)
 	actions = p.Actions(actions, b.SetIfAbsent, expr.SetIfAbsent)
@@ -97,7 +98,7 @@ func (b update) request(t target, retry bool) (*api.WriteRequest, error) {
 		return nil, within("the update", p.Err)
 	}
 	return b.complete(t, retry, &api.WriteRequest{
-		Op: api.WriteRequest_UPDATE, Key: b.Key, Fields: b.Set, Remove: b.Remove, Actions: actions, Upsert: b.Upsert, ReturnRecord: true,
+		Op: api.WriteRequest_UPDATE, Key: b.Key, Fields: b.Set, Remove: names, Actions: actions, Upsert: b.Upsert, ReturnRecord: true,
 	})
 }
 

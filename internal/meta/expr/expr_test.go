@@ -42,6 +42,7 @@ func TestUpdates(t *testing.T) {
 		{`{"n":0.1}`, `{"n":0.3}`, []*api.Action{act(add, "n", value(`0.20`))}},
 		{`{"n":9223372036854775807}`, `{"n":9223372036854775808}`, []*api.Action{act(add, "n", value(`1`))}},
 		{`{"s":{"$set":[10,2]}}`, `{"s":{"$set":[2,3,10]}}`, []*api.Action{act(add, "s", value(`{"$set":[3,2.0]}`))}},
+		{`{}`, `{"s":{"$set":[1,2]}}`, []*api.Action{act(add, "s", value(`{"$set":[2,1,2]}`))}},
 		{`{"s":{"$set":["a"]}}`, `{}`, []*api.Action{act(take, "s", value(`{"$set":["a","b"]}`))}},
 		{`{"n":1e38}`, "NUMBER_OUT_OF_RANGE", []*api.Action{act(add, "n", value(`0.1`))}},
 		{`{"n":null}`, "WRONG_KIND", []*api.Action{act(add, "n", value(`1`))}},

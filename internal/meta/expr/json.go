@@ -166,6 +166,27 @@ func (p *Parser) Actions(dst []*api.Action, fields record.Doc, action func(*api.
 	return dst
 }
 
+// Removals reads a list, which may be null. Its texts are the names to remove, and each other item is a path of steps.
+func (p *Parser) Removals(list record.Value) (names []string, actions []*api.Action) {
+	if kind := list.Kind(); kind != record.KindList && kind != record.KindNull {
+		p.fail("remove must be a list")
+	}
+	for item := range list.Items() {
+		if !p.grow() {
+			break
+		}
+		switch item.Kind() {
+		case record.KindText:
+			names = append(names, string(item.Raw()))
+		case record.KindList:
+			actions = append(actions, &api.Action{Op: api.Action_REMOVE, Path: p.Path(item)})
+		default:
+			p.fail("each item of remove must be a string, or a list of steps")
+		}
+	}
+	return names, actions
+}
+
 // Compute sets a path to an operand in JSON.
 func (p *Parser) Compute(path *api.Path, operand record.Value) *api.Action {
 	return &api.Action{Path: path, Operand: p.Operand(operand)}

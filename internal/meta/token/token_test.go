@@ -24,8 +24,8 @@ func TestAWritesTokenNamesItsTableFromFormat4(t *testing.T) {
 	if text := OfWrite(&topology.View{Cluster: 7, Format: version.FirstFormat}, table, 9, 0, 8); text != Encode(7, 2, 9, 0, 8) {
 		t.Errorf("at format 3 the token is %s", text)
 	}
-	// This is how a client that knows of no names reads it, and spells it again.
-	asPositions := Token{Cluster: 7, Positions: []Position{{2, 9, 0, 8}, {2, 0, NameOf(table).Hash, 2}}}
+	// This is how a client that knows of no names reads it, and spells it again in the order of the shards.
+	asPositions := Token{Cluster: 7, Positions: []Position{{2, 0, NameOf(table).Hash, 2}, {2, 9, 0, 8}}}
 	if text := OfWrite(&topology.View{Cluster: 7, Format: version.Format4}, table, 9, 0, 8); text != asPositions.String() {
 		t.Errorf("at format 4 the token is %s", text)
 	}

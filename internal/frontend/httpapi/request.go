@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -150,17 +151,39 @@ func CutShort(r *http.Request) *api.Error {
 }
 
 // MayRetry reads the body of a request that will not be served, to learn whether it retries a write.
-// It keeps little of it, so any large write may be a retry, as may one that is cut short.
+// It keeps little of it, so a large write may be a retry if it has that word anywhere. So may one that is cut short.
 func MayRetry(r *http.Request) bool {
 	text, err := io.ReadAll(io.LimitReader(r.Body, MaxRefusedBytes))
 	if err != nil || len(text) == MaxRefusedBytes {
-		Drain(r)
-		return IsWrite(r)
+		defer Drain(r)
+		return IsWrite(r) && (err != nil || mayMentionRetry(text, r.Body))
 	}
 	var body struct {
 		Retry bool `json:"retry"`
 	}
 	return json.Unmarshal(text, &body) == nil && body.Retry
+}
+
+// mayMentionRetry reads the rest of a body into the buffer that holds its beginning. It returns false only
+// if the body ends properly, and has neither the word nor an escape that could spell one of its letters.
+func mayMentionRetry(buffer []byte, rest io.Reader) bool {
+	const overlap = 4 // Each of the texts is a byte longer.
+	texts := []string{"retry", `\u006`, `\u007`}
+	for read, ended := 0, false; read < maxDrainBytes; {
+		if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(buffer, []byte(text)) }) {
+			return true
+		}
+		if ended {
+			return false
+		}
+		kept := copy(buffer, buffer[len(buffer)-overlap:])
+		n, err := rest.Read(buffer[kept:cap(buffer)])
+		if ended = errors.Is(err, io.EOF); err != nil && !ended {
+			return true
+		}
+		buffer, read = buffer[:kept+n], read+n
+	}
+	return true
 }
 
 // A null field is an absent one, but a null in a list must not pass for "".

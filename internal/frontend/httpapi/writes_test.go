@@ -1,9 +1,12 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
@@ -50,5 +53,21 @@ func TestABatchsTokenKeepsEveryEraAndItsTablesName(t *testing.T) {
 	}
 	if got := reply.token(); got != want.String() {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestALargeRefusedWriteIsInDoubtOnlyIfItMayBeARetry(t *testing.T) {
+	mayRetry := func(body io.Reader) bool { return MayRetry(httptest.NewRequest(http.MethodPost, putPath, body)) }
+	// The last field falls on either side of the buffer's end, and across it.
+	for size := MaxRefusedBytes - 40; size < MaxRefusedBytes; size++ {
+		start := `{"record":{"a":"` + strings.Repeat("x", size) + `"},`
+		for end, want := range map[string]bool{`"retry":true}`: true, `"r\u0065try":true}`: true, `"if_absent":true}`: false} {
+			if got := mayRetry(iotest.OneByteReader(strings.NewReader(start + end))); got != want {
+				t.Fatalf("with %s after %d bytes, it says %t", end, size, got)
+			}
+		}
+		if !mayRetry(io.MultiReader(strings.NewReader(start), iotest.ErrReader(io.ErrUnexpectedEOF))) {
+			t.Fatal("a body that broke off is taken for no retry")
+		}
 	}
 }

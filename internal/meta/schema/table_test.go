@@ -1,12 +1,9 @@
 package schema
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/expr"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestATypeHoldsForANestedField(t *testing.T) {
@@ -32,10 +29,4 @@ func TestChangesOfSettingsAreCheckedWithoutTheirTable(t *testing.T) {
 	wantInvalid(t, CheckAlter(&api.AlterRequest{Change: nested}), "top-level")
 	many := &api.AlterRequest_SetLabels{SetLabels: &api.SetLabels{Table: "t", Remove: make([]string, maxLabels+1)}}
 	wantInvalid(t, CheckAlter(&api.AlterRequest{Change: many}), "at most 128 labels")
-}
-
-func TestAValueCountsAsOftenAsAWriteUsesIt(t *testing.T) {
-	term := compare("a", api.Condition_EQ, record.Bytes(make([]byte, 400_000)))
-	w := &api.WriteRequest{Fields: doc(`{"id":1}`), Condition: expr.Or(slices.Repeat([]*api.Condition{term}, 6)...)}
-	wantInvalid(t, CheckWrite(w), "2 MiB")
 }

@@ -96,9 +96,6 @@ func WriteKey(table *api.Table, w *api.WriteRequest) (_ []byte, err error) {
 	return key, err
 }
 
-// MaxWriteBytes bounds a write with all its values, each counted as often as it is used.
-const MaxWriteBytes = 2 << 20
-
 // CheckWrite refuses a write that no table would take.
 func CheckWrite(w *api.WriteRequest) (err error) {
 	defer contain.Panic(contain.As(&err))
@@ -113,9 +110,6 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		return invalid("if_absent and if_version cannot both hold: give one")
 	case w.Op != api.WriteRequest_UPDATE && (w.Upsert || len(w.Actions) > 0):
 		return invalid("only an update takes actions or upsert")
-	case (w.Condition != nil || len(w.Actions) > 0) && w.SizeVT() > MaxWriteBytes:
-		return invalid("the write is too large: with the values in its condition and its actions, it may have %d MiB",
-			MaxWriteBytes>>20)
 	}
 	if err := expr.CheckCondition(w.Condition); err != nil {
 		return within("condition", err)

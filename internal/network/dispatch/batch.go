@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ func BatchGet(
 	get func(context.Context, *api.GetRequest) (*api.GetReply, error), dropped func(bytes int),
 ) (*api.BatchGetReply, error) {
 	room := replyRoom{dropped: dropped}
-	results, err := fanOut(req.Gets, getWindow, func(req *api.GetRequest) *api.GetResult {
+	results, err := fanOut(req.Gets, readingWindow, func(req *api.GetRequest) *api.GetResult {
 		if !room.isFull() {
 			reply, err := contained(ctx, get, req, api.Error_UNAVAILABLE)
 			if err != nil || room.take(len(reply.Record)) {
@@ -50,7 +51,11 @@ func BatchWrite(
 	write func(context.Context, *api.WriteRequest) (*api.WriteReply, error), dropped func(bytes int),
 ) (*api.BatchWriteReply, error) {
 	room := replyRoom{dropped: dropped}
-	results, err := fanOut(req.Writes, api.MaxBatch, func(req *api.WriteRequest) *api.WriteResult {
+	window := api.MaxBatch
+	if slices.ContainsFunc(req.Writes, mayReturnRecord) {
+		window = readingWindow
+	}
+	results, err := fanOut(req.Writes, window, func(req *api.WriteRequest) *api.WriteResult {
 		reply, err := contained(ctx, write, req, api.Error_OUTCOME_UNKNOWN)
 		cut := !room.take(len(reply.GetRecord()) + len(reply.GetOld()) + len(err.GetRecord()))
 		switch {
@@ -62,6 +67,10 @@ func BatchWrite(
 		return &api.WriteResult{Reply: reply, Error: err, Cut: cut}
 	})
 	return &api.BatchWriteReply{Results: results}, err
+}
+
+func mayReturnRecord(w *api.WriteRequest) bool {
+	return w.GetReturnRecord() || w.GetReturnOld() || w.GetReturnOnFailure()
 }
 
 // contained makes one call of a batch. If that panics, it alone fails, with some code.
@@ -95,8 +104,9 @@ func (r *replyRoom) take(bytes int) bool {
 }
 
 const (
-	// A batch has so many gets under way. With all at once, it might read 400 MB to find that 3 fill its reply.
-	getWindow = 64
+	// A batch whose calls return records has so many under way.
+	// With all at once, it might hold 400 MB, only to find that 3 MB fill its reply.
+	readingWindow = 64
 	// If no call has ended for so long, those under way are taken to wait for a shard that is down, and others begin.
 	windowPatience = 50 * time.Millisecond
 )

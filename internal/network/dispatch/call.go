@@ -129,7 +129,7 @@ func (k *call) release() {
 // locate finds the call's shard by the newest copy of the catalog.
 func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api.Error) {
 	if k.stripe == nil && k.request.SizeVT() > MaxRequestBytes {
-		return found, api.Errorf(api.Error_INVALID, "the request has %d bytes, and a record may have 400 KB at most", k.request.SizeVT())
+		return found, api.Errorf(api.Error_INVALID, "the request has %d bytes: it may have 2 MiB, and a record 400 KB at most", k.request.SizeVT())
 	}
 	refusal := k.owner.resolve(ctx, k.lastSend, func(view *topology.View) (err error) {
 		k.view = view

@@ -72,7 +72,7 @@ func TestTheRetryOfADeleteOnAFullDiskGetsTheOldRecord(t *testing.T) {
 	s.expect(string(remove(true)) == string(old), "once the key was used again, the retry got another record")
 }
 
-func TestARefusalThatLogsItsRecordIsChargedAndNeedsRoom(t *testing.T) {
+func TestARefusalIsChargedForItsRecordAndNeedsRoomToLogIt(t *testing.T) {
 	s := begin(t)
 	s.write("ann", large("ann", 1)).succeeds()
 	refused := func() *call {
@@ -82,6 +82,13 @@ func TestARefusalThatLogsItsRecordIsChargedAndNeedsRoom(t *testing.T) {
 	}
 	home := s.home("ann")
 	home.Memory = quota.NewPool(64 << 20)
+	unlogged, barrier := putOf("ann", `"n":1`), s.Hold(barriers(home))
+	unlogged.IfAbsent, unlogged.ReturnOnFailure = true, true
+	waiting := s.write("ann", unlogged).waits(moment)
+	s.expect(home.Memory.Used() >= 409_000, "a first try is charged %d bytes", home.Memory.Used())
+	barrier.Release()
+	waiting.gets(api.Error_CONDITION_FAILED)
+
 	held := s.Hold(commits(home))
 	first := refused().waits(moment)
 	s.expect(home.Memory.Used() >= 409_000, "it is charged %d bytes", home.Memory.Used())

@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -86,6 +87,9 @@ func List(items ...Value) Value {
 	}
 	return sized(tagList, body)
 }
+
+// Concat joins two lists.
+func Concat(a, b Value) Value { return sized(tagList, slices.Concat(a.Raw(), b.Raw())) }
 
 func sized[Body string | []byte](tag byte, body Body) Value {
 	return appendChunk(make([]byte, 0, 1+protowire.SizeBytes(len(body))), tag, body)

@@ -264,11 +264,14 @@ func TestAnHTTPBodyIsReadOnlyAsFarAsThereIsRoom(t *testing.T) {
 	s.Attach(Backend{Host: &heldHost{}})
 	leaveRoom(s, 1<<20)
 	for _, c := range []struct {
-		op   string
-		size int
-		want int
-	}{{"get", 100 << 10, http.StatusBadRequest}, {"get", 1 << 20, http.StatusTooManyRequests}, {"put", 1 << 20, http.StatusGatewayTimeout}} {
-		text := `{"surplus": 1}` + strings.Repeat(" ", c.size)
+		op, field string
+		size      int
+		want      int
+	}{
+		{"get", "surplus", 100 << 10, http.StatusBadRequest}, {"get", "surplus", 1 << 20, http.StatusTooManyRequests},
+		{"put", "surplus", 1 << 20, http.StatusTooManyRequests}, {"put", "retry", 1 << 20, http.StatusGatewayTimeout},
+	} {
+		text := "{" + strings.Repeat(" ", c.size) + `"` + c.field + `": true}`
 		// The second has no length that the client could announce.
 		for _, body := range []io.Reader{strings.NewReader(text), io.MultiReader(strings.NewReader(text))} {
 			reply, err := http.Post("http://"+addresses[1]+"/v1/tables/t/"+c.op, "", body)

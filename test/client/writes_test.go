@@ -47,9 +47,13 @@ func TestIncrementsConditionsAndBatches(t *testing.T) {
 	_, noTable := r.client.Table("none").Get(ctx, first, &got)
 	_, noIndex := table.Index("none").Lookup(ctx, first, &got)
 	for want, err := range map[error]error{client.ErrNoTable: noTable, client.ErrNoIndex: noIndex} {
-		if !errors.Is(err, want) || errors.Is(err, client.ErrNotFound) {
+		if !errors.Is(err, want) || !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("got %v", err)
 		}
+	}
+	_, noRecord := table.Get(ctx, client.Fields{"id": "none"}, &got)
+	if !errors.Is(noRecord, client.ErrNotFound) || errors.Is(noRecord, client.ErrNoTable) {
+		t.Errorf("got %v", noRecord)
 	}
 	if err := table.Index("none").Drop(ctx); !errors.Is(err, client.ErrNoIndex) {
 		t.Errorf("got %v", err)

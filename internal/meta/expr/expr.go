@@ -23,6 +23,7 @@ import (
 
 const (
 	// MaxWork bounds the work on one record. A step is about the time that it takes to pass over one field, so this is some milliseconds.
+	// A step for each of the record's bytes comes on top, so that no list or set can grow too large for one operation.
 	MaxWork = 1 << 19
 	// bytesPerStep is how many bytes are copied or compared as they are in one step.
 	bytesPerStep = 32
@@ -37,7 +38,7 @@ type Evaluator struct {
 	limit int
 }
 
-func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit = doc, e.Work+MaxWork }
+func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit = doc, e.Work+MaxWork+len(doc) }
 
 // spend reports whether the work may be done. Once it may not, results mean nothing, and end says so.
 func (e *Evaluator) spend(steps int) bool {
@@ -52,7 +53,7 @@ func (e *Evaluator) spendOn(values ...record.Value) bool {
 		if kind := v.Kind(); kind == record.KindText || kind == record.KindBytes {
 			steps += 1 + len(v)/bytesPerStep
 		} else {
-			steps += 1 + len(v)
+			steps += 1 + len(v.Raw()) // That is nothing for null, a boolean or an integer.
 		}
 	}
 	return e.spend(steps)

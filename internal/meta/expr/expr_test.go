@@ -251,3 +251,26 @@ func FuzzPath(f *testing.F) {
 		}
 	})
 }
+
+func TestOneOperationIsNeverTooMuchWork(t *testing.T) {
+	var numbers []record.Value
+	for i := range int64(100_000) {
+		numbers = append(numbers, record.Int(i))
+	}
+	path, contains := ParsePath("a"), Test(api.Condition_CONTAINS, at("a"), value(`-1`))
+	list, set := record.Doc{}.With("a", record.List(numbers[:80_000]...)), record.Doc{}.With("a", record.Set(numbers...))
+	flags := record.Doc{}.With("a", record.List(slices.Repeat([]record.Value{record.Bool(true)}, 200_000)...))
+	for name, c := range map[string]struct {
+		record.Doc
+		*api.WriteRequest
+	}{
+		"contains, in a list": {list, &api.WriteRequest{Condition: contains}},
+		"contains, in a set":  {set, &api.WriteRequest{Condition: contains}},
+		"discard":             {set, &api.WriteRequest{Actions: []*api.Action{Discard(path, record.Set(numbers[7]))}}},
+		"append":              {flags, &api.WriteRequest{Actions: []*api.Action{Append(path, record.List(numbers[7]))}}},
+	} {
+		if _, err := evaluate(c.Doc, c.WriteRequest); err != nil || c.TooLarge() {
+			t.Errorf("%s, on %d bytes: %v", name, len(c.Doc), err)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package expr
 
 import (
-	"slices"
 	"unicode/utf8"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -94,10 +93,10 @@ func (e *Evaluator) concat(a, b record.Value) (record.Value, *api.Error) {
 		return nil, invalid("only lists can be joined, and not %v and %v", a.Kind(), b.Kind()).Because(api.Error_WRONG_KIND)
 	case len(a.Raw())+len(b.Raw()) > record.MaxSerializedBytes:
 		return nil, tooLarge()
-	case !e.spendOn(a, b):
+	case !e.spend(1 + (len(a)+len(b))/bytesPerStep):
 		return nil, errSpent
 	}
-	return record.List(slices.AppendSeq(slices.Collect(a.Items()), b.Items())...), nil
+	return record.Concat(a, b), nil
 }
 
 func (e *Evaluator) sum(a, b record.Value, subtract bool) (record.Value, *api.Error) {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,11 +59,14 @@ func BatchWrite(
 	results, err := fanOut(req.Writes, window, func(req *api.WriteRequest) *api.WriteResult {
 		reply, err := contained(ctx, write, req, api.Error_OUTCOME_UNKNOWN)
 		cut := !room.take(len(reply.GetRecord()) + len(reply.GetOld()) + len(err.GetRecord()))
+		// A reply's texts point into the message that it came in, and would keep all of that.
 		switch {
 		case cut && err != nil:
 			err.Record = nil
+			err = err.CloneVT()
+			err.Message = strings.Clone(err.Message)
 		case cut:
-			reply.Record, reply.Old = nil, nil
+			reply = &api.WriteReply{Version: reply.Version, Token: strings.Clone(reply.Token)}
 		}
 		return &api.WriteResult{Reply: reply, Error: err, Cut: cut}
 	})

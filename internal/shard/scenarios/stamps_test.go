@@ -37,3 +37,15 @@ func TestTheOrdinaryIDsOfClocksThatWereAheadHaveNoStampRefused(t *testing.T) {
 	s.isUntimely(s.write("ann", under(id, putOf("ann", `"n":1`), false)), "too old")
 	s.write("ann", late).succeeds()
 }
+
+func TestTheStampOfAFastClockExpiresWithoutHavingFreshOnesRefused(t *testing.T) {
+	s := begin(t, shortRetention)
+	ahead := s.stamped(0, false)
+	copy(ahead.RequestId, s.newID(10 * time.Second)[:6])
+	s.write("ann", ahead).succeeds()
+	for call := range byte(200) {
+		fresh := s.stamped(call+1, false)
+		s.Run(100 * time.Millisecond)
+		s.write("ann", fresh).succeeds()
+	}
+}

@@ -244,7 +244,7 @@ components:
           # if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the
           # version from an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md
           # says how far it holds after a restore.
-          if_version: {type: [integer, "null"], minimum: 0, maximum: 18446744073709551615}
+          if_version: {type: integer, minimum: 0, maximum: 18446744073709551615, description: "Unlike other optional fields, it may not be null."}
           # if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on
           # to create a record that must be new. No journal entry treats it.
           if_absent: &flag {type: [boolean, "null"]}

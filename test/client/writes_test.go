@@ -44,6 +44,14 @@ func TestIncrementsConditionsAndBatches(t *testing.T) {
 		t.Errorf("counted %d (%v)", n, err)
 	}
 
+	// A row of an ordinary index has version 0, which must be a condition like any other.
+	for _, result := range table.WriteAll(ctx, client.Put(first, client.IfVersion(0)),
+		client.Update(first, nil, client.Upsert(), client.IfVersion(0)), client.Delete(first, client.IfVersion(0))) {
+		if !errors.Is(result.Err, client.ErrConditionFailed) {
+			t.Errorf("a write if at version 0 got %v", result.Err)
+		}
+	}
+
 	_, noTable := r.client.Table("none").Get(ctx, first, &got)
 	_, noIndex := table.Index("none").Lookup(ctx, first, &got)
 	for want, err := range map[error]error{client.ErrNoTable: noTable, client.ErrNoIndex: noIndex} {

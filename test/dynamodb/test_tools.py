@@ -12,6 +12,7 @@ from boto3.dynamodb.conditions import Attr, Key
 from botocore.exceptions import ClientError
 
 os.environ.update(AWS_ACCESS_KEY_ID="any", AWS_SECRET_ACCESS_KEY="any", AWS_DEFAULT_REGION="us-east-1", AWS_PAGER="")
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 URL = os.environ["LEDGERLINE_URL"]
 
 

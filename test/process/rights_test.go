@@ -64,6 +64,22 @@ func (s *secured) otherTablesAreHidden(t *testing.T) {
 	}
 }
 
+func (s *secured) dataOperations(t *testing.T) {
+	for _, c := range []struct{ key, call, body string }{
+		{"orders:read", "orders/batch_write", `{"writes": [{"delete": {"key": {"id": 1}}}]}`},
+		{"orders:write", "orders/expiry", `{"field": "until"}`},
+		{"orders:write", "orders/labels", `{"set": {"a": "b"}}`},
+		{"orders:admin", "accounts/batch_get", `{"keys": [{"id": 1}]}`},
+		{"orders:admin", "accounts/query", `{"match": {"id": 1}}`},
+		{"orders:admin", "accounts/indexes/by_email/scan", `{}`},
+		{"orders:admin", "accounts/expiry", `{"field": "until"}`},
+	} {
+		if _, text := s.withKey(s.keys[c.key], "POST /v1/tables/"+c.call, c.body); !strings.Contains(text, `"forbidden"`) {
+			t.Errorf("%s with %s: got %s", c.call, c.key, text)
+		}
+	}
+}
+
 func (s *secured) expiry(t *testing.T) {
 	lasting := s.client(t, s.cli(t, "api-key", "create", "lasting", "orders:read", "--expires", "1d"))
 	brief := s.cli(t, "api-key", "create", "fleeting", "orders:read", "--expires", "1s")

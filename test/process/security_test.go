@@ -54,6 +54,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("secrets", s.secrets)
 	t.Run("a key for metrics", s.keyForMetrics)
 	t.Run("other tables are hidden", s.otherTablesAreHidden)
+	t.Run("batches, expiry and labels need their rights", s.dataOperations)
 	t.Run("expiry", s.expiry)
 	t.Run("audit", s.audit)
 }

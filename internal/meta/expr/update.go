@@ -246,13 +246,11 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 		return operand, nil
 	case op == api.Action_ADD && operand.Kind() == record.KindNumber && old != nil:
 		return u.sum(old, operand, false)
-	case op == api.Action_ADD && (operand.Kind() == record.KindNumber || isSet) && old == nil:
+	case op == api.Action_ADD && operand.Kind() == record.KindNumber:
 		return operand, nil
 	case !isSet:
 		return nil, invalid("only a number or a set can be added, and only a set deleted, and not %v", operand.Kind()).Because(api.Error_WRONG_KIND)
-	case old == nil:
-		return nil, nil
-	case KindName(old) != KindName(operand):
+	case old != nil && KindName(old) != KindName(operand):
 		return nil, invalid("its kind is %s, and not %s", KindName(old), KindName(operand)).Because(api.Error_WRONG_KIND)
 	case !u.spendOn(old, operand):
 		return nil, errSpent

@@ -32,6 +32,11 @@ At first a reboot was to be no absence, since the replicas ask anyway. But they 
 - **The clock** is `CLOCK_BOOTTIME`, read for each frame, since a process that wakes handles its sockets before its timers. The system call took 336 ns against 79 for `time.Now`, so it is made only when either of Go's clocks has moved by 10 ms.
 - **Tests** shorten the watch (`--give-up-watch`), and not the ten seconds. With a lower bound a loaded machine would have absences by chance, and the tests that need a stop to be brief raise it (`--long-absence`). A third of the simulated schedules do lower it, to 1.5 s.
 
+## What we saw
+
+The script of the waking pair had no stale read and no lost write. Beside a build of the last release, nodes went up and back next to a dead one and served within 0.3 s, and none doubted its disk.
+Our first model of five replicas had not finished after 19 minutes. With every stop long, and the catalog's answer atomic, it holds in 0.4 million states, and in 6 million for the catalog.
+
 ## Cost
 
 A give-up takes about 15 s instead of 2, and a new disk waits 13.5 s for its name instead of 3.5. A catalog whose majority was away together waits for a dead member. In the first 600 schedules that took the operator twice, beside 102 times for the older reasons.

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,6 +94,29 @@ func TestTheTokenOfAParentsLostWriteIsRefused(t *testing.T) {
 		ofTable(kept).shows()
 		ofTable(lost).gets(api.Error_INVALID)
 	})
+}
+
+// The restored parent's LSNs jump, so the child that it fills again begins beyond the write that the child has lost.
+func TestTheTokenOfAChildThatWasFilledAgainIsRefused(t *testing.T) {
+	s := begin(t)
+	x := s.ready(openOrders())
+	ranges, r := s.table.Ranges, s.mergeAll().catchesUp()
+	restores := []func(){x.shard().BackUp()}
+	for _, at := range slices.Concat(r.Parents, r.Children) {
+		restores = append(restores, s.Shard(at.Shard).BackUp())
+	}
+	r.cutsOver()
+	lost := s.open("ann", 1).token()
+
+	r.Cutover, s.table.Ranges = 0, ranges
+	s.Publish(s.table)
+	for _, restore := range restores {
+		restore()
+	}
+	s.Run(3 * time.Second)
+	r.completes()
+	x.list(s.open("bob", 2).token()).shows("bob")
+	x.list(lost).gets(api.Error_INVALID)
 }
 
 // The index still has the lost write and its parent as a source, so only the check of the row can tell.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -78,7 +79,8 @@ func TestNodesOutwaitTheirDisksAndAreDownMeanwhile(t *testing.T) {
 	for i, address := range addresses {
 		n := &failingNode{cfg: node.Config{
 			Name: fmt.Sprint("n", i+1), Dir: t.TempDir(), Listen: address, HTTP: "127.0.0.1:0", Peers: addresses,
-			Lanes: 1, MemoryBytes: 64 << 20, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			GiveUpWatch: time.Second,
+			Lanes:       1, MemoryBytes: 64 << 20, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		}}
 		if nodes = append(nodes, n); i == 0 {
 			must(t, datadir.Init(n.cfg.Dir, datadir.BeginAtOnce))

@@ -62,10 +62,8 @@ func (c *client) record(op *history.Op) *history.Op {
 
 // write tries until it has a final answer, and passes on the reply, or nil.
 func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
-	shard := func() api.ShardID {
-		table := c.view.TableNamed(req.Table)
-		return schema.RecordShard(table, must(schema.WriteKey(table, req)))
-	}
+	key := must(schema.WriteKey(c.view.TableNamed(req.Table), req))
+	shard := func() api.ShardID { return schema.RecordShard(c.view.TableNamed(req.Table), key) }
 	hopeless := false
 	record := c.writeRecorder(&hopeless)
 	var try func(left int)

@@ -14,13 +14,13 @@ func httpUpdates(c curl) {
 	update := func(body string) httpReply { return c.ok("POST pages/update", `{"key": {"id": 1}, %s}`, body) }
 	c.refused(c.do("POST pages/update", `{"key": {"id": 1}, "add": {"views": 1}}`), "404 not_found", "no record")
 	first := `"upsert": true, "add": {"views": 1, "tags": {"$set": ["b", "a"]}}, "append": {"log": [1, 2]}, "compute": {"meta.os": {"value": "x"}}, "set_if_absent": {"at": 5}`
-	const made = `{"id":1,"meta":{"os":"x"},"views":1,"tags":{"$set":["a","b"]},"log":[1,2],"at":5}`
+	const made = `{"id":1,"views":1,"tags":{"$set":["a","b"]},"log":[1,2],"at":5,"meta":{"os":"x"}}`
 	id := newID()
 	c.equal(update(fmt.Sprintf(`%s, "request_id": %q`, first, id)).get("record"), made)
 	second := update(`"return_old": true, "discard": {"tags": {"$set": ["a"]}}, "remove": [["log", 0], "meta.os"], "set_if_absent": {"at": 6},
 		"compute": {"views": {"minus": [{"field": "at"}, {"size": "log"}]}}`)
 	c.equal(second.get("old"), made)
-	c.equal(second.get("record"), `{"id":1,"meta":{},"views":3,"tags":{"$set":["b"]},"log":[2],"at":5}`)
+	c.equal(second.get("record"), `{"id":1,"views":3,"tags":{"$set":["b"]},"log":[2],"at":5,"meta":{}}`)
 	c.equal(update(fmt.Sprintf(`%s, "request_id": %q, "retry": true`, first, id)).get("record"), made)
 	for body, mention := range map[string]string{
 		`"add": {"log": 1}`: "two numbers", `"add": {"id": 1}`: "key field", `"add": {"at": 1}, "set": {"at": 1}`: "twice",

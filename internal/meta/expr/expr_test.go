@@ -42,6 +42,7 @@ func TestUpdates(t *testing.T) {
 		{`{"n":0.1}`, `{"n":0.3}`, []*api.Action{act(add, "n", value(`0.20`))}},
 		{`{"n":9223372036854775807}`, `{"n":9223372036854775808}`, []*api.Action{act(add, "n", value(`1`))}},
 		{`{"s":{"$set":[10,2]}}`, `{"s":{"$set":[2,3,10]}}`, []*api.Action{act(add, "s", value(`{"$set":[3,2.0]}`))}},
+		{`{}`, `{"s":{"$set":[1,2]}}`, []*api.Action{act(add, "s", value(`{"$set":[2,1,2]}`))}},
 		{`{"s":{"$set":["a"]}}`, `{}`, []*api.Action{act(take, "s", value(`{"$set":["a","b"]}`))}},
 		{`{"n":1e38}`, "NUMBER_OUT_OF_RANGE", []*api.Action{act(add, "n", value(`0.1`))}},
 		{`{"n":null}`, "WRONG_KIND", []*api.Action{act(add, "n", value(`1`))}},
@@ -250,4 +251,27 @@ func FuzzPath(f *testing.F) {
 			t.Fatalf("%q was read as %q", text, spelled)
 		}
 	})
+}
+
+func TestOneOperationIsNeverTooMuchWork(t *testing.T) {
+	var numbers []record.Value
+	for i := range int64(100_000) {
+		numbers = append(numbers, record.Int(i))
+	}
+	path, contains := ParsePath("a"), Test(api.Condition_CONTAINS, at("a"), value(`-1`))
+	list, set := record.Doc{}.With("a", record.List(numbers[:80_000]...)), record.Doc{}.With("a", record.Set(numbers...))
+	flags := record.Doc{}.With("a", record.List(slices.Repeat([]record.Value{record.Bool(true)}, 200_000)...))
+	for name, c := range map[string]struct {
+		record.Doc
+		*api.WriteRequest
+	}{
+		"contains, in a list": {list, &api.WriteRequest{Condition: contains}},
+		"contains, in a set":  {set, &api.WriteRequest{Condition: contains}},
+		"discard":             {set, &api.WriteRequest{Actions: []*api.Action{Discard(path, record.Set(numbers[7]))}}},
+		"append":              {flags, &api.WriteRequest{Actions: []*api.Action{Append(path, record.List(numbers[7]))}}},
+	} {
+		if _, err := evaluate(c.Doc, c.WriteRequest); err != nil || c.TooLarge() {
+			t.Errorf("%s, on %d bytes: %v", name, len(c.Doc), err)
+		}
+	}
 }

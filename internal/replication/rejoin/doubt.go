@@ -237,7 +237,9 @@ func (s *State) Deleted(f Facts) []*api.Member {
 func (s *State) mustFetch(a *wire.RejoinAnswer, f Facts) bool {
 	group := s.NewestGroup(f)
 	voters := group.Voting()
-	if a.GetUnled() == nil || s.phase != Recovering || !contains(voters, s.self) || !later(f.Last, s.target()).Before(positionOf(a.Unled)) {
+	// A demoted voter goes on alone once all the others are given up, so it too must first reach the newest group.
+	votes := contains(voters, s.self) || group.GetDemoted() == s.self && s.givenUpAmong(voters) == len(voters)
+	if a.GetUnled() == nil || s.phase != Recovering || !votes || !later(f.Last, s.target()).Before(positionOf(a.Unled)) {
 		return false
 	}
 	return a.From == group.Removed.GetReplica() || s.inDoubt(f) || 2*s.givenUpAmong(voters) >= len(voters)

@@ -30,7 +30,7 @@ At first a reboot was to be no absence, since the replicas ask anyway. But they 
 - **The last release** reads the first 24 bytes of the marker and writes over the rest. Such a marker vouches for the log and names no time, which is an absence. Its nodes mark no frames, so the rule protects a node only once it is upgraded.
 - **Who renews the marker.** Only the node's own lane does, and only after a second without a break. A give-up probes four times a second, so it cannot miss a process that counts itself present. One that keeps crashing does not.
 - **The clock** is `CLOCK_BOOTTIME`, read for each frame, since a process that wakes handles its sockets before its timers. The system call took 336 ns against 79 for `time.Now`, so it is made only when either of Go's clocks has moved by 10 ms.
-- **Tests** shorten the watch (`--give-up-watch`), and not the ten seconds. With a lower bound a loaded machine would have absences by chance, and the tests that need a stop to be brief raise it (`--long-absence`). A third of the simulated schedules do lower it, to 1.5 s.
+- **Tests** shorten the watch (`--give-up-watch`), and not the ten seconds. With a lower bound a loaded machine would have absences by chance, and the tests that need a stop to be brief raise it (`--long-absence`). We found those by running the tests of processes with every restart taken for an absence. A third of the simulated schedules do lower it, to 1.5 s.
 
 ## What we saw
 

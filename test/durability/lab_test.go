@@ -25,6 +25,9 @@ const (
 	c
 )
 
+// briefStops are the flags of a lab in which no stop is meant to be a long absence.
+var briefStops = localtest.BriefStops(0)
+
 // A lab is a cluster of real processes, with a ledger in it.
 type lab struct {
 	*ledger

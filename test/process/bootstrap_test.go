@@ -18,7 +18,7 @@ import (
 
 // grown starts a cluster that had its first node for its only founder, and fills it.
 func grown(t *testing.T, nodes int) (*local.Cluster, *client.Client) {
-	cluster := localtest.Start(t, local.Config{Nodes: nodes, Founders: 1})
+	cluster := localtest.Start(t, local.Config{Nodes: nodes, Founders: 1, Args: localtest.BriefStops})
 	c := connect(t, cluster)
 	fill(t, c, "records", 20)
 	awaitHealth(t, c, nodes)

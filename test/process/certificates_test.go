@@ -138,7 +138,7 @@ func TestNodesTakeUpARenewedCertificateAndDropTheOld(t *testing.T) {
 
 func TestAnAdminsCertificateIsRevokedWhileTheCatalogIsDown(t *testing.T) {
 	t.Parallel()
-	s, revoke := startApart(t, local.Config{})
+	s, revoke := startApart(t, local.Config{Args: localtest.BriefStops})
 	alice, serial := s.newAdmin(t, "alice")
 	s.Kill(1)
 	s.Kill(2)

@@ -28,7 +28,7 @@ func restart(t *testing.T, cluster *local.Cluster, nodes ...int) {
 
 func TestTheFirstFounderNeverBootstrapsTwice(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{})
+	cluster := localtest.Start(t, local.Config{Args: localtest.BriefStops})
 	c, first := connect(t, cluster), cluster.Nodes()[0]
 	fill(t, c, "records", 20)
 	before := awaitHealth(t, c, 3)

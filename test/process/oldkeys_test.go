@@ -73,7 +73,12 @@ func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const restored, lost = 2, 3
-			realWatch := func(int) []string { return []string{"--give-up-watch", "0"} }
+			realWatch := func(node int) (flags []string) {
+				if node != lost {
+					flags = localtest.BriefStops(node)
+				}
+				return append(flags, "--give-up-watch", "0")
+			}
 			s, _ := startApart(t, local.Config{Nodes: 4, Args: realWatch})
 			key := s.cli(t, "api-key", "create", "stolen", "*:admin")
 			ask := func(node int) int {

@@ -18,7 +18,7 @@ func awaitReadyz(t *testing.T, n local.Node, want int) {
 
 func TestANodeIsReadyJustWhileSomeShardAnswersThroughIt(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 5})
+	cluster := localtest.Start(t, local.Config{Nodes: 5, Args: localtest.BriefStops})
 	c, nodes := connect(t, cluster), cluster.Nodes()
 	must(t, c.Table("records").Create(t.Context(), client.TableSpec{Key: []string{"id"}, Shards: 20}))
 

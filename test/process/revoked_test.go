@@ -175,7 +175,9 @@ func TestAnOldDiskTakesOnlyACertificateForARescue(t *testing.T) {
 	must(t, os.CopyFS(dir, os.DirFS(backup)))
 	run(t, localtest.Binary(t), "adopt", dir).succeeds(t)
 	restart(t, s.Cluster, 2)
-	eventually(t, "an operator to reach the status", func() bool { return ask(s.rescue(t), "GET /v1/status") == http.StatusOK })
+	eventually(t, "an operator to reach the status", func() bool {
+		return ask(s.rescue(t), "GET /v1/status") == http.StatusOK
+	})
 	run(t, s.command(t, "give-up", "nobody", "--accept-data-loss", "--addr", s.Addresses()[2])...).refuses(t, `there is no node "nobody"`)
 	for _, call := range []string{"GET /v1/status", "GET /metrics", "GET /debug/pprof/"} {
 		if code := ask(alice, call); code != http.StatusServiceUnavailable {

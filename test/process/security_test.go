@@ -310,7 +310,7 @@ func (s *secured) secrets(t *testing.T) {
 // The keys are in each node's copy of the catalog, which is on its disk.
 func TestKeysWorkWhileTheCatalogIsDown(t *testing.T) {
 	t.Parallel()
-	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true})}
+	s := &secured{Cluster: localtest.Start(t, local.Config{TLS: true, Args: localtest.BriefStops})}
 	key := s.cli(t, "api-key", "create", "operator", "*:read")
 	eventually(t, "the key to be saved", func() bool {
 		view, _ := os.ReadFile(filepath.Join(s.Nodes()[2].Dir, "view"))

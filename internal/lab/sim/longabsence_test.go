@@ -56,7 +56,9 @@ func switchOff(machines ...*machine) {
 }
 
 func (w *world) cutOffTogether(side []*machine) (mend func()) {
-	return w.breakLinks(func(from, to *machine) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	return w.breakLinks(func(from, to *machine) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to)
+	})
 }
 
 func TestAWholeClusterThatWasLongAbsentServesUnaided(t *testing.T) {

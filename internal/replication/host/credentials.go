@@ -37,7 +37,8 @@ func (h *Host) noteView(from api.NodeID, version uint64) {
 	if version <= h.View().Version {
 		return
 	}
-	if c, s := h.cfg.Credentials, h.standing.Load(); s.Confirmed && (c == nil && s.Led || c != nil && c.CatalogAnswers()) {
+	c, s := h.cfg.Credentials, h.standing.Load()
+	if s.Confirmed && (c == nil && s.Led || c != nil && c.CatalogAnswers()) {
 		return
 	}
 	if known := h.laterView(); known == nil || version >= known.version {

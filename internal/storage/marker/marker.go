@@ -29,7 +29,7 @@ type Marker struct {
 	// changedAt is the low bits of the file's change time. Stores through the mapping leave that as it is, and no
 	// program can set it. So it gives away a file that has been copied, or restored from a backup of the whole machine.
 	changedAt atomic.Uint32
-	// presentAt is the machine's uptime when the run presentIn was last known to be running.
+	// presentAt is the machine's uptime when the run presentIn was last known to run.
 	// A release that knows only the fields above writes over these, and presentIn then names no run.
 	presentIn atomic.Uint64
 	presentAt atomic.Int64

@@ -33,6 +33,31 @@ A try can also reach the next table of its name: to refuse that, a table that is
 If most nodes' clocks are set back by over two minutes, stamped writes can be refused until the clocks have passed the expired times again. The guide states the first two. The simulation draws no stamped ids:
 they are held by `TestStampedTriesTakeEffectOnceWhicheverIsLate`, and by increments through the Go SDK while a node is frozen and killed.
 
+### The second design: the time of the signing
+
+The design above had two faults once tables handed on the times of their ids. A late try took effect in the next table of its name, which seed 134 of the simulation showed.
+And any expired id within eight minutes had stamps refused, also an ordinary one from a clock that had been ahead. No stamp can be drawn again to get round that.
+
+| Option | |
+|---|---|
+| Stamp a refused try again, with the time that the refusal names | A late try would then look new whenever clocks had been set back. A clock may make a write wait, but not make it twice. |
+| Hand the invocation ids on to the next table | Exact, but only for as many as the catalog can hold. The rest would need a second rule. |
+| Have the next table refuse all stamps within the spread | Dropping, creating and loading a table would fail for minutes. |
+| **Stamp a try with the time of its signing, and keep stamps apart from other ids' times** | Chosen. All tries of a call are stamped by one clock, so lateness no longer matters. Our objection to this had been that a fast caller would have others' ids refused, and keeping them apart ends that. |
+
+Stamps lie in the same spans as negative numbers, so splits and drops hand them on with no new field. A dropped shard widens its stamps up to the end of the present second, and the next table is created after that.
+The price is that a caller whose clock is slow by some seconds waits as long to write to a table that was just made again. A call that is still being retried after that can be made in both tables.
+
+Three mistakes followed. The first version looked stamps up in their own spans, and still noted them among the others, so nothing was refused; an old test caught that.
+The rule that delays an expiry which would refuse fresh ids no longer saw stamps, which seeds 446 and 6673 found.
+And we still let stamps be two minutes ahead, so one fast caller had the next table refuse everybody for that long: 3 of 520 schedules with stamps failed so.
+Making the creation wait would have taken as long, and cutting such a stamp down to the present would have let its late tries through. So a stamp may be only 15 s ahead, like any id, and a wrong clock costs only its owner.
+
+A change of a table keeps its id in every try. If the catalog refuses the present itself, a prompt try takes the time that the catalog names. It also gives `seen_version`, except for a creation:
+of two callers who create one table, one must hear that it exists.
+
+A test of a wrong secret failed now and then, because the call *succeeded*. The node was right: AWS's SDK for Go keeps its signing key by the access key id, and had signed with the secret of the call before.
+
 ## Signatures without stored secrets
 
 To check SigV4 a node needs the secret, and the catalog keeps only its hash.
@@ -52,6 +77,8 @@ Neither is in this repository. Both ran against three nodes on loopback, without
 | Failure | Reason |
 |---|---|
 | Query, GSI: "queries a composite GSI (gsi2) with hash and range", in the first run | It waits until one global index has its items, and then reads another without waiting. That may be behind, here as in DynamoDB. Nothing was changed for it, so it can fail again. |
+
+After the merge with the rest of the store, 505 passed again. That run used version 3.1188 of AWS's SDK for streams, since the one in the suite's lock file was not to be had.
 
 That score says little of other programs, so we then ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
 Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:

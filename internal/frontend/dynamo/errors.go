@@ -107,8 +107,8 @@ func translate(err error) *exception {
 		e.name, e.message = "InternalServerError", err.Error()
 	case untimely(cause): // The SDK will sign another try, at a later time.
 		e.name = "ServiceUnavailable"
-		e.message = "The request was signed before the table was made, or too long ago to tell whether it has been " +
-			"carried out already. Send it again, and if that does not help, check the caller's clock"
+		e.message = "The request's X-Amz-Date is ahead of the cluster's time, or from before the table was made, or too old " +
+			"to tell whether it has been carried out. Send it again, and if that does not help, set the caller's clock"
 	case worded:
 		e.message = message
 	case cause.Code == api.Error_CONDITION_FAILED:

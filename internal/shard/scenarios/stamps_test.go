@@ -49,3 +49,11 @@ func TestTheStampOfAFastClockExpiresWithoutHavingFreshOnesRefused(t *testing.T) 
 		s.write("ann", fresh).succeeds()
 	}
 }
+
+// If it were taken, the next table of the name would refuse the stamps of right clocks until its time had come.
+func TestAStampFromFarAheadIsRefused(t *testing.T) {
+	s := begin(t)
+	ahead := s.stamped(1, false)
+	copy(ahead.RequestId, s.newID(time.Minute)[:6])
+	s.isUntimely(s.write("ann", ahead), "is ahead")
+}

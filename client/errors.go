@@ -19,11 +19,11 @@ var (
 	ErrUnauthenticated error = &api.Error{Code: api.Error_UNAUTHENTICATED}
 	// ErrForbidden means that the credentials do not allow the call.
 	ErrForbidden error = &api.Error{Code: api.Error_FORBIDDEN}
-	// ErrNotFound means that there is no such record, or in administration no such node or API key.
+	// ErrNotFound is for a missing record, table or index. The next two single out a table and an index.
 	ErrNotFound error = &api.Error{Code: api.Error_NOT_FOUND}
-	// ErrNoTable means that there is no such table. It is not an ErrNotFound, so a misspelled name does not pass for a missing record.
+	// ErrNoTable is the [ErrNotFound] for a missing table.
 	ErrNoTable error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE}
-	// ErrNoIndex is the same for an index.
+	// ErrNoIndex is the [ErrNotFound] for a missing index.
 	ErrNoIndex error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_INDEX}
 	// ErrDuplicate means that another record has a value of a unique index.
 	ErrDuplicate error = &api.Error{Code: api.Error_DUPLICATE}

@@ -69,3 +69,12 @@ The simulated test that a give-up holds again once its shard goes on by it deman
 
 **Tests.** `TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts` and `TestWhichReplicasAreTorn`. The simulation's check that a log goes on from its state first failed on the shelved copy.
 It compared with the state from before the start, which replays the log before it shelves. It now reads that copy's state afresh.
+
+**Long runs without the deleted rules.**
+
+| Run | Failed | Why |
+|---|--:|---|
+| 1,500 random restores from 920000, at 07279f2b, for comparison | 0 | |
+| The same at 6b77deff | 2 | The simulation's client panicked at the retry of a write without an id. It is mended. |
+| 1,500 schedules from 1, at 6b77deff | 22 | That commit had only just got resharding and stamped ids. 14 deleted a split's parent early, 4 refused an id, 2 missed a token's write after a loss, 1 was that panic, and in 1434 a late try took effect in the next table of its name. We replayed 13, and none had an unadopted or a torn copy. |
+| 1,000 random restores from 930000, at dfda6e2f | 2 | 930000 leaves the catalog without a leader, also with the rules. In 930453 the check took a deleted replica for lost writes, though every member's state descends from it. The check now looks at that. |

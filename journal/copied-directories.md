@@ -57,6 +57,7 @@ The model's first form did not break without the rule that such a copy still dec
 
 ## Checks
 
+The unit tests also pass on an ext4 with 128-byte inodes, which has no birth times. No other file system was tried.
 On processes, on ext4: real `rsync -a --delete`, the same with `--inplace`, and `cp -a backup/. dir/` each left three nodes refusing, and going on after `adopt`. A `chown -R` during a power cut needed nothing.
 Directories of 07279f2b went to this release, back, and forward again, with a power cut at each step. The renewal's cost under load was not measured.
 

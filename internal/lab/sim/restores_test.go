@@ -450,6 +450,11 @@ func (r *restorer) checkShelved(m *machine, had []storedCopy) {
 	for _, c := range had {
 		t := r.truths[c.Shard]
 		keeps := func(now storedCopy) bool { return now.Shard == c.Shard && t.descends(now.reach, c.reach) }
+		// If all of a shard's machines got abandoned backups, it has gone on from those, and the truth has not followed.
+		lacks := func(holder *machine) bool { return holder == nil || !keeps(r.copyOn(holder, c.Shard)) }
+		if t != nil && r.view.Shard(c.Shard) != nil && !t.has(c.reach) && !slices.ContainsFunc(r.holders(c.Shard), lacks) {
+			continue
+		}
 		written := slices.Contains([]string{users, orders}, r.view.Table(r.view.Shard(c.Shard).GetTable()).GetName())
 		if c.Kind == api.Shard_BASE && written && c.node == m.disk.node && !t.has(c.reach) && !slices.ContainsFunc(has, keeps) {
 			r.fail("%s has deleted replica %d of shard %d, which had commands that the shard has gone on without", m, c.replica, c.Shard)

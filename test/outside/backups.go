@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/ledgerline/ledgerline/test/outside/cluster"
+	"github.com/ledgerline/ledgerline/test/outside/history"
+	"github.com/ledgerline/ledgerline/test/outside/load"
+)
+
+// clockSlack is the ε of docs/backups.md. The nodes share a clock, but commit times may run a little ahead of it.
+const clockSlack = 2 * history.Millisecond
+
+// backups is the operator who takes backups and restores them. Commands are killed at random, and run again.
+type backups struct {
+	*run
+	singles []moment
+}
+
+// moment is something that can be restored, and the bounds of the instant that it must show.
+type moment struct {
+	args     []string
+	from, to history.Time
+}
+
+func (b *backups) followed() string { return filepath.Join(b.dir, "backups", "followed") }
+
+// insist runs a command until it succeeds. It kills the first tries early, and gives each later one more time.
+func (b *backups) insist(ctx context.Context, c *cluster.Cluster, args ...string) error {
+	for limit := 100*time.Millisecond + rand.N(2*time.Second); ; limit = min(3*limit, time.Minute) {
+		try, cancel := context.WithTimeout(ctx, limit)
+		_, err := c.Command(try, args...)
+		if err != nil && try.Err() == nil {
+			b.log.Eventf("%v", err)
+		}
+		cancel()
+		// A restore that was killed just as it had finished finds its table there.
+		if err == nil || args[0] == "restore" && strings.Contains(err.Error(), "already has a table") {
+			return nil
+		}
+		if !load.Rest(ctx, 2*time.Second) {
+			return err
+		}
+	}
+}
+
+// follow keeps one backup going, which prunes itself.
+func (b *backups) follow(ctx context.Context) {
+	for load.Rest(ctx, 2*time.Second) {
+		try, cancel := context.WithTimeout(ctx, rand.N(time.Minute))
+		_, err := b.cluster.Command(try, "backup", "--to", b.followed(), "--follow", "--every=1s", "--retain=90s")
+		if try.Err() == nil {
+			b.log.Eventf("%v", err)
+		}
+		cancel()
+	}
+}
+
+// takeSingles takes backups of one cut each.
+func (b *backups) takeSingles(ctx context.Context) {
+	for load.Rest(ctx, b.length/3) {
+		place, began := filepath.Join(b.dir, "backups", fmt.Sprint("single", len(b.singles))), history.Now()
+		if b.insist(ctx, b.cluster, "backup", "--to", place) == nil {
+			b.singles = append(b.singles, moment{[]string{"restore", "--from", place}, began, history.Now()})
+		}
+	}
+}
+
+// drawMoment chooses any moment that the followed backup says it has.
+func (b *backups) drawMoment(ctx context.Context) (moment, error) {
+	out, err := b.cluster.Command(ctx, "backup", "verify", "--from", b.followed(), "--json")
+	if err != nil {
+		return moment{}, err
+	}
+	var verified struct {
+		Tables []struct {
+			Table         string
+			From, Through time.Time
+		}
+	}
+	if err := json.Unmarshal(out, &verified); err != nil {
+		return moment{}, err
+	}
+	var from, through time.Time
+	for _, t := range verified.Tables {
+		if t.Table == b.tables[0].Name {
+			from, through = t.From, t.Through
+		}
+	}
+	if through.IsZero() {
+		return moment{}, fmt.Errorf("backup verify lists no moment: %s", out)
+	}
+	// An older moment could be pruned before its restore ends.
+	at := history.Time(through.Add(-rand.N(min(through.Sub(from), 20*time.Second) + 1)).UnixMicro())
+	args := []string{"restore", "--from", b.followed(), "--at", at.String()}
+	return moment{args, at - clockSlack, at + clockSlack}, nil
+}
+
+// restoreBeside restores tables under other names into the failing cluster, and begins no more once working ends.
+func (b *backups) restoreBeside(ctx, working context.Context) {
+	for i := 0; load.Rest(working, 30*time.Second); i++ {
+		m, err := b.drawMoment(ctx)
+		if err != nil {
+			b.log.Eventf("nothing to restore: %v", err)
+			continue
+		}
+		source, name := b.tables[i%len(b.tables)].Name, fmt.Sprint("restored", i)
+		m.args = append(m.args, "--table", source, "--as", name, "--shards=2")
+		b.restore(ctx, b.cluster, m, map[string]string{name: source})
+	}
+}
+
+// restoreElsewhere restores all tables together into a new cluster of one node, at several moments.
+func (b *backups) restoreElsewhere(ctx context.Context) error {
+	other := cluster.New(cluster.Config{
+		Program: b.program, Dir: filepath.Join(b.dir, "elsewhere"), Port: b.port + 18, Size: 1, Log: &b.log,
+	})
+	defer other.Close()
+	other.Begin()
+	if err := other.Heal(); err != nil {
+		return err
+	}
+	moments := b.singles
+	for range 2 {
+		m, err := b.drawMoment(ctx)
+		if err != nil {
+			return err
+		}
+		moments = append(moments, m)
+	}
+	sources := map[string]string{}
+	for _, t := range b.tables {
+		sources[t.Name] = t.Name
+	}
+	for _, m := range moments {
+		b.restore(ctx, other, m, sources)
+	}
+	return nil
+}
+
+// restore records each restored table as a read of its source at the moment, and drops it again.
+func (b *backups) restore(ctx context.Context, c *cluster.Cluster, m moment, sources map[string]string) {
+	if err := b.insist(ctx, c, m.args...); err != nil {
+		b.log.Breachf("heals", "a restore never ended: %v", err)
+		return
+	}
+	b.log.Eventf("done: %v", m.args)
+	for name, source := range sources {
+		t := load.Table{Name: name, URLs: c.URLs()}
+		rows, err := t.Rows(ctx)
+		if err == nil {
+			read := &history.Read{Kind: history.Restore, Rows: rows}
+			b.log.Add(history.Call{Sent: m.from, Done: m.to, Table: source, Read: read})
+			err = t.Drop(ctx)
+		}
+		if err != nil {
+			b.log.Breachf("errors", "the restored table %s: %v", name, err)
+		}
+	}
+}

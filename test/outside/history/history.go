@@ -1,0 +1,241 @@
+// Package history is the record of what clients sent and got back. The load writes it, and the rules read it.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Time counts microseconds since 1970. Clients and nodes share one machine, and so one clock.
+type Time int64
+
+// Millisecond and Second are spans of Time.
+const (
+	Millisecond Time = 1000
+	Second           = 1000 * Millisecond
+)
+
+// Now reads the machine's clock.
+func Now() Time { return Time(time.Now().UnixMicro()) }
+
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format(time.RFC3339Nano) }
+
+// Key is the key of a record, in every table of the load.
+type Key struct {
+	Owner string `json:"owner"`
+	ID    int    `json:"id"`
+}
+
+// Shared owns the counters, which all clients increment. Any other owner's records have just one writer.
+const Shared = "shared"
+
+// Record is a record of the load. The zero Record stands for an absent one.
+type Record struct {
+	Key
+	Stamp int64   `json:"stamp"` // Each write leaves a number that no other has.
+	N     int64   `json:"n"`
+	Email string  `json:"email,omitempty"`
+	Team  string  `json:"team,omitempty"`
+	Until int64   `json:"until,omitempty"` // When it expires, in seconds.
+	Pad   Padding `json:"pad,omitempty"`
+}
+
+// Exists tells a record from an absent one.
+func (r Record) Exists() bool { return r != Record{} }
+
+// DueBy reports whether the record may have expired by the given time.
+func (r Record) DueBy(t Time) bool { return r.Until != 0 && Time(r.Until)*Second <= t }
+
+// Padding is the length of the text that makes a record large. A history does not keep the text.
+type Padding int
+
+// UnmarshalJSON takes the text, as a node sends it, or its length, as a history has it.
+func (p *Padding) UnmarshalJSON(data []byte) error {
+	if data[0] == '"' {
+		*p = Padding(len(data) - len(`""`))
+		return nil
+	}
+	return json.Unmarshal(data, (*int)(p))
+}
+
+// Op is a kind of write.
+type Op string
+
+// The kinds of write. All but Delete set the stamp.
+const (
+	Put    Op = "put"
+	Add    Op = "add"   // Adds N, and creates the record if it is absent.
+	Move   Op = "move"  // Sets Email and Team.
+	Renew  Op = "renew" // Sets Until.
+	Delete Op = "delete"
+)
+
+// The outcomes of a write, which but for OK are the API's error codes.
+const (
+	OK              = "ok"
+	NotFound        = "not_found"
+	ConditionFailed = "condition_failed"
+	Duplicate       = "duplicate"
+	Unknown         = "outcome_unknown"
+)
+
+// Write is all the tries under one request id.
+type Write struct {
+	Op      Op
+	Args    Record
+	Below   int64 `json:",omitempty"` // If it is not 0, the write has the condition n < Below.
+	Via     string
+	Tries   int
+	Outcome string
+	Old     Record `json:",omitzero"` // What a write that succeeded says it has replaced.
+}
+
+// Scope says which records a read asks for. The zero Scope is the whole table.
+type Scope struct {
+	Keys  []Key  `json:",omitempty"`
+	Owner string `json:",omitempty"`
+	Email string `json:",omitempty"`
+	Team  string `json:",omitempty"`
+}
+
+// Has reports whether a read of this scope should return the record.
+func (s Scope) Has(r Record) bool {
+	return r.Exists() && s.HasKey(r.Key) && (s.Email == "" || s.Email == r.Email) && (s.Team == "" || s.Team == r.Team)
+}
+
+// HasKey reports whether any record with this key could be in the scope.
+func (s Scope) HasKey(k Key) bool {
+	return (s.Keys == nil || slices.Contains(s.Keys, k)) && (s.Owner == "" || s.Owner == k.Owner)
+}
+
+// The kinds of read. Each is also the name of the rule that judges it.
+const (
+	Get       = "get"
+	Partition = "partition"
+	Local     = "local"
+	Login     = "login"
+	Global    = "global"
+	Scan      = "scan"
+	Audit     = "audit"
+	Restore   = "restore"
+)
+
+// Read is all the pages of one read. For a Restore, the call's times are the bounds of the backup's moment.
+type Read struct {
+	Kind    string
+	Via     string `json:",omitempty"`
+	Scope   Scope
+	Pages   int `json:",omitempty"`
+	Rows    []Record
+	Count   *int `json:",omitempty"` // It stands in place of the rows.
+	Partial bool `json:",omitempty"` // The rows have only their keys and teams.
+	Lag     Time `json:",omitempty"` // The most that any page has reported.
+	Token   Key  `json:",omitzero"`  // The read carried the token of this key's last write.
+}
+
+// Change is an item of a change feed.
+type Change struct {
+	Key    Key    `json:"key"`
+	Record Record `json:"record,omitzero"`
+	Old    Record `json:"old,omitzero"`
+	Time   Time   `json:"time_us"` // It is 0 for a record of a snapshot.
+}
+
+// Page is what one consumer got from one turn through all the segments of a feed.
+type Page struct {
+	Consumer string
+	Snapshot bool // The consumer began with a snapshot, and not with the table's first write.
+	Changes  []Change
+	CaughtUp bool
+}
+
+// Breach is a broken rule.
+type Breach struct{ Rule, Detail string }
+
+// Call is a line of a history. It has one of the fields from Write on.
+type Call struct {
+	Sent, Done Time
+	Table      string  `json:",omitempty"`
+	Write      *Write  `json:",omitempty"`
+	Retry      *Write  `json:",omitempty"` // A later answer to a write that already had a final one.
+	Read       *Read   `json:",omitempty"`
+	Page       *Page   `json:",omitempty"`
+	Breach     *Breach `json:",omitempty"` // One that needs no judging, such as a node's panic.
+	Event      string  `json:",omitempty"`
+}
+
+// Log collects the calls of a run. It is safe for concurrent use.
+type Log struct {
+	mu    sync.Mutex
+	calls []Call
+}
+
+// Add records a call, which has ended just now unless it says otherwise.
+func (l *Log) Add(c Call) {
+	if c.Done == 0 {
+		c.Done = Now()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls = append(l.calls, c)
+}
+
+// Eventf records and prints a fault, or an operator's step.
+func (l *Log) Eventf(format string, args ...any) {
+	event := fmt.Sprintf(format, args...)
+	fmt.Println(time.Now().UTC().Format("15:04:05.000"), event)
+	l.Add(Call{Event: event})
+}
+
+// Breachf records a breach that the run has seen for itself.
+func (l *Log) Breachf(rule, format string, args ...any) {
+	l.Add(Call{Breach: &Breach{rule, fmt.Sprintf(format, args...)}})
+}
+
+// Save writes the history as compressed lines of JSON.
+func (l *Log) Save(path string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped := gzip.NewWriter(file)
+	lines := json.NewEncoder(zipped)
+	for _, c := range l.calls {
+		if err = lines.Encode(c); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, zipped.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) ([]Call, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	zipped, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	var calls []Call
+	for lines := json.NewDecoder(zipped); ; {
+		var c Call
+		if err := lines.Decode(&c); errors.Is(err, io.EOF) {
+			return calls, nil
+		} else if err != nil {
+			return nil, err
+		}
+		calls = append(calls, c)
+	}
+}

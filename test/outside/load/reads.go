@@ -1,0 +1,129 @@
+package load
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/ledgerline/ledgerline/test/outside/history"
+)
+
+// unknownLag is longer than any run, so a page that reports no lag is held to none.
+const unknownLag = 1e6 * history.Second
+
+// read makes a read and records it. A page that fails is asked for again, so cursors cross faults and splits.
+func (t *Table) read(ctx context.Context, r *history.Read, tokens ...string) error {
+	sent := history.Now()
+	err := t.fetch(ctx, r, tokens)
+	if err == nil {
+		t.Log.Add(history.Call{Sent: sent, Table: t.Name, Read: r})
+	} else if !isPassing(err) {
+		t.Log.Breachf("errors", "a %s of %s %+v: %v", r.Kind, t.Name, r.Scope, err)
+	}
+	return err
+}
+
+func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) error {
+	if r.Via == dynamoDB {
+		return t.dynamoPages(ctx, r)
+	}
+	byOwner := object{"match": object{"owner": r.Scope.Owner}, "limit": pick(3, 100)}
+	switch r.Kind {
+	case history.Get:
+		return persist(ctx, func() error { return t.get(ctx, r) })
+	case history.Partition:
+		return t.pages(ctx, "/query", byOwner, r)
+	case history.Local:
+		return t.pages(ctx, "/indexes/by_n/query", byOwner, r)
+	case history.Login:
+		return t.pages(ctx, "/indexes/by_email/query", object{"match": object{"email": r.Scope.Email}}, r)
+	case history.Global:
+		body := object{"match": object{"team": r.Scope.Team}, "limit": pick(10, 200), "full": !r.Partial, "tokens": tokens}
+		return t.pages(ctx, "/indexes/by_team/query", body, r)
+	}
+	if !t.isModern.Load() {
+		return t.pages(ctx, "/scan", object{"limit": 200}, r)
+	}
+	segments := pick(1, 2, 5)
+	for segment := range segments {
+		body := object{"limit": pick(40, 300), "segments": segments, "segment": segment}
+		if r.Scope.Team != "" {
+			body["filter"] = object{"field": "team", "op": "eq", "value": r.Scope.Team}
+		}
+		if err := t.pages(ctx, "/scan", body, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) pages(ctx context.Context, path string, body object, r *history.Read) error {
+	if r.Count != nil {
+		body["count"] = true
+	}
+	for {
+		var page struct {
+			Rows   []struct{ Record history.Record }
+			Count  int
+			Cursor string
+			Lag    *float64 `json:"lag_ms"`
+		}
+		if err := t.ask(ctx, http.MethodPost, path, body, &page); err != nil {
+			return err
+		}
+		r.Pages++
+		for _, row := range page.Rows {
+			r.Rows = append(r.Rows, row.Record)
+		}
+		if r.Count != nil {
+			*r.Count += page.Count
+		}
+		if r.Kind == history.Global && page.Lag == nil {
+			r.Lag = unknownLag
+		} else if r.Kind == history.Global {
+			r.Lag = max(r.Lag, history.Time(*page.Lag+1)*history.Millisecond) // The reply has whole milliseconds.
+		}
+		if page.Cursor == "" {
+			return nil
+		}
+		body["cursor"] = page.Cursor
+		if r.Kind == history.Scan {
+			Rest(ctx, 200*time.Millisecond) // A slow scan meets more splits.
+		}
+	}
+}
+
+// get tries a batch of gets, or a single one.
+func (t *Table) get(ctx context.Context, r *history.Read) error {
+	type result struct {
+		Record history.Record
+		Error  *refusal
+	}
+	reply := struct{ Results []result }{make([]result, 1)}
+	var err error
+	if keys := r.Scope.Keys; len(keys) == 1 {
+		err = t.call(ctx, http.MethodPost, "/get", object{"key": keys[0]}, &reply.Results[0])
+	} else {
+		err = t.call(ctx, http.MethodPost, "/batch_get", object{"keys": keys}, &reply)
+	}
+	if err != nil && outcomeOf(err) != history.NotFound {
+		return err
+	}
+	r.Rows = nil
+	for _, got := range reply.Results {
+		if got.Error != nil && outcomeOf(got.Error) != history.NotFound {
+			return got.Error
+		}
+		if got.Record.Exists() {
+			r.Rows = append(r.Rows, got.Record)
+		}
+	}
+	return nil
+}
+
+// Rows returns all the table's records, and records no call.
+func (t *Table) Rows(ctx context.Context) ([]history.Record, error) {
+	var r history.Read
+	err := t.pages(ctx, "/scan", object{"limit": 1000}, &r)
+	return r.Rows, err
+}

@@ -1,0 +1,64 @@
+// Package rules holds a history to the promises. From the writes it works out every state of every record, and the
+// span of time in which each began. An answer is wrong only if no instants within those spans explain it.
+package rules
+
+import (
+	"fmt"
+
+	"github.com/ledgerline/ledgerline/test/outside/history"
+)
+
+// Verdict says how often each rule was checked, and where it broke.
+type Verdict struct {
+	Checked  map[string]int
+	Breaches []history.Breach
+}
+
+// Judge checks a whole history.
+func Judge(calls []history.Call) Verdict {
+	verdict := Verdict{Checked: map[string]int{}}
+	byTable := map[string][]history.Call{}
+	for _, c := range calls {
+		if c.Breach != nil {
+			verdict.demand(false, c.Breach.Rule, c, "%s", c.Breach.Detail)
+		}
+		byTable[c.Table] = append(byTable[c.Table], c)
+	}
+	cuts := map[span]span{}
+	for _, calls := range byTable {
+		t := table{Verdict: &verdict, lives: map[history.Key]life{}}
+		t.replay(calls)
+		t.checkRetries(calls)
+		t.checkUnique(calls)
+		t.checkFeeds(calls)
+		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
+		for _, c := range calls {
+			if c.Read != nil && c.Read.Kind == history.Global {
+				t.checkRead(c)
+			}
+		}
+		t.narrowByReads(calls)
+		for _, c := range calls {
+			if isCurrentRead(c) {
+				t.checkRead(c)
+			} else if c.Read != nil && c.Read.Kind == history.Restore {
+				t.checkRestore(c, cuts)
+			}
+		}
+	}
+	return verdict
+}
+
+// table judges the calls to one table.
+type table struct {
+	*Verdict
+	lives map[history.Key]life
+}
+
+func (v *Verdict) demand(holds bool, rule string, c history.Call, format string, args ...any) {
+	v.Checked[rule]++
+	if !holds {
+		detail := fmt.Sprintf("%s, done at %v (%d): %s", c.Table, c.Done, c.Done, fmt.Sprintf(format, args...))
+		v.Breaches = append(v.Breaches, history.Breach{Rule: rule, Detail: detail})
+	}
+}

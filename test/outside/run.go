@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/test/outside/cluster"
+	"github.com/ledgerline/ledgerline/test/outside/history"
+	"github.com/ledgerline/ledgerline/test/outside/load"
+)
+
+// run is one cluster's life under load and faults.
+type run struct {
+	program, oldProgram, dir string
+	seed                     uint64
+	length                   time.Duration
+	port                     int
+
+	log       history.Log
+	cluster   *cluster.Cluster
+	tables    []*load.Table
+	users     *crew // Writers, readers and operators, who stop once the faults have ended.
+	consumers *crew // Readers of the feeds, who go on until the audit is done.
+}
+
+// crew is a group of goroutines that are told to finish together.
+type crew struct {
+	sync.WaitGroup
+	working context.Context
+	cancel  context.CancelFunc
+}
+
+func newCrew(ctx context.Context) *crew {
+	working, cancel := context.WithCancel(ctx)
+	return &crew{working: working, cancel: cancel}
+}
+
+func (c *crew) finish() {
+	c.cancel()
+	c.Wait()
+}
+
+// stage fills the log. It fails only if the load could not begin: a later failure is a breach.
+func (r *run) stage() error {
+	r.cluster = cluster.New(r.shape())
+	defer r.cluster.Close()
+	for _, n := range r.cluster.Nodes {
+		n.Program = cmp.Or(r.oldProgram, r.program)
+	}
+	r.cluster.Begin()
+	if err := r.cluster.Heal(); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), r.length+8*time.Minute)
+	r.users, r.consumers = newCrew(ctx), newCrew(ctx)
+	defer r.consumers.finish()
+	defer r.users.finish()
+	defer cancel()
+	if err := r.addTable(ctx, &load.Table{Name: "plain"}, r.oldProgram == ""); err != nil {
+		return err
+	}
+	if err := r.exercise(ctx); err != nil {
+		r.log.Breachf("heals", "%v", err)
+	}
+	return nil
+}
+
+// shape gives a cluster three, four or five nodes. With an odd seed it also moves replicas and reshards by itself.
+func (r *run) shape() cluster.Config {
+	config := cluster.Config{Program: r.program, Dir: r.dir, Port: r.port, Size: 3 + int(r.seed%3), Log: &r.log}
+	if r.seed%2 == 1 {
+		config.Flags = []string{"--away-after=10s", "--split-load=40", "--split-after=3s", "--merge-after=5s"}
+	}
+	r.log.Eventf("seed %d: %d nodes %v", r.seed, config.Size, config.Flags)
+	return config
+}
+
+func (r *run) exercise(ctx context.Context) error {
+	if r.oldProgram != "" {
+		if err := r.cluster.Upgrade(); err != nil {
+			return err
+		}
+		if err := r.tables[0].Modernize(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.addTable(ctx, &load.Table{Name: "parted", Partitioned: true}, true); err != nil {
+		return err
+	}
+	for _, t := range r.tables {
+		r.users.Go(func() { t.Reshard(r.users.working) })
+		for range 3 {
+			r.consumers.Go(func() {
+				load.Rest(r.users.working, r.length)
+				t.Follow(ctx, r.consumers.working.Done(), true)
+			})
+		}
+	}
+	b := backups{run: r}
+	r.users.Go(func() { b.follow(r.users.working) })
+	r.users.Go(func() { b.takeSingles(r.users.working) })
+	r.users.Go(func() { b.restoreBeside(ctx, r.users.working) })
+	if err := r.cluster.Shake(r.seed, r.length); err != nil {
+		return err
+	}
+	r.log.Eventf("healed")
+	r.users.finish()
+	for _, t := range r.tables {
+		if err := t.Audit(ctx); err != nil {
+			return err
+		}
+	}
+	r.consumers.finish()
+	r.cluster.Close()
+	r.log.Eventf("audited")
+	return b.restoreElsewhere(ctx)
+}
+
+// addTable creates and fills a table, and starts its clients.
+func (r *run) addTable(ctx context.Context, t *load.Table, isModern bool) error {
+	t.URLs, t.Log = r.cluster.URLs(), &r.log
+	err := t.Create(ctx)
+	if isModern {
+		err = errors.Join(err, t.Modernize(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	r.tables = append(r.tables, t)
+	if isModern {
+		r.consumers.Go(func() { t.Follow(ctx, r.consumers.working.Done(), false) })
+	}
+	var filling sync.WaitGroup
+	for writer := range load.Writers {
+		filling.Go(func() { t.Fill(ctx, writer) })
+		r.users.Go(func() { t.Write(ctx, r.users.working, writer) })
+	}
+	for range 2 {
+		r.users.Go(func() { t.Look(r.users.working) })
+		r.users.Go(func() { t.Scan(r.users.working) })
+	}
+	filling.Wait()
+	return nil
+}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,6 +141,7 @@ func (b *backups) restoreElsewhere(ctx context.Context) error {
 		sources[t.Name] = t.Name
 	}
 	for _, m := range moments {
+		m.args = append(m.args, "--table", strings.Join(slices.Collect(maps.Keys(sources)), ","))
 		b.restore(ctx, other, m, sources)
 	}
 	return nil

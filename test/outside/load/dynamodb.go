@@ -99,7 +99,8 @@ func (t *Table) dynamoPages(ctx context.Context, r *history.Read) error {
 			Items            []item
 			LastEvaluatedKey item
 		}
-		if err := persist(ctx, func() error { return t.dynamoCall(ctx, operation, newID(), 1, body, &page) }); err != nil {
+		err := persist(ctx, func() error { return t.dynamoCall(ctx, operation, newID(), 1, body, &page) })
+		if err != nil {
 			return err
 		}
 		r.Pages++

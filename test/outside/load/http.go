@@ -120,5 +120,6 @@ func oneIn(n int) bool { return rand.IntN(n) == 0 }
 // newID draws a UUID of version 7.
 func newID() string {
 	ms := time.Now().UnixMilli()
-	return fmt.Sprintf("%08x-%04x-7%03x-8%03x-%012x", ms>>16, ms&0xffff, rand.N(1<<12), rand.N(1<<12), rand.Int64N(1<<48))
+	return fmt.Sprintf("%08x-%04x-7%03x-8%03x-%012x",
+		ms>>16, ms&0xffff, rand.N(1<<12), rand.N(1<<12), rand.Int64N(1<<48))
 }

@@ -38,7 +38,8 @@ func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) err
 	case history.Login:
 		return t.pages(ctx, "/indexes/by_email/query", object{"match": object{"email": r.Scope.Email}}, r)
 	case history.Global:
-		body := object{"match": object{"team": r.Scope.Team}, "limit": pick(10, 200), "full": !r.Partial, "tokens": tokens}
+		body := object{"match": object{"team": r.Scope.Team}, "limit": pick(10, 200), "full": !r.Partial}
+		body["tokens"] = tokens
 		return t.pages(ctx, "/indexes/by_team/query", body, r)
 	}
 	if !t.isModern.Load() {

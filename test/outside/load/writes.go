@@ -147,7 +147,8 @@ func spell(w *write) (verb string, body object) {
 	case history.Delete:
 		verb, body = "delete", object{"key": a.Key}
 	case history.Add:
-		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp}, "add": object{"n": a.N}, "upsert": true}
+		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp}, "add": object{"n": a.N}}
+		body["upsert"] = true
 	case history.Move:
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp, "email": a.Email, "team": a.Team}}
 	case history.Renew:

@@ -33,7 +33,8 @@ func (t table) checkChange(c history.Call, change history.Change, places map[his
 		(change.Time == 0 || l[place-1].Record == change.Old)
 	last, seen := places[change.Key]
 	isNext := place == last+1 || c.Page.Snapshot && !seen
-	t.demand(isReal && isNext, "feed", c, "%s got %+v, state %d of its key, after %d", c.Page.Consumer, change, place, last)
+	t.demand(isReal && isNext, "feed", c,
+		"%s got %+v, state %d of its key, after %d", c.Page.Consumer, change, place, last)
 	places[change.Key] = place
 }
 

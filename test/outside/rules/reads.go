@@ -65,7 +65,8 @@ func (t table) checkRead(c history.Call) {
 			states = l.during(span{c.Sent - r.Lag, c.Done})
 		}
 		// A restored table deletes the records that have expired since its moment.
-		mayHaveGone := r.Kind == history.Restore && slices.ContainsFunc(states, func(s state) bool { return s.Until != 0 })
+		mayHaveGone := r.Kind == history.Restore &&
+			slices.ContainsFunc(states, func(s state) bool { return s.Until != 0 })
 		if _, all := states.matches(r.Scope); all && !mayHaveGone {
 			least++
 			if r.Count == nil {

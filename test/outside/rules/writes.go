@@ -91,7 +91,7 @@ func apply(w *history.Write, r history.Record) history.Record {
 func (t table) checkUnique(calls []history.Call) {
 	for _, c := range calls {
 		w := c.Write
-		if w == nil || w.Args.Email == "" {
+		if w == nil || w.Op == history.Delete || w.Args.Email == "" {
 			continue
 		}
 		var possible, certain []history.Key

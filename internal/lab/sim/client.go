@@ -71,7 +71,7 @@ func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 		c.recordedCall(shard(), &wire.Request{Op: &wire.Request_Write{Write: c.restamp(req)}}, record, func(_ history.Call, reply *wire.Reply, err error) {
 			// Now and then a client loses a good answer, and asks again.
 			again := asRefusal(err).GetCode() == api.Error_OUTCOME_UNKNOWN || err == nil && c.chance(3)
-			if !again || hopeless || left == 0 {
+			if !again || hopeless || left == 0 || len(req.RequestId) == 0 {
 				if c.resharding != nil && err == nil && len(req.RequestId) > 0 {
 					c.resharding.keep(c.schedule, souvenir{req, reply.GetWrite(), shard()})
 				}

@@ -48,6 +48,17 @@ type resharding struct {
 	holdingCutovers bool
 	// No pull is sent before then.
 	pullsHeldUntil time.Duration
+	// scannedAt is when a child last logged a part of its parent's rows that was not the end of them.
+	scannedAt time.Duration
+}
+
+// tinyPulls is so few rows that a thousand take a minute of round trips.
+const tinyPulls = 2
+
+// copiesSlowly reports whether a copy is advancing, and is slow only because this schedule has made its pulls tiny.
+func (w *world) copiesSlowly() bool {
+	r := w.resharding
+	return r != nil && r.pullRows == tinyPulls && w.now-r.scannedAt < time.Second
 }
 
 // souvenir is a write that was acknowledged by a shard.
@@ -61,7 +72,7 @@ type souvenir struct {
 func (w *world) drawResharding(seed uint64) {
 	w.reshardsIntoLoss = seed%50 == 12
 	if seed%11 < 3 || w.reshardsIntoLoss || w.reshardsOften || seed%50 == 37 {
-		w.resharding = &resharding{pullRows: oneOf(w.schedule, 2, 8, 0), dirtyCommits: oneOf(w.schedule, 0, 0, 8), ambushes: oneOf(w.schedule, 0, 10, 30)}
+		w.resharding = &resharding{pullRows: oneOf(w.schedule, tinyPulls, 8, 0), dirtyCommits: oneOf(w.schedule, 0, 0, 8), ambushes: oneOf(w.schedule, 0, 10, 30)}
 	}
 }
 

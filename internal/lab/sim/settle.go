@@ -14,6 +14,7 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
+	extended := false
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
 		problem := w.problem(reports)
@@ -31,6 +32,9 @@ func (w *world) settle(when string) bool {
 			problem = cmp.Or(refusal, problem)
 			w.mendDuplicates()
 			w.settleDisputes(reports)
+		}
+		if w.now > deadline && !extended && w.copiesSlowly() {
+			deadline, extended = deadline+settleTimeout, true
 		}
 		if w.now > deadline {
 			w.tellReplicas(reports)

@@ -39,7 +39,7 @@ func (c *checker) checkFeed(f *history.Feed) {
 		}
 	}
 	for _, x := range c.indexes {
-		if x.table == t && x.Unique && !x.Online && x.dropped == never && !f.Snapshot && f.Ended != 0 {
+		if x.table == t && x.Unique && !x.Online && x.dropped == never && f.FromEmpty() && f.Ended != 0 {
 			c.checkCuts(f, x)
 		}
 	}
@@ -56,7 +56,7 @@ func (c *checker) checkFeedOrder(f *history.Feed, t *table) map[*life][]history.
 		switch first := last.Version == 0; {
 		case next.TimeUs == 0 && (!first || !f.Snapshot), next.Version <= last.Version, !first && next.TimeUs <= last.TimeUs:
 			c.violateFeed(f, next, "is out of order: %s has version %d at time %d after version %d at time %d", l.key, next.Version, next.TimeUs, last.Version, last.TimeUs)
-		case !sameRecord(next.Old, last.Record) && (!first || !f.Snapshot):
+		case !sameRecord(next.Old, last.Record) && (!first || f.FromEmpty()):
 			c.violateFeed(f, next, "has a gap: version %d of %s replaces %v, but version %d left %v", next.Version, l.key, next.Old, last.Version, last.Record)
 		}
 		byLife[l] = append(byLife[l], next)
@@ -76,7 +76,7 @@ func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change
 		switch {
 		case has && !sameRecord(change.Record, s.Record):
 			c.violateFeed(f, change, "is wrong: version %d of %s is %v, and not %v", s.Version, l.key, s.Record, change.Record)
-		case !has && s.Version != 0 && f.Ended != 0 && s.sure < f.Ended && (!f.Snapshot || s.from > f.Started):
+		case !has && s.Version != 0 && f.Ended != 0 && s.sure < f.Ended && (f.FromEmpty() || s.from > f.Started):
 			c.violateFeed(f, change, "has a gap: it lacks version %d of %s", s.Version, l.key)
 		}
 	}
@@ -100,6 +100,8 @@ func (c *checker) checkReplay(f *history.Feed, t *table, byLife map[*life][]hist
 		var last history.Change
 		if changes := byLife[l]; len(changes) > 0 {
 			last = changes[len(changes)-1]
+		} else if f.Late {
+			continue
 		}
 		if !sameRecord(last.Record, rows[l]) {
 			c.violateFeed(f, last, "does not give the table: it leaves %s as %v, and the audit has %v", l.key, last.Record, rows[l])

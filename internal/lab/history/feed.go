@@ -13,6 +13,8 @@ type Feed struct {
 	// Snapshot says that it began with one, by Started. Any other feed began with the empty table.
 	Snapshot bool          `json:"snapshot,omitempty"`
 	Started  time.Duration `json:"started,omitempty"`
+	// Late says that it began instead at the oldest change that was kept by Started, after others had been dropped.
+	Late bool `json:"late,omitempty"`
 	// Ended, unless 0, is when it asked for more and was told that there was none.
 	Ended   time.Duration `json:"ended,omitempty"`
 	Changes []Change      `json:"changes"`
@@ -28,6 +30,9 @@ type Change struct {
 	// Received is on the history's clock.
 	Received time.Duration `json:"received"`
 }
+
+// FromEmpty reports whether the reader began with the empty table.
+func (f *Feed) FromEmpty() bool { return !f.Snapshot && !f.Late }
 
 // Add records a page's changes.
 func (f *Feed) Add(changes []*api.Change, received time.Duration) {

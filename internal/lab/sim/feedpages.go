@@ -59,9 +59,6 @@ func (p *feedPages) step() {
 
 // takePage reports whether the same reader goes on to the next.
 func (p *feedPages) takePage(page *api.ChangesReply) bool {
-	if p.cursor == "" {
-		p.Started = p.now
-	}
 	p.Add(page.Changes, p.now)
 	p.cursor = page.Cursor
 	p.stats.Feeds.Pages++
@@ -102,6 +99,9 @@ func (p *feedPages) send(c *changefeed.Call) {
 		switch {
 		case p.over:
 		case err == nil:
+			if ask.From.TimeUs == 0 {
+				p.noteStart(table, reply.GetChanges())
+			}
 			p.reader.Answer(c, reply.GetChanges(), p.clock())
 		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
 			p.lose(err)

@@ -112,7 +112,7 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 			}
 		default:
 			if from.TimeUs == 0 {
-				r.Started = call.Done
+				r.noteStart(table, page)
 			}
 			r.take(page, cutUs, call.Done)
 			if from = page.To; last && !page.More {
@@ -129,6 +129,14 @@ func (r *feedReader) drawRest() time.Duration {
 		return r.upTo(50 * time.Millisecond)
 	}
 	return r.upTo(r.rest)
+}
+
+// noteStart takes the answer that gives a span its first position. The oldest position is as old as the table's
+// retention, unless the shard had already passed its bound in bytes, as it may have if earlier answers were lost.
+func (r *feedReader) noteStart(table *api.Table, page *api.ShardChangesReply) {
+	r.Started = r.now
+	dropped := table.Changes.MaxShardBytes != 0 && page.NowUs-page.To.TimeUs < int64(table.Changes.KeepS)*1e6/2
+	r.Late = r.Late || dropped && !r.Snapshot
 }
 
 func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Duration) {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
@@ -65,7 +67,8 @@ type target struct {
 	name       string
 	definition *api.Table
 	replay     *replay
-	origin     *api.Origin
+	// creation is nil if an earlier run has made the table.
+	creation *api.AlterRequest
 }
 
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but the build of an index has failed.
@@ -80,10 +83,8 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 		return Restored{}, err
 	}
 	r.result.Records = r.loaded.Load()
-	for _, t := range targets {
-		if err := r.createIndexes(ctx, t); err != nil {
-			return Restored{}, err
-		}
+	if err := sideBySide(ctx, targets, r.createIndexes); err != nil {
+		return Restored{}, err
 	}
 	var failures error
 	for _, t := range targets {
@@ -95,13 +96,26 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 			}
 		}
 	}
-	for _, t := range targets {
-		finish := &api.FinishRestore{Table: t.name, From: r.from, Expires: t.definition.Expires, Changes: t.definition.Changes, MinShards: t.definition.MinShards}
-		if err := alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}}); err != nil {
-			return Restored{}, err
-		}
+	if err := sideBySide(ctx, targets, r.finish); err != nil {
+		return Restored{}, err
 	}
 	return r.result, failures
+}
+
+// sideBySide takes a step for several tables at once, since a change of the catalog spends its time waiting for nodes.
+func sideBySide(ctx context.Context, targets []*target, step func(context.Context, *target) error) error {
+	var steps errgroup.Group
+	steps.SetLimit(DefaultWorkers)
+	for _, t := range targets {
+		steps.Go(func() error { return step(ctx, t) })
+	}
+	return steps.Wait()
+}
+
+func (r *restore) finish(ctx context.Context, t *target) error {
+	d := t.definition
+	finish := &api.FinishRestore{Table: t.name, From: r.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards}
+	return alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
 }
 
 // loadAll makes and fills the tables. If a prune has deleted files under it, it goes on from the new ones.
@@ -111,6 +125,9 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 		return nil, err
 	}
 	targets, err := r.plan(ctx, m)
+	if err == nil {
+		err = sideBySide(ctx, targets, r.create)
+	}
 	for i := 0; i < len(targets) && err == nil; i++ {
 		err = r.load(ctx, targets[i])
 	}
@@ -155,7 +172,9 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		if t.replay, err = newReplay(ctx, r.store, c, r.atUs); err != nil {
 			return nil, err
 		}
-		t.origin = r.originOf(t, c, m.Cluster == view.Cluster)
+		if view.TableNamed(t.name) == nil {
+			t.creation = r.creation(t, r.originOf(t, c, m.Cluster == view.Cluster), view)
+		}
 		targets = append(targets, t)
 	}
 	return targets, nil
@@ -189,13 +208,15 @@ func (r *restore) originOf(t *target, c *archive.Copy, sameCluster bool) *api.Or
 	return origin
 }
 
+func (r *restore) create(ctx context.Context, t *target) error {
+	if t.creation == nil {
+		return nil
+	}
+	return alter(ctx, r.client, t.creation)
+}
+
 func (r *restore) load(ctx context.Context, t *target) error {
 	view, err := readCatalog(ctx, r.client)
-	if err == nil && view.TableNamed(t.name) == nil {
-		if err = alter(ctx, r.client, r.creation(t, view)); err == nil {
-			view, err = readCatalog(ctx, r.client)
-		}
-	}
 	switch made := view.TableNamed(t.name); {
 	case err != nil:
 		return err
@@ -226,11 +247,11 @@ func (r *restore) fill(ctx context.Context, t *target, table *api.Table) error {
 }
 
 // creation gives up five replicas on a cluster that has no room for them.
-func (r *restore) creation(t *target, view *topology.View) *api.AlterRequest {
+func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *api.AlterRequest {
 	d := t.definition
 	create := &api.CreateTable{
 		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers, Labels: d.Labels,
-		Shards: cmp.Or(uint32(r.Shards), d.CreatedShards), Origin: t.origin,
+		Shards: cmp.Or(uint32(r.Shards), d.CreatedShards), Origin: origin,
 	}
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if int(d.Replicas) <= len(active) {

@@ -49,6 +49,8 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		switch {
 		case options.Keep < time.Second || options.Keep > 365*24*time.Hour:
 			return errors.New("--keep must be from a second to a year")
+		case flags.Changed("every") && !*follow:
+			return errors.New("--every needs --follow")
 		case *follow && (*interval <= 0 || *interval > options.Keep/2):
 			return errors.New("--every must be above 0, and at most half of --keep")
 		case flags.Changed("retain") && *retain < time.Second:

@@ -123,6 +123,9 @@ func tableChangesCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("--max-shard-size: %w", err)
 		}
+		if *age < time.Second && !*off {
+			return errors.New("--keep must be at least a second; to end the feed, use --off")
+		}
 		keep, result := client.Retention{Age: *age, ShardBytes: bytes}, fmt.Sprintf("keeps its changes for %v, up to %s a shard", *age, humanize.IBytes(bytes))
 		if *off {
 			keep, result = client.Retention{}, "has no change feed"

@@ -173,7 +173,8 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
-	r := &request{session: s, id: native.Id, size: size, write: native.Write != nil, full: native.Query.GetFull(), account: s.Account}
+	write := native.Write != nil || native.Load != nil
+	r := &request{session: s, id: native.Id, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
 	}

@@ -28,6 +28,8 @@ type Reader struct {
 	// parts are in the order of their hashes, and leave no gap.
 	parts []*part
 	page  page
+	// saidMore is what the last page said. The next one then waits for no change, since the caller is catching up.
+	saidMore bool
 	// nowUs is the latest time that a shard has named, at heardAt.
 	nowUs   int64
 	heardAt time.Time
@@ -114,7 +116,7 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	}
 	r.take()
 	current := !r.anyPart(func(p *part) bool { return !p.current })
-	if len(page.changes) > 0 && (page.full() || current || lingered) ||
+	if len(page.changes) > 0 && (page.full() || current || lingered) || current && r.saidMore ||
 		waited && (current || page.watching || lingered && settled) {
 		return r.finish(now)
 	}
@@ -231,6 +233,6 @@ func (r *Reader) finish(now time.Time) *api.ChangesReply {
 			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
 		}
 	}
-	reply.Cursor = cursor.String()
+	reply.Cursor, r.saidMore = cursor.String(), r.anyPart(func(p *part) bool { return !p.current })
 	return reply
 }

@@ -105,6 +105,8 @@ func (f *Followers) backUp(ctx context.Context) {
 			f.Note("a cut of the backup has failed: %v", err)
 		} else if n%3 == 1 {
 			f.troubles = f.restore(context.WithoutCancel(ctx), []string{f.Accounts, f.Orders}[n/3%2], made)
+		} else if n%3 == 2 { // The next restore then begins from folded records, and a file that has changes on both sides.
+			_, f.troubles = backup.Prune(context.WithoutCancel(ctx), f.place, time.UnixMicro(made.atUs).Add(-time.Second))
 		}
 	}
 }

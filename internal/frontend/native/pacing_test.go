@@ -89,7 +89,7 @@ func TestTheLoadsOfARestoreAreNotTakenForLargeLookups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &heldHost{}
 		s := testSession(host, func(int, func([]byte)) {})
-		load := &api.NativeRequest{Shard: 2, Load: &api.LoadRequest{Records: [][]byte{make([]byte, 100_000)}}}
+		load := &api.NativeRequest{Shard: 2, Load: &api.LoadRequest{Records: [][]byte{make([]byte, 300_000)}}}
 		for range 200 {
 			if readPaced(t, s, load, func() {}) > 0 || len(host.held) != 1 {
 				t.Fatal("a load was held up or refused")

@@ -27,6 +27,7 @@ func (s FeedStats) plus(t FeedStats) FeedStats {
 type feedReader struct {
 	*client
 	*history.Feed
+	table api.TableID
 	// rest is about how long it waits between two calls.
 	rest  time.Duration
 	nowUs int64
@@ -39,12 +40,15 @@ type feedReader struct {
 	draining, expired bool
 }
 
-// retentionOfShop outlasts any jump of the clocks. A bound in bytes has slow readers fall off.
+// longKeepS outlasts any jump of the clocks.
+const longKeepS = 300 * 24 * 3600
+
+// retentionOfShop may have a bound in bytes, which has slow readers fall off.
 func (l *workload) retentionOfShop() *api.ChangeRetention {
 	if !l.feeding {
 		return nil
 	}
-	return &api.ChangeRetention{KeepS: 300 * 24 * 3600, MaxShardBytes: oneOf[uint64](l.schedule, 0, 0, 0, 1000)}
+	return &api.ChangeRetention{KeepS: longKeepS, MaxShardBytes: oneOf[uint64](l.schedule, 0, 0, 0, 1000)}
 }
 
 func (l *workload) startFeeds() {
@@ -64,12 +68,15 @@ func (l *workload) readFeed(table string, start api.ChangesRequest_Start) {
 	name := fmt.Sprint("reader", len(l.readers))
 	r := &feedReader{
 		client: l.newClient(name), Feed: &history.Feed{Table: table, Reader: name, Snapshot: start == api.ChangesRequest_SNAPSHOT},
-		rest: oneOf(l.schedule, 200*time.Millisecond, 4*time.Second),
+		rest: oneOf(l.schedule, 200*time.Millisecond, 4*time.Second), table: l.view.TableNamed(table).GetId(),
 	}
-	l.readers, l.history.Feeds = append(l.readers, r), append(l.history.Feeds, r.Feed)
+	l.readers = append(l.readers, r)
+	if table != trials { // The history has many tables of that name, so only the order of their changes is checked.
+		l.history.Feeds = append(l.history.Feeds, r.Feed)
+	}
 	all := schema.Segment(0, 1)
 	r.open++
-	if l.chance(50) {
+	if table == trials || l.chance(50) {
 		r.readPages(start)
 		return
 	}
@@ -148,7 +155,8 @@ func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Dur
 }
 
 func (r *feedReader) expire(table *api.Table, err error) {
-	if table.GetChanges().GetMaxShardBytes() == 0 && !r.feedsDrained {
+	dropped := r.Table == trials && (table.GetId() != r.table || table.GetDropping())
+	if !dropped && table.GetChanges().GetMaxShardBytes() == 0 && !r.feedsDrained {
 		r.fail("%s lost its place for no reason: %v", r.Reader, err)
 	}
 	r.expired = true
@@ -171,6 +179,15 @@ func (w *world) drainFeeds() {
 		if w.feedsDrained && !r.expired {
 			r.Ended = asked
 		}
+		if r.Table == trials {
+			r.checkOrder("among drops")
+		}
+	}
+}
+
+func (r *feedReader) checkOrder(when string) {
+	if err := checker.FeedOrder(r.Feed, history.Table{Name: r.Table, Key: []string{"id"}}); err != nil {
+		r.fail("%s: %v", when, err)
 	}
 }
 
@@ -194,8 +211,6 @@ func (w *world) checkFeedsAfterDisaster() {
 	}
 	w.drainFeeds()
 	for _, r := range w.readers {
-		if err := checker.FeedOrder(r.Feed, history.Table{Name: r.Table, Key: []string{"id"}}); err != nil {
-			w.fail("after a disaster: %v", err)
-		}
+		r.checkOrder("after a disaster")
 	}
 }

@@ -32,6 +32,8 @@ type reuser struct {
 	token  string // that of the latest write, whichever table took it
 	// heldUp sends the tries that wait for the table to be created again.
 	heldUp []func()
+	// followed is the last table whose change feed has been given a reader.
+	followed api.TableID
 }
 
 // maybeReuseNames prefers larger clusters. Among three machines, every majority is also the catalog's.
@@ -68,6 +70,10 @@ func (l *workload) reuseNames() {
 func (r *reuser) next() {
 	r.after(r.upTo(2*time.Second), func() {
 		table := r.view.TableNamed(trials)
+		if table.GetChanges() != nil && table.Id != r.followed {
+			r.followed = table.Id
+			r.readFeed(trials, api.ChangesRequest_OLDEST)
+		}
 		switch x := topology.IndexNamed(table, trialIndex); {
 		case r.stopped:
 			r.running--
@@ -99,6 +105,9 @@ func (r *reuser) createTable(done func()) {
 	create := &api.CreateTable{Name: trials, Key: []string{"id"}, Shards: uint32(between(r.schedule, 1, 2))}
 	if r.dropping {
 		create.Shards++
+	}
+	if r.feeding {
+		create.Changes = &api.ChangeRetention{KeepS: longKeepS}
 	}
 	r.trialCreated = time.Time{}
 	r.change(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func(call history.Call) *history.Op {

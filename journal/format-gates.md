@@ -27,6 +27,7 @@ We had read the old code and believed each of these safe.
 | The new Go client was never gated. Old nodes leave the format out of the catalog that they give to clients. | New nodes send it, and no format means 3. |
 | The old shop could not log in an address with a combining accent. It had created a new, normalized index, and routed by the old key. | The index shard passes such a query on. |
 | One of the old Python client's 26 tests failed. It sorts a token's entries by shard, and the new entry for the table's name came last. | That entry comes first. |
+| The new Python client could not create a table, create an index or scan through an old node. It sent its new options even when they were empty or false. | It leaves those out. |
 
 By reading we found one more: an old Go client queries the last build of a name, which during resharding is the unready shadow. Clients are now shown the shadows first.
 

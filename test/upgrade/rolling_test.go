@@ -25,9 +25,9 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 		past.check(f.gateway(node))
 	}
 
+	checkTheGoClientRefuses(t, f.client)
 	install(1, this)
 	checkFeaturesAreRefused(f.gateway(1))
-	checkTheGoClientRefuses(t, f.client)
 	f.changeSchema(1, "beside_one")
 	install(0, this) // The first node is the one that the catalog prefers as its leader.
 	f.changeSchema(0, "beside_two")
@@ -79,10 +79,14 @@ func (f *fleet) changeSchema(node int, table string) {
 
 // checkTheGoClientRefuses matters since the client sends its calls straight to the leaders, of whatever release.
 func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
+	needsUpgrade := &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}
+	if err := c.Table("orders").ExpireBy(t.Context(), "until"); !errors.Is(err, needsUpgrade) {
+		t.Errorf("expiry before the format has risen got %v", err)
+	}
 	for merchant := range int64(4) {
 		match := record.Doc{}.With("merchant", record.Int(merchant))
 		_, err := c.Query(t.Context(), &api.QueryRequest{Table: "orders", Index: "open", Match: match, Count: true})
-		if !errors.Is(err, &api.Error{Code: api.Error_INVALID, Reason: api.Error_NEEDS_UPGRADE}) {
+		if !errors.Is(err, needsUpgrade) {
 			t.Errorf("a count before the format has risen got %v", err)
 		}
 	}

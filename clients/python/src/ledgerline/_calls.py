@@ -103,4 +103,5 @@ class ClientCalls:
 
 
 def _given(body: Mapping[str, object]) -> dict[str, object]:
-    return {name: value for name, value in body.items() if value is not None}
+    """Leaves out the options that are off, since a node of the last release refuses one that it does not know."""
+    return {name: value for name, value in body.items() if value is not None and value is not False}

@@ -93,7 +93,7 @@ class SourceCalls:
         reply = yield from self._client._read(
             "POST",
             self._path + "/scan",
-            filter=spell(filter),
+            filter=None if filter == () else spell(filter),
             limit=page_size,
             cursor=cursor,
             segment=segment,

@@ -47,7 +47,7 @@ class TableCalls(BatchCalls):
         Indexes has definitions by name, as Index.create takes them. One with "local": True can be made only here.
         With keep_changes it has a change feed, which keeps changes for so many seconds.
         """
-        first = [{"name": name, **definition} for name, definition in (indexes or {}).items()]
+        first = [{"name": name, **definition} for name, definition in (indexes or {}).items()] or None
         settings = {"partition": partition, "expires": expires, "indexes": first, "types": types, "labels": labels}
         changes = None if keep_changes is None else {"keep_s": keep_changes}
         return self._client._alter(
@@ -133,7 +133,7 @@ class TableCalls(BatchCalls):
         self,
         key: Fields,
         set: Fields | None = None,
-        remove: Sequence[str] = (),
+        remove: Sequence[str | Sequence[str | int]] = (),
         *,
         add: Fields | None = None,
         discard: Fields | None = None,

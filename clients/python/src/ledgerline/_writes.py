@@ -76,12 +76,15 @@ class Put(Write):
 
 @dataclass
 class Update(Write):
-    """Its maps have values by their paths, such as "profile.email" or "lines[0].sku"."""
+    """Set and remove name top-level fields, or fields inside a map that exists, as "profile.email" does.
+
+    The other maps have values by any path, such as "lines[0].sku". To remove a list's item, give steps: ["lines", 0].
+    """
 
     op = "update"
     key: Fields
     set: Fields | None = None
-    remove: Sequence[str] | None = None
+    remove: Sequence[str | Sequence[str | int]] | None = None
     _: KW_ONLY
     add: Fields | None = None
     """To numbers, or sets to sets."""

@@ -55,7 +55,7 @@ func checkCopiesOfOddRecords(f *fleet, program string) {
 	g.do("PUT imported", `{"key": ["id"], "shards": 1}`)
 	run(t, program, f.Cluster, "import", "imported", file)
 	run(t, program, f.Cluster, "backup", "--to", backup)
-	g.do("DELETE odd", "")
+	must(t, f.client.Table("odd").Drop(t.Context()))
 	run(t, program, f.Cluster, "restore", "--from", backup, "--table", "odd")
 	for _, table := range []string{"imported", "odd"} {
 		if got := g.do("POST "+table+"/get", `{"key": {"id": 1}}`).Record; string(got) != oddRecord {

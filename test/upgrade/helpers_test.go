@@ -135,13 +135,14 @@ func (g gateway) send(method, path, body string, header ...string) (r reply) {
 	return r
 }
 
-// try sends a call such as "POST orders/get" to the tables. Like any caller, it asks again while the node is overloaded.
+// try sends a call such as "POST orders/get" to the tables.
+// Like any caller, it asks again while the node is overloaded, or a change to the catalog has yet to finish.
 func (g gateway) try(call, body string) (r reply) {
 	g.t.Helper()
 	method, path, _ := strings.Cut(call, " ")
-	eventually(g.t, "room for "+call, func() bool {
+	eventually(g.t, "an answer to "+call, func() bool {
 		r = g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
-		return r.Status != http.StatusTooManyRequests
+		return r.Status != http.StatusTooManyRequests && r.Status != http.StatusGatewayTimeout
 	})
 	return r
 }

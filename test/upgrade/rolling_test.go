@@ -74,7 +74,7 @@ func (f *fleet) changeSchema(node int, table string) {
 	if err := f.client.Table("absent").Drop(f.t.Context()); err == nil {
 		f.t.Error("a table that does not exist was dropped")
 	}
-	g.do("DELETE "+table, "")
+	must(f.t, f.client.Table(table).Drop(f.t.Context()))
 }
 
 // checkTheGoClientRefuses matters since the client sends its calls straight to the leaders, of whatever release.

@@ -22,8 +22,6 @@ import (
 
 // cutovers is what the leader keeps for that.
 type cutovers struct {
-	// proposed has the first parent of each step whose cutover is on its way through the log.
-	proposed []api.ShardID
 	// waiting holds the requests that name a shard which may be about to become a source. Open requests bound it.
 	waiting []*wait
 	// writes keeps SourceWrites from jumping.
@@ -106,27 +104,25 @@ func (in *Ingester) account(req *shard.Request, at token.Position, since time.Du
 
 // cutOverIfReady proposes a step's cutover once all that its parents have sent is visible. The command then follows theirs in the log.
 func (in *Ingester) cutOverIfReady(step *api.ReshardStep) {
-	c, first := &in.cutovers, step.Parents[0].Shard
-	unfinished := func(r *api.Range) bool {
-		position, isSource := in.state.Source(r.Shard)
-		return !isSource || in.sources[position].fence == nil || in.sources[position].queued > 0
-	}
-	if slices.ContainsFunc(step.Parents, unfinished) || slices.Contains(c.proposed, first) {
-		return
+	var parents []*source
+	for _, r := range step.Parents {
+		s := in.sourceAt(r.Shard)
+		if s == nil || s.replaced || s.queued > 0 || !slices.EqualFunc(s.fence.GetChildren(), step.Children, (*api.Range).EqualVT) {
+			return
+		}
+		parents = append(parents, s)
 	}
 	if !in.state.ScannedAll() { // The catalog waits for every build, so one of the two has been set back.
-		position, _ := in.state.Source(first)
-		in.askForRebuild(in.sources[position], "a shard has been split or merged before the index had its scan")
+		in.askForRebuild(parents[0], "a shard has been split or merged before the index had its scan")
 		return
 	}
-	c.proposed = append(c.proposed, first)
+	for _, s := range parents {
+		s.replaced = true
+	}
 	// The queue may be calling, and must not be changed from within.
 	in.term.After(0, func() {
 		in.proposeAdmitted()
-		in.log.Propose(&wire.IndexCommand{Cutover: step}, func(any) {
-			c.proposed = slices.DeleteFunc(c.proposed, func(id api.ShardID) bool { return id == first })
-			in.cutOver(step)
-		})
+		in.log.Propose(&wire.IndexCommand{Cutover: step}, func(any) { in.cutOver(step) })
 	})
 }
 

@@ -46,9 +46,17 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 	return standstill{server}
 }
 
-func (s standstill) Takes(req *shard.Request) bool { return queryOf(req) != nil }
+func (s standstill) Takes(req *shard.Request) bool {
+	return queryOf(req) != nil || req.GetScan() != nil
+}
 
-func (s standstill) Answer(req *shard.Request) { s.server.Serve(req, queryOf(req)) }
+func (s standstill) Answer(req *shard.Request) {
+	if scan := req.GetScan(); scan != nil {
+		s.server.ServeScan(req, scan)
+	} else {
+		s.server.Serve(req, queryOf(req))
+	}
+}
 
 func queryOf(req *shard.Request) *api.QueryRequest {
 	return cmp.Or(req.GetQuery(), req.GetRelay().GetQuery(), req.GetBucket().GetQuery())

@@ -44,6 +44,11 @@ func TestIncrementsConditionsAndBatches(t *testing.T) {
 		t.Errorf("counted %d (%v)", n, err)
 	}
 
+	shortened, err := table.Update(ctx, first, nil, client.RemoveAt("log[0]"))
+	if log, _ := shortened.Record.Get("log"); log.String() != "[2]" {
+		t.Errorf("without its first item the log is %v (%v)", log, err)
+	}
+
 	// A row of an ordinary index has version 0, which must be a condition like any other.
 	for _, result := range table.WriteAll(ctx, client.Put(first, client.IfVersion(0)),
 		client.Update(first, nil, client.Upsert(), client.IfVersion(0)), client.Delete(first, client.IfVersion(0))) {

@@ -1,8 +1,9 @@
 // Package backup copies a cluster's tables to a store, and restores them as they were at one moment.
 //
-// A backup is a reader of each table's changes that begins with a snapshot. It goes in rounds, and each round ends with a cut:
-// a commit time up to which it has all the changes of all shards, and which no later write can get. Commit times follow
-// causes (base/capture.go), so the records with the changes up to any moment between two cuts are a state that could have been.
+// A backup is a reader of each table's changes that begins with a snapshot. It goes in rounds, and each round ends with
+// a cut: a commit time up to which it has all the changes of all shards, and which no later write can get. Commit times
+// follow causes (base/capture.go), so the records with the changes up to any moment between two cuts are a state that
+// could have been.
 //
 // Indexes are not copied. A restore builds them again.
 //
@@ -103,7 +104,8 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 		return nil, err
 	}
 	if m.Cluster != view.Cluster {
-		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s, api.ClusterName(m.Cluster))
+		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s,
+			api.ClusterName(m.Cluster))
 	}
 	return &Backup{
 		Options: options, client: c, store: s, id: m.ID, manifest: m,
@@ -159,8 +161,8 @@ func (b *Backup) reload(ctx context.Context) error {
 	return nil
 }
 
-// round cuts at a time that every shard has reached, and so is later than any change to a record that a snapshot has left out.
-// It reads the definitions before that, so a unique index that is ready in them holds at the cut.
+// round cuts at a time that every shard has reached, and so is later than any change to a record that a snapshot has
+// left out. It reads the definitions before that, so a unique index that is ready in them holds at the cut.
 func (b *Backup) round(ctx context.Context) error {
 	began, err := b.followCatalog(ctx)
 	if began && err == nil { // A snapshot takes long, and the definitions would be old.
@@ -193,7 +195,8 @@ func (b *Backup) round(ctx context.Context) error {
 	return b.manifest.Save(ctx, b.store)
 }
 
-// checkNoNewTable must follow the choice of a cut. A table that has begun to serve since the round listed them may have writes from before it.
+// checkNoNewTable must follow the choice of a cut. A table that has begun to serve since the round listed them may have
+// writes from before it.
 func (b *Backup) checkNoNewTable(ctx context.Context) error {
 	serving, err := b.servingTables(ctx)
 	for _, t := range serving {
@@ -228,7 +231,8 @@ func (b *Backup) noteCut(cutUs int64) {
 	}
 }
 
-// followCatalog has each table keep its changes, and gives it a copy. It reports whether any has yet to reach its first cut.
+// followCatalog has each table keep its changes, and gives it a copy. It reports whether any has yet to reach its first
+// cut.
 func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
 	serving, err := b.servingTables(ctx)
 	if err != nil {
@@ -275,7 +279,8 @@ func (b *Backup) copyOf(t *api.Table) *archive.Copy {
 // definitionOf leaves out where a table's shards are, and what is under way. CreatedShards says how many it has.
 func definitionOf(t *api.Table) *api.Table {
 	d := &api.Table{
-		Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, NarrowNumbers: t.NarrowNumbers, Labels: t.Labels,
+		Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, NarrowNumbers: t.NarrowNumbers,
+		Labels:   t.Labels,
 		Replicas: t.Replicas, Expires: t.Expires, Changes: t.Changes, Origin: t.Origin,
 		CreatedShards: cmp.Or(t.WantedShards, uint32(len(t.Ranges))), MinShards: t.MinShards,
 	}

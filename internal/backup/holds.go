@@ -49,7 +49,8 @@ func (b *Backup) renewHolds(ctx context.Context, done <-chan struct{}) {
 	}
 }
 
-// Release lets the cluster stop keeping changes for this backup. A later run then copies the records again, beside what is there.
+// Release lets the cluster stop keeping changes for this backup. A later run then copies the records again, beside what
+// is there.
 func (b *Backup) Release(ctx context.Context) error {
 	for _, t := range b.tables {
 		if t.definition.Changes == nil { // A feed keeps the changes anyway, so a later run may still be able to go on.

@@ -20,7 +20,8 @@ const (
 func persist(ctx context.Context, step func() error) error {
 	for began := time.Now(); ; sleep(ctx, retryPause) {
 		err := step()
-		passing := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrOutcomeUnknown)
+		passing := errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) ||
+			errors.Is(err, client.ErrOutcomeUnknown)
 		if !passing || ctx.Err() != nil || time.Since(began) > outageTimeout {
 			return err
 		}

@@ -63,7 +63,8 @@ func (r *replay) run(ctx context.Context, emit useRows) error {
 	}
 	advance(0)
 	for i := range uint32(passes) {
-		p := &pass{replay: r, span: schema.Segment(i, uint32(passes)), emit: emit, advance: advance, last: map[string]lastChange{}}
+		p := &pass{replay: r, span: schema.Segment(i,
+			uint32(passes)), emit: emit, advance: advance, last: map[string]lastChange{}}
 		if err := p.eachFile(ctx, archive.Changes, p.noteChanges); err != nil {
 			return err
 		}

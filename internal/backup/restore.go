@@ -71,9 +71,11 @@ type target struct {
 	creation *api.AlterRequest
 }
 
-// Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but the build of an index has failed.
+// Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
+// the build of an index has failed.
 func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
-	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes,
+		defaultMemoryBytes)
 	if options.Progress == nil {
 		options.Progress = func(string, int64, int64) {}
 	}
@@ -90,7 +92,8 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 	for _, t := range targets {
 		for _, x := range t.definition.Indexes {
 			if err := r.awaitIndex(ctx, t, x); ctx.Err() == nil && errors.Is(err, client.ErrIndexNotReady) {
-				failures = errors.Join(failures, fmt.Errorf("table %s serves without one of its indexes: %w", t.name, err))
+				failures = errors.Join(failures, fmt.Errorf("table %s serves without one of its indexes: %w", t.name,
+					err))
 			} else if err != nil {
 				return Restored{}, err
 			}
@@ -180,7 +183,8 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	return targets, nil
 }
 
-// moment returns the one that was asked for, or else that of a restore which was interrupted, since the backup may have gone on.
+// moment returns the one that was asked for, or else that of a restore which was interrupted, since the backup may have
+// gone on.
 func (r *restore) moment(view *topology.View, backup string) int64 {
 	if !r.At.IsZero() {
 		return max(r.At.UnixMicro(), 1)
@@ -250,7 +254,8 @@ func (r *restore) fill(ctx context.Context, t *target, table *api.Table) error {
 func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *api.AlterRequest {
 	d := t.definition
 	create := &api.CreateTable{
-		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers, Labels: d.Labels,
+		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers,
+		Labels: d.Labels,
 		Shards: cmp.Or(uint32(r.Shards), d.CreatedShards), Origin: origin,
 	}
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })

@@ -77,8 +77,9 @@ func (b *Backup) readSegment(ctx context.Context, t *table, s *segment, untilUs 
 
 func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int64) (page *api.ChangesReply, _ error) {
 	req := &api.ChangesRequest{
-		Table: t.Table, Cursor: s.cursor, Start: api.ChangesRequest_SNAPSHOT, Segment: uint32(s.number), Segments: uint32(len(t.segments)),
-		Limit: uint32(min(pageRows, b.FileBytes)), Backup: &api.BackupRead{UntilUs: untilUs},
+		Table: t.Table, Cursor: s.cursor, Start: api.ChangesRequest_SNAPSHOT, Segment: uint32(s.number),
+		Segments: uint32(len(t.segments)),
+		Limit:    uint32(min(pageRows, b.FileBytes)), Backup: &api.BackupRead{UntilUs: untilUs},
 	}
 	err := persist(ctx, func() (err error) {
 		page, err = b.client.Changes(ctx, req)
@@ -90,7 +91,8 @@ func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int
 		}
 	}
 	// A table whose hold has lapsed says that it has no feed, which is "invalid".
-	if errors.Is(err, client.ErrNoTable) || errors.Is(err, client.ErrCursorExpired) || errors.Is(err, client.ErrInvalid) {
+	if errors.Is(err, client.ErrNoTable) || errors.Is(err, client.ErrCursorExpired) ||
+		errors.Is(err, client.ErrInvalid) {
 		return nil, fmt.Errorf("table %s: %w (%w)", t.Table, errLostPlace, err)
 	}
 	return page, err

@@ -37,7 +37,8 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	to := flags.String("to", "", placeHelp)
 	follow := flags.Bool("follow", false, "go on adding changes until Ctrl-C")
 	interval := flags.Duration("every", 5*time.Second, "with --follow, the pause between cuts")
-	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep, "how long the cluster keeps changes for this backup, should it be slow or stop")
+	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep,
+		"how long the cluster keeps changes for this backup, should it be slow or stop")
 	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many shards are read at a time")
 	cmd.AddCommand(backupVerifyCommand(), backupPruneCommand(), backupReleaseCommand())
@@ -95,7 +96,8 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		if failure != nil {
 			return errors.Join(err, failure)
 		}
-		return errors.Join(err, r.backup(saved, place, "has stopped, and can go on without a gap for "+options.Keep.String()))
+		return errors.Join(err, r.backup(saved, place,
+			"has stopped, and can go on without a gap for "+options.Keep.String()))
 	})
 }
 

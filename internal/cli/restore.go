@@ -27,7 +27,8 @@ exits once they serve. None serves before every file has been checked. Run again
 	var options backup.RestoreOptions
 	flags := cmd.Flags()
 	from := flags.String("from", "", placeHelp)
-	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano}, "the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
+	flags.TimeVar(&options.At, "at", time.Time{}, []string{time.RFC3339Nano},
+		"the moment, such as 2027-01-05T14:30:00Z (default: the last that the backup has)")
 	flags.StringSliceVar(&options.Tables, "table", nil, "restore only these tables")
 	flags.StringVar(&options.As, "as", "", "another name for the one table")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")

@@ -209,7 +209,8 @@ func moments(r rig) {
 	r.check(table.Drop(ctx))
 	r.check(r.open(place).Cut(ctx))
 
-	r.refused(r.restore(place, backup.RestoreOptions{At: first.Add(-time.Microsecond)}), `does not have table "accounts"`)
+	r.refused(r.restore(place, backup.RestoreOptions{At: first.Add(-time.Microsecond)}),
+		`does not have table "accounts"`)
 	r.refused(r.restore(place, backup.RestoreOptions{At: time.Now().Add(time.Minute)}), "the backup ends at")
 	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last", Shards: 1}))
 	r.has("last", last)
@@ -246,7 +247,8 @@ func crashes(r rig) {
 			r.refused(r.restore(place, backup.RestoreOptions{}), "incomplete")
 		}
 		var b *backup.Backup
-		if b, err = backup.Open(ctx, r.Client, failAfter(place, 3+2*runs), backup.Options{FileBytes: 1 << 10, Workers: 1}); err == nil {
+		if b, err = backup.Open(ctx, r.Client, failAfter(place, 3+2*runs),
+			backup.Options{FileBytes: 1 << 10, Workers: 1}); err == nil {
 			err = b.Cut(ctx)
 		}
 	}
@@ -262,7 +264,8 @@ func crashes(r rig) {
 	// An application that makes sure of its index must not make the table look loaded.
 	impatient, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if r.Table("again").Index("emails").Create(impatient, client.IndexSpec{Partition: []string{"email"}, Unique: true}) == nil {
+	if r.Table("again").Index("emails").Create(impatient,
+		client.IndexSpec{Partition: []string{"email"}, Unique: true}) == nil {
 		r.Error("a table that is half loaded was given an index")
 	}
 	r.check(r.open(place).Cut(ctx))
@@ -281,7 +284,8 @@ func crashes(r rig) {
 			_, err = r.run("backup", "verify", "--from", place.String())
 			r.refused(err, name)
 			r.refused(r.restore(place, as), name)
-			if _, err = r.Table("damaged").Get(ctx, client.Fields{"id": 1}, new(account)); !errors.Is(err, client.ErrNoTable) {
+			if _, err = r.Table("damaged").Get(ctx, client.Fields{"id": 1}, new(account)); !errors.Is(err,
+				client.ErrNoTable) {
 				r.Errorf("after a damaged backup: %v", err)
 			}
 		}
@@ -320,14 +324,17 @@ func byCommands(r rig, place string) {
 	other := newRig(r, local.Config{Nodes: 1})
 	expect(other, "accounts, lines", "restore", "--from", place, "--timeout", "1m")
 	other.has("accounts", r.read("accounts"))
-	expect(other, `record  {"line":1,"order":1,"price":5}`, "watch", "lines", "--start", "snapshot", "--exit", "--timeout", "1m")
-	page, err := other.Table("lines").Index("by_price").Page(r.Context(), client.Query{Match: client.Fields{"order": 1}})
+	expect(other, `record  {"line":1,"order":1,"price":5}`, "watch", "lines", "--start", "snapshot", "--exit",
+		"--timeout", "1m")
+	page, err := other.Table("lines").Index("by_price").Page(r.Context(),
+		client.Query{Match: client.Fields{"order": 1}})
 	if r.check(err); len(page.Rows) != 1 {
 		r.Errorf("the local index has %v", page.Rows)
 	}
 }
 
-// A few addresses keep changing hands while the backup runs. The build of the unique index fails if a moment has one twice.
+// A few addresses keep changing hands while the backup runs. The build of the unique index fails if a moment has one
+// twice.
 func handovers(r rig) {
 	ctx, table, place := r.Context(), r.createAccounts("accounts", 12), r.folder()
 	var writers sync.WaitGroup
@@ -358,7 +365,8 @@ func handovers(r rig) {
 	stop.Store(true)
 	last := time.UnixMicro(b.Manifest().ThroughUs)
 	for i, at := range []time.Time{first.Add(last.Sub(first) / 2), last} {
-		r.check(r.restore(place, backup.RestoreOptions{At: at, Tables: []string{"accounts"}, As: fmt.Sprint("at", i), Shards: 1}))
+		r.check(r.restore(place, backup.RestoreOptions{At: at, Tables: []string{"accounts"}, As: fmt.Sprint("at",
+			i), Shards: 1}))
 	}
 	restored := r.read("at1")
 	for id, n := range before {
@@ -391,7 +399,8 @@ func everyValue(r rig) {
 		var want, got record.Doc
 		_, err := table.Get(ctx, client.Fields{"id": id}, &want)
 		r.check(err)
-		if _, err = r.Table("again").Get(ctx, client.Fields{"id": id}, &got); err != nil || len(got) == 0 || !bytes.Equal(got, want) {
+		if _, err = r.Table("again").Get(ctx, client.Fields{"id": id}, &got); err != nil || len(got) == 0 ||
+			!bytes.Equal(got, want) {
 			r.Errorf("got %.100v, want %.100v: %v", got, want, err)
 		}
 	}
@@ -442,7 +451,8 @@ func manyLostPlaces(r rig) {
 	var creators sync.WaitGroup
 	for i := range 12 {
 		creators.Go(func() {
-			if err := r.Table(fmt.Sprint("t", i)).Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1}); err != nil {
+			if err := r.Table(fmt.Sprint("t", i)).Create(ctx,
+				client.TableSpec{Key: []string{"id"}, Shards: 1}); err != nil {
 				r.Error(err)
 			}
 		})

@@ -25,7 +25,8 @@ var (
 	nodes = flag.Int("nodes", 9, "nodes for the benchmark")
 )
 
-// BenchmarkRestoreAndBackup makes up a backup of the shop, since to write so many records one by one takes several times as long.
+// BenchmarkRestoreAndBackup makes up a backup of the shop, since to write so many records one by one takes several
+// times as long.
 //
 //	go test ./test/backup -run '^$' -bench . -benchtime 1x -timeout 0
 func BenchmarkRestoreAndBackup(b *testing.B) {

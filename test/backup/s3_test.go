@@ -81,7 +81,8 @@ func startS3(t testing.TB) string {
 		}
 	})
 
-	s3, err := minio.New(addresses[0], &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: "local"})
+	s3, err := minio.New(addresses[0], &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey,
+		""), Region: "local"})
 	r.check(err)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -143,7 +143,8 @@ func (b *Buffer) Write(ctx context.Context, s store.Store, table string, kind Ki
 	return f, err
 }
 
-// Verify reads every file of a backup, and returns an error that names each one that is damaged. It calls progress for each file, from any goroutine.
+// Verify reads every file of a backup, and returns an error that names each one that is damaged. It calls progress for
+// each file, from any goroutine.
 func (m *Manifest) Verify(ctx context.Context, s store.Store, progress func(done, total int64)) error {
 	var files []File
 	faults := []error{m.Complete(s)}

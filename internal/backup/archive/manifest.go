@@ -6,8 +6,9 @@
 //	TABLE/list-ID.json              a list of older files, which keeps the manifest short
 //
 // A .zst file is one api.ChangesReply, compressed. The manifest has its own checksum, and that of every file and list.
-// A file is stored before the manifest that names it, so a crash at any point leaves a whole backup, and perhaps files that nothing names.
-// The manifest is replaced only by somebody who has read the one before, so a backup and a prune may run side by side.
+// A file is stored before the manifest that names it, so a crash at any point leaves a whole backup, and perhaps files
+// that nothing names. The manifest is replaced only by somebody who has read the one before, so a backup and a prune
+// may run side by side.
 package archive
 
 import (
@@ -50,7 +51,8 @@ type Manifest struct {
 	stored []byte
 }
 
-// Copy is one table's records, and an unbroken run of its changes. A backup that has lost its place in those begins another.
+// Copy is one table's records, and an unbroken run of its changes. A backup that has lost its place in those begins
+// another.
 type Copy struct {
 	Table   string      `json:"table"`
 	TableID api.TableID `json:"table_id"`

@@ -17,7 +17,8 @@ func Moment(us int64) string { return time.UnixMicro(us).UTC().Format("2006-01-0
 // Complete refuses a backup that has yet to reach its first cut.
 func (m *Manifest) Complete(s store.Store) error {
 	if m.ThroughUs == 0 {
-		return fmt.Errorf("the backup is incomplete, as %v/%s says; run `ledgerline backup` again to finish it", s, manifestName)
+		return fmt.Errorf("the backup is incomplete, as %v/%s says; run `ledgerline backup` again to finish it", s,
+			manifestName)
 	}
 	return nil
 }
@@ -40,7 +41,8 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 		return 0, nil, fmt.Errorf("the backup ends at %s, before %s", Moment(m.ThroughUs), Moment(atUs))
 	}
 	if atUs < m.PrunedUs {
-		return 0, nil, fmt.Errorf("the backup has been pruned, and begins at %s, after %s", Moment(m.PrunedUs), Moment(atUs))
+		return 0, nil, fmt.Errorf("the backup has been pruned, and begins at %s, after %s", Moment(m.PrunedUs),
+			Moment(atUs))
 	}
 	if len(tables) == 0 {
 		for _, c := range m.Copies {

@@ -30,7 +30,8 @@ type bucket struct {
 // openBucket takes s3://BUCKET/PREFIX?endpoint=URL&region=NAME, and finds credentials where AWS's own tools do.
 func openBucket(u *url.URL) (Store, error) {
 	query := u.Query()
-	address := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	address := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"),
+		"https://s3.amazonaws.com")
 	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	query.Del("endpoint")
 	query.Del("region")
@@ -109,7 +110,8 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 }
 
 func (b bucket) List(ctx context.Context) (names []string, _ error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name,
+		minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}) {
 		if object.Err != nil {
 			return nil, b.explain("", object.Err)
 		}

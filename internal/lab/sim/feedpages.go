@@ -21,7 +21,8 @@ type feedPages struct {
 }
 
 func (r *feedReader) readPages(start api.ChangesRequest_Start) {
-	req := &api.ChangesRequest{Table: r.Table, Cursor: r.cursor, Start: start, Limit: oneOf[uint32](r.schedule, 1, 5, 100)}
+	req := &api.ChangesRequest{Table: r.Table, Cursor: r.cursor, Start: start, Limit: oneOf[uint32](r.schedule, 1, 5,
+		100)}
 	if r.draining {
 		req.Limit = 0
 	}
@@ -95,21 +96,22 @@ func (p *feedPages) send(c *changefeed.Call) {
 	if p.chance(20) { // Its records are small, so this stands in for a change that is larger than its share.
 		ask.MaxBytes = oneOf[uint32](p.schedule, 1, 200)
 	}
-	p.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}}, func(_ history.Call, reply *wire.Reply, err error) {
-		switch {
-		case p.over:
-		case err == nil:
-			if ask.From.TimeUs == 0 {
-				p.noteStart(table, reply.GetChanges())
+	p.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}},
+		func(_ history.Call, reply *wire.Reply, err error) {
+			switch {
+			case p.over:
+			case err == nil:
+				if ask.From.TimeUs == 0 {
+					p.noteStart(table, reply.GetChanges())
+				}
+				p.reader.Answer(c, reply.GetChanges(), p.clock())
+			case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
+				p.lose(err)
+			default:
+				p.reader.Fail(c, api.Errorf(api.Error_UNAVAILABLE, "%v", err), p.clock())
 			}
-			p.reader.Answer(c, reply.GetChanges(), p.clock())
-		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
-			p.lose(err)
-		default:
-			p.reader.Fail(c, api.Errorf(api.Error_UNAVAILABLE, "%v", err), p.clock())
-		}
-		p.step()
-	})
+			p.step()
+		})
 }
 
 func (p *feedPages) lose(err error) {

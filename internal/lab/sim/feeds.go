@@ -13,9 +13,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// In some schedules the shop's tables have change feeds. Readers follow them through all the faults, each span at its own
-// pace, and now and then cut as a backup does. The checker holds what they got to the history. They go on through a disaster,
-// after which each change must still follow from the one before, unless the reader is told that it has lost its place.
+// In some schedules the shop's tables have change feeds. Readers follow them through all the faults, each span at its
+// own pace, and now and then cut as a backup does. The checker holds what they got to the history. They go on through a
+// disaster, after which each change must still follow from the one before, unless the reader is told that it has lost
+// its place.
 
 // FeedStats counts what the readers got.
 type FeedStats struct{ Changes, Cuts, Divided, Expired, Pages int }
@@ -97,7 +98,8 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 		}
 		return
 	}
-	ask, last := &api.ShardChangesRequest{From: from, Start: start, Limit: oneOf[uint32](r.schedule, 1, 3, 100)}, r.draining
+	ask, last := &api.ShardChangesRequest{From: from, Start: start, Limit: oneOf[uint32](r.schedule, 1, 3,
+		100)}, r.draining
 	switch {
 	case last:
 		ask.Limit = 100
@@ -107,28 +109,29 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 		ask.WaitMs = 200
 	}
 	shard, _ := schema.SpanShard(table, changefeed.Span(from))
-	r.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}}, func(call history.Call, reply *wire.Reply, err error) {
-		page := reply.GetChanges()
-		switch {
-		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
-			r.expire(table, err)
-		case err != nil:
-		case ask.Backup: // Its changes lack their old records, so they are read again.
-			if !page.More && len(page.Changes) == 0 {
-				cutUs, r.stats.Feeds.Cuts = max(cutUs, ask.UntilUs), r.stats.Feeds.Cuts+1
+	r.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}},
+		func(call history.Call, reply *wire.Reply, err error) {
+			page := reply.GetChanges()
+			switch {
+			case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
+				r.expire(table, err)
+			case err != nil:
+			case ask.Backup: // Its changes lack their old records, so they are read again.
+				if !page.More && len(page.Changes) == 0 {
+					cutUs, r.stats.Feeds.Cuts = max(cutUs, ask.UntilUs), r.stats.Feeds.Cuts+1
+				}
+			default:
+				if from.TimeUs == 0 {
+					r.noteStart(table, page)
+				}
+				r.take(page, cutUs, call.Done)
+				if from = page.To; last && !page.More {
+					r.open, r.ended = r.open-1, append(r.ended, from)
+					return
+				}
 			}
-		default:
-			if from.TimeUs == 0 {
-				r.noteStart(table, page)
-			}
-			r.take(page, cutUs, call.Done)
-			if from = page.To; last && !page.More {
-				r.open, r.ended = r.open-1, append(r.ended, from)
-				return
-			}
-		}
-		r.after(r.drawRest(), func() { r.read(from, start, cutUs) })
-	})
+			r.after(r.drawRest(), func() { r.read(from, start, cutUs) })
+		})
 }
 
 func (r *feedReader) drawRest() time.Duration {

@@ -75,7 +75,8 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 	case p.current:
 		ask.WaitMs, sharers = uint32(WatchWait.Milliseconds()), len(r.parts)
 	}
-	ask.Limit, ask.MaxBytes = uint32(max(r.page.rows/sharers, 1)), uint32(min(max(r.page.bytes/sharers, 1), AnswerBytes))
+	ask.Limit, ask.MaxBytes = uint32(max(r.page.rows/sharers, 1)), uint32(min(max(r.page.bytes/sharers, 1),
+		AnswerBytes))
 	return ask
 }
 
@@ -100,7 +101,8 @@ func (r *Reader) makeRoomForLarge(calls []*Call) []*Call {
 	return made
 }
 
-// followShards divides the parts that have come to lie on several shards, and joins those on one that have come equally far.
+// followShards divides the parts that have come to lie on several shards, and joins those on one that have come equally
+// far.
 func (r *Reader) followShards(table *api.Table) {
 	parts := make([]*part, 0, len(r.parts))
 	for _, p := range r.parts {
@@ -112,7 +114,8 @@ func (r *Reader) followShards(table *api.Table) {
 			for _, at := range Divide(table, p.at) {
 				parts = append(parts, &part{at: at, throughUs: p.throughUs})
 			}
-		case last >= 0 && !parts[last].asking && parts[last].held == nil && Alike(parts[last].at, p.at) && together(table, parts[last], p):
+		case last >= 0 && !parts[last].asking && parts[last].held == nil && Alike(parts[last].at, p.at) &&
+			together(table, parts[last], p):
 			joined := p.at.CloneVT()
 			joined.First = parts[last].at.First
 			parts[last] = &part{at: joined, throughUs: joined.TimeUs}
@@ -137,7 +140,8 @@ func runLength(table *api.Table, parts []*part) int {
 	return n
 }
 
-// meetingTime returns where the parts of a merged shard wait for each other, so that they can be joined, or 0. Apart, each reads all its rows.
+// meetingTime returns where the parts of a merged shard wait for each other, so that they can be joined, or 0. Apart,
+// each reads all its rows.
 func meetingTime(run []*part) int64 {
 	first, last := run[0].at.TimeUs, run[0].at.TimeUs
 	for _, p := range run {

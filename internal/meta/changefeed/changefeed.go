@@ -1,7 +1,9 @@
-// Package changefeed is what both ends of a change feed must agree on: which changes a table keeps, and a reader's place among them.
+// Package changefeed is what both ends of a change feed must agree on: which changes a table keeps, and a reader's
+// place among them.
 //
-// A place is a list of positions, one for each span of hashes. A position names no shard. It is a commit time, and the times of
-// any one key rise through failovers, splits and merges. So a span can be divided at will, and read from whichever shard has it now.
+// A place is a list of positions, one for each span of hashes. A position names no shard. It is a commit time, and the
+// times of any one key rise through failovers, splits and merges. So a span can be divided at will, and read from
+// whichever shard has it now.
 package changefeed
 
 import (
@@ -28,7 +30,8 @@ func Retention(t *api.Table) *api.ChangeRetention {
 	all := &api.ChangeRetention{}
 	widen := func(r *api.ChangeRetention) {
 		if r != nil {
-			all.KeepS, all.MaxShardBytes = max(all.KeepS, r.KeepS), max(all.MaxShardBytes, cmp.Or(r.MaxShardBytes, DefaultShardBytes))
+			all.KeepS, all.MaxShardBytes = max(all.KeepS, r.KeepS), max(all.MaxShardBytes,
+				cmp.Or(r.MaxShardBytes, DefaultShardBytes))
 		}
 	}
 	widen(t.Changes)
@@ -57,11 +60,13 @@ func Divide(t *api.Table, p *api.FeedPosition) (parts []*api.FeedPosition) {
 // Span returns the hashes of a position.
 func Span(p *api.FeedPosition) *api.HashSpan { return &api.HashSpan{First: p.First, Last: p.Last} }
 
-// Cursor is a reader's place. Its positions are in the order of their hashes, and leave no gap. As text it is base 64 of
+// Cursor is a reader's place. Its positions are in the order of their hashes, and leave no gap. As text it is base 64
+// of
 //
 //	format (1) | cluster (8) | table (4) | first hash (8) | positions | CRC-32 of all that (4)
 //
-// where a position is its last hash (8), its timeline (8), its time less the one before (a varint), and its snapshot or nothing (with a length).
+// where a position is its last hash (8), its timeline (8), its time less the one before (a varint), and its snapshot or
+// nothing (with a length).
 type Cursor struct {
 	Cluster   uint64
 	Table     api.TableID
@@ -106,14 +111,16 @@ func ParseCursor(text string) (Cursor, error) {
 	damaged := api.Errorf(api.Error_INVALID, "the cursor is damaged; pass it on just as the change feed returned it")
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(b) - crc32.Size
-	if err != nil || end <= cursorHead || b[0] != cursorFormat || crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+	if err != nil || end <= cursorHead || b[0] != cursorFormat ||
+		crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Cursor{}, damaged
 	}
 	c := Cursor{Cluster: binary.BigEndian.Uint64(b[1:]), Table: api.TableID(binary.BigEndian.Uint32(b[9:]))}
 	before := &api.FeedPosition{Last: binary.BigEndian.Uint64(b[13:]) - 1}
 	for b = b[cursorHead:end]; len(b) > 0; {
 		var p *api.FeedPosition
-		if p, b = parsePosition(b, before); p == nil || p.First == 0 && len(c.Positions) > 0 || len(c.Positions) == maxPositions {
+		if p, b = parsePosition(b, before); p == nil || p.First == 0 && len(c.Positions) > 0 ||
+			len(c.Positions) == maxPositions {
 			return Cursor{}, damaged
 		}
 		c.Positions, before = append(c.Positions, p), p
@@ -145,7 +152,8 @@ func parsePosition(b []byte, before *api.FeedPosition) (_ *api.FeedPosition, res
 	return p, b[16+n+size:]
 }
 
-// Begin checks a request, and returns its cursor. If it has none, the result names no table, and its one position has yet to start.
+// Begin checks a request, and returns its cursor. If it has none, the result names no table, and its one position has
+// yet to start.
 func Begin(req *api.ChangesRequest) (Cursor, error) {
 	if req.Consumer != "" {
 		if err := schema.CheckConsumer(req.Consumer); err != nil {
@@ -156,7 +164,8 @@ func Begin(req *api.ChangesRequest) (Cursor, error) {
 	case req.Cursor != "":
 		return ParseCursor(req.Cursor)
 	case req.Segment >= segments || segments > schema.MaxShards:
-		return Cursor{}, api.Errorf(api.Error_INVALID, "segment must be less than segments, which may be at most %d", schema.MaxShards)
+		return Cursor{}, api.Errorf(api.Error_INVALID, "segment must be less than segments, which may be at most %d",
+			schema.MaxShards)
 	case api.ChangesRequest_Start_name[int32(req.Start)] == "":
 		return Cursor{}, api.Errorf(api.Error_INVALID, "start must be oldest, now or snapshot")
 	default:

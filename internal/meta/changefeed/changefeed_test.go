@@ -23,7 +23,8 @@ func TestACursorJoinsThePositionsThatAreAlike(t *testing.T) {
 	want := someCursor().Positions[1:]
 	want[0].First = 5
 	got, err := ParseCursor(someCursor().String())
-	if err != nil || got.Cluster != 7 || got.Table != 3 || !slices.EqualFunc(got.Positions, want, (*api.FeedPosition).EqualVT) {
+	if err != nil || got.Cluster != 7 || got.Table != 3 ||
+		!slices.EqualFunc(got.Positions, want, (*api.FeedPosition).EqualVT) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
@@ -33,12 +34,14 @@ func FuzzCursor(f *testing.F) {
 	whole, _ := base64.RawURLEncoding.DecodeString(someCursor().String())
 	f.Add(whole[:len(whole)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		c, err := ParseCursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(slices.Clone(body), crc32.ChecksumIEEE(body))))
+		c, err := ParseCursor(base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(slices.Clone(body),
+			crc32.ChecksumIEEE(body))))
 		if err != nil {
 			return
 		}
 		for i, p := range c.Positions {
-			if p.TimeUs <= 0 || p.Last < p.First || i > 0 && p.First-1 != c.Positions[i-1].Last || i > 0 && p.First == 0 {
+			if p.TimeUs <= 0 || p.Last < p.First || i > 0 && p.First-1 != c.Positions[i-1].Last ||
+				i > 0 && p.First == 0 {
 				t.Fatalf("position %d of %v is malformed", i, c.Positions)
 			}
 		}

@@ -208,7 +208,8 @@ func (r *Reader) take() {
 			page.rows, p.current = 0, false
 			continue
 		}
-		page.changes, page.rows, page.bytes = append(page.changes, reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
+		page.changes, page.rows, page.bytes = append(page.changes,
+			reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
 		p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
 		p.starting = p.at.TimeUs == 0 && reply.More
 		p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs

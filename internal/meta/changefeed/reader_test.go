@@ -9,12 +9,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
-// watchToEnd watches a table each of whose shards has some changes of one size, until a page says that there is no more.
-// No time passes meanwhile. It returns how many changes came, and the most bytes that the reader held.
+// watchToEnd watches a table each of whose shards has some changes of one size, until a page says that there is no
+// more. No time passes meanwhile. It returns how many changes came, and the most bytes that the reader held.
 func watchToEnd(t *testing.T, shards uint32, changes int64, size int) (got, held int) {
 	table := &api.Table{Id: 1, Name: "t"}
 	for i := range shards {
-		table.Ranges = append(table.Ranges, &api.Range{Shard: api.ShardID(10 + i), Start: schema.Segment(i, shards).First})
+		table.Ranges = append(table.Ranges, &api.Range{Shard: api.ShardID(10 + i), Start: schema.Segment(i,
+			shards).First})
 	}
 	view := new(topology.View).Apply(&api.Delta{Version: 1, Tables: []*api.Table{table}})
 	now, record := time.Unix(1, 0), make([]byte, size)

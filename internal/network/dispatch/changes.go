@@ -189,7 +189,8 @@ func (r *feedReader) askShard(ask *api.ShardChangesRequest) (_ *api.ShardChanges
 }
 
 // doAtSpan is do for the base shard that has some hashes. It returns errResharded once they are on several.
-func (k *call) doAtSpan(ctx context.Context, span *api.HashSpan, source func(*topology.View) (*api.Table, error)) (*api.NativeReply, error) {
+func (k *call) doAtSpan(ctx context.Context, span *api.HashSpan,
+	source func(*topology.View) (*api.Table, error)) (*api.NativeReply, error) {
 	divided := false
 	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
 		table, err := source(view)

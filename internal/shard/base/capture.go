@@ -14,13 +14,15 @@ import (
 // While a table has a change feed or a backup, each commit also leaves a row with the whole change: it is captured.
 // The row carries its record's hash, so a child inherits it like any other row, and no parent has to outlive its step.
 //
-// The rows are in the order of their commit times, which come from a hybrid logical clock. A change gets a later time than
+// The rows are in the order of their commit times, which come from a hybrid logical clock. A change gets a later time
+// than
 //
 //   - the last of its shard, and of that shard's parents. So a reader's position is a time, and outlasts splits and merges.
 //   - any change that let go of a unique value that it claims, since the claim's answer brings that time back.
 //     So the changes up to any one time, over all shards, never give a value two owners.
 //
-// Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/change-feed.md has the alternatives.
+// Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/change-feed.md has the
+// alternatives.
 
 // capturedKey returns the key of a change's row. The record's key is in it so that several records of one partition can
 // change at one time.

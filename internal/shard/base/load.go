@@ -11,9 +11,10 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// A table that is being restored takes its records many at a time, and serves nobody else. A restore gives each key one record,
-// and a key that has one keeps it. So a load may be repeated in any order, and needs no latch, no request id and no result.
-// It comes before the table's first build, so it has no mutations. One that is late finds a later definition, and does nothing.
+// A table that is being restored takes its records many at a time, and serves nobody else. A restore gives each key one
+// record, and a key that has one keeps it. So a load may be repeated in any order, and needs no latch, no request id
+// and no result. It comes before the table's first build, so it has no mutations. One that is late finds a later
+// definition, and does nothing.
 
 // loadCopies is how many times over a load is held beyond its request, until it has been applied.
 const loadCopies = 3
@@ -57,7 +58,8 @@ func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
 	case l.table.Dropping || l.fencing:
 		return nil, l.gone()
 	case !l.table.Restoring || len(l.builds) > 0:
-		return nil, api.Errorf(api.Error_CONDITION_FAILED, "table %q is not being restored, or has begun to build its indexes", l.table.Name)
+		return nil, api.Errorf(api.Error_CONDITION_FAILED,
+			"table %q is not being restored, or has begun to build its indexes", l.table.Name)
 	case l.fullDisk != nil:
 		return nil, l.diskIsFull(l.fullDisk)
 	}

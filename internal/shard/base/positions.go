@@ -11,9 +11,9 @@ import (
 )
 
 // A shard that is set back to old disks uses its commit times again. A reader from the lost history would then keep
-// changes that are gone, or skip new ones. So a position names the leader's timeline (timelines.go) beside its time, and
-// the shard notes at which time each timeline ended. A power cut that loses nothing only ends a timeline, as an election
-// does, and expires no position.
+// changes that are gone, or skip new ones. So a position names the leader's timeline (timelines.go) beside its time,
+// and the shard notes at which time each timeline ended. A power cut that loses nothing only ends a timeline, as an
+// election does, and expires no position.
 //
 // An era alone would not do. A restore can make good a commit that the lost history had abandoned, and the two
 // histories then part before the new era begins.
@@ -30,8 +30,8 @@ func (l *leader) newTimeline() uint64 {
 	return l.timeline
 }
 
-// capturedTimelineOf gives a leader's timeline another id each time that the shard begins to keep changes. A feed may be
-// switched off and on again under one leader, and the positions from before must not pass for later ones.
+// capturedTimelineOf gives a leader's timeline another id each time that the shard begins to keep changes. A feed may
+// be switched off and on again under one leader, and the positions from before must not pass for later ones.
 func (m *machine) capturedTimelineOf(leader uint64) uint64 {
 	if leader == 0 {
 		return 0

@@ -20,11 +20,12 @@ import (
 
 // A shard keeps nothing about those who read its changes. Each request brings a position, and its answer the next.
 //
-// A snapshot is the records that have not changed since it began, and the others come as changes. So it needs no
-// view of the past, and can take as long as changes are kept. A reader never gets a key's versions twice, or out of order.
+// A snapshot is the records that have not changed since it began, and the others come as changes. So it needs no view
+// of the past, and can take as long as changes are kept. A reader never gets a key's versions twice, or out of order.
 
 const (
-	// One answer goes through at most so many rows, or bytes of them, wanted or not. With more, lookups wait for the CPU.
+	// One answer goes through at most so many rows, or bytes of them, wanted or not. With more, lookups wait for the
+	// CPU.
 	maxWatchedRows, maxWatchedBytes = sliceRows, changefeed.AnswerBytes
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
@@ -75,7 +76,8 @@ func (l *leader) checkWatch(req *shard.Request) *api.Error {
 		return api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
 	case ask.UntilUs < 0 || ask.UntilUs > lastCutUs:
 		return api.Errorf(api.Error_INVALID, "until_us must be a commit time, in microseconds since 1970")
-	case absent != nil && (view.Version < req.CatalogVersion || view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.putOff.version)):
+	case absent != nil && (view.Version < req.CatalogVersion ||
+		view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.putOff.version)):
 		return api.Errorf(api.Error_UNAVAILABLE, "shard %d has yet to log the latest definition of its table", l.id)
 	case absent != nil, from.TimeUs == 0:
 		return absent
@@ -261,21 +263,22 @@ func (r *changeReader) decode(key, row []byte) *api.Change {
 func (r *changeReader) readSnapshot(space kv.Reader) {
 	at := r.reply.To.Snapshot
 	r.reply.To.Snapshot = nil
-	recordReader{space: space, patched: true, tombstones: true}.scan(at.Key, nil, func(key []byte, stored *wire.Stored) bool {
-		unchanged := stored.Version != 0 && stored.Version <= at.Version
-		if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
-			c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}
-			if !r.bare {
-				c.Key = keys.Document(r.table.Key, key)
+	recordReader{space: space, patched: true, tombstones: true}.scan(at.Key, nil,
+		func(key []byte, stored *wire.Stored) bool {
+			unchanged := stored.Version != 0 && stored.Version <= at.Version
+			if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
+				c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}
+				if !r.bare {
+					c.Key = keys.Document(r.table.Key, key)
+				}
+				if r.fits(c) {
+					r.add(c)
+				}
 			}
-			if r.fits(c) {
-				r.add(c)
+			if r.reply.More {
+				r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}
 			}
-		}
-		if r.reply.More {
-			r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}
-		}
-		return !r.reply.More
-	})
+			return !r.reply.More
+		})
 	r.reply.More = true // The changes are still to come.
 }

@@ -19,7 +19,7 @@ an owner in the catalog that survives failovers. Instead **the command** reads f
 The price is that one machine's CPU and network bound a backup. A much larger cluster would divide the segments among several such processes, which the format allows and the command does not yet.
 
 We use minio-go for buckets and not gocloud.dev/blob, which brings the whole AWS SDK into every node's binary. A folder is forty lines of our own, so that we know that it syncs.
-The tests run gofakes3, which speaks S3's protocol and checks no signature. Nothing has run against Amazon's S3.
+The tests first ran gofakes3, which checks no signature, and now run SeaweedFS. Nothing has run against Amazon's S3.
 
 ## The cut
 
@@ -62,8 +62,25 @@ In a profile of a node while it loaded, the engine's flushes and compactions too
 
 One try at that size, on 9 nodes, filled the 29 GB that its disk had left, and was stopped after four minutes.
 
+## Two slow restores
+
+We later timed the commands as a user would, on 3 nodes that shared 3 cores with them, on a machine with a load of 45 to 90. Each figure is one run, and the second column is from a fresh cluster.
+
+| | Before | After |
+|---|--:|--:|
+| Back up 500,000 records of 290 bytes | 2.3 s | |
+| Restore them onto 1, 4 and 200 shards (their import took 21 s) | 14.1, 8.1, 9.6 s | 9.9, 5.4, 3.5 s |
+| Restore 600 records of 300 KB (their import took 4 s) | 90 s | 3.9 s |
+| Restore 40 empty tables, each with an index | 23 s | 3.3 s |
+
+Neither change below concerns the second row, so its gain shows how much the runs differ anyway.
+
+- **Large records.** We first suspected the pacing of background work, and then the router, since each load drew three `not_leader` answers. But the nodes' metrics had only 3 s in all for the loads.
+  A client session took anything but a write for a lookup, and paused after a "lookup" of over 256 KB, as it does for an abusive caller. The redirects were the router's probes during those pauses.
+- **Many tables.** Each change of the catalog waits about 0.3 s for the nodes, and the restore made them one at a time. It now makes 16 at once.
+
 ## What is missing
 
-- Old moments are never pruned, and a restore reads all the changes since its snapshot.
+- A page with a small `limit` still asks every shard: 33 ms for 10 changes of 200 shards, against 3 ms with 4 shards.
 - A dropped table loses what was written after the last cut. A drop could wait for the backups that hold it.
 - The files are not encrypted.

@@ -19,7 +19,7 @@ So the key of a row is a **commit time**, from a hybrid logical clock. We pass i
 a unique value to the one that claims it. The last costs nothing new, since the index shard hears of the first and answers the second. It keeps one number, not one for each value.
 
 We did not take a time from the catalog for each write (a round trip, and a single point of failure), nor wait out the clocks' error as Spanner does (it assumes a bound on that).
-The price is that two unrelated writes within the clocks' error may be ordered either way. [The operating guide](../docs/operating.md#backups) says what that means for `--at`.
+The price is that two unrelated writes within the clocks' error may be ordered either way. [The guide](../docs/backups.md#what-a-moment-means) says what that means for `--at`.
 
 A position is then a span of hashes and a time. It can be cut anywhere, which gives segments and splits at once. After a merge the spans of a cursor have different times, and each would read all the merged
 shard's rows, so a watch lets the one that is ahead wait until the others have met it, and joins them.
@@ -57,4 +57,4 @@ Most of that is by choice: a shard that had no more is not asked again for 30 ms
 
 One simulated schedule in seven has feeds, with slow and quick readers, snapshots and cuts. The checker wants every version that a client saw, no other that no write explains, and one owner for each value at *every* commit time.
 Seven bugs are planted (`testdata/planted/feed-*`), and each is caught within the first 22 such schedules. Of the first 200 without them, one failed, for a fault of the schedule that had nothing to do with feeds.
-The simulation's readers call shards themselves, so `dispatch/changes.go` is held only by `TestChangeFeed` and by chaos.
+The simulation's readers then called the shards themselves. [Later work](feed-under-the-rules.md) brought the real reader under it.

@@ -74,8 +74,8 @@ type target struct {
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
 // the build of an index has failed.
 func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
-	options.Workers, options.MemoryBytes = cmp.Or(options.Workers, DefaultWorkers), cmp.Or(options.MemoryBytes,
-		defaultMemoryBytes)
+	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	if options.Progress == nil {
 		options.Progress = func(string, int64, int64) {}
 	}
@@ -92,8 +92,8 @@ func Restore(ctx context.Context, c *client.Client, s store.Store, options Resto
 	for _, t := range targets {
 		for _, x := range t.definition.Indexes {
 			if err := r.awaitIndex(ctx, t, x); ctx.Err() == nil && errors.Is(err, client.ErrIndexNotReady) {
-				failures = errors.Join(failures, fmt.Errorf("table %s serves without one of its indexes: %w", t.name,
-					err))
+				err = fmt.Errorf("table %s serves without one of its indexes: %w", t.name, err)
+				failures = errors.Join(failures, err)
 			} else if err != nil {
 				return Restored{}, err
 			}

@@ -24,8 +24,7 @@ import (
 // of the past, and can take as long as changes are kept. A reader never gets a key's versions twice, or out of order.
 
 const (
-	// One answer goes through at most so many rows, or bytes of them, wanted or not. With more, lookups wait for the
-	// CPU.
+	// One answer goes through at most so many rows, or bytes of them, wanted or not. More would hold up lookups.
 	maxWatchedRows, maxWatchedBytes = sliceRows, changefeed.AnswerBytes
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
@@ -263,22 +262,22 @@ func (r *changeReader) decode(key, row []byte) *api.Change {
 func (r *changeReader) readSnapshot(space kv.Reader) {
 	at := r.reply.To.Snapshot
 	r.reply.To.Snapshot = nil
-	recordReader{space: space, patched: true, tombstones: true}.scan(at.Key, nil,
-		func(key []byte, stored *wire.Stored) bool {
-			unchanged := stored.Version != 0 && stored.Version <= at.Version
-			if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
-				c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}
-				if !r.bare {
-					c.Key = keys.Document(r.table.Key, key)
-				}
-				if r.fits(c) {
-					r.add(c)
-				}
+	records := recordReader{space: space, patched: true, tombstones: true}
+	records.scan(at.Key, nil, func(key []byte, stored *wire.Stored) bool {
+		unchanged := stored.Version != 0 && stored.Version <= at.Version
+		if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
+			c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}
+			if !r.bare {
+				c.Key = keys.Document(r.table.Key, key)
 			}
-			if r.reply.More {
-				r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}
+			if r.fits(c) {
+				r.add(c)
 			}
-			return !r.reply.More
-		})
+		}
+		if r.reply.More {
+			r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}
+		}
+		return !r.reply.More
+	})
 	r.reply.More = true // The changes are still to come.
 }

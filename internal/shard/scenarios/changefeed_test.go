@@ -280,3 +280,26 @@ func TestRestoredVersionsStayExactInJSON(t *testing.T) {
 	version := s.put("ann", `"n":1`).version()
 	s.expect(version < 1<<52, "version %d leaves no room for eras", version)
 }
+
+func TestALoadIsChargedAndMayBeRepeatedButNotAfterTheRestore(t *testing.T) {
+	s := begin(t, restoredAfter(1), func(s *scenario) { s.table.Restoring = true })
+	record := doc(`"id":"ann","filler":%q`, strings.Repeat("x", 300_000))
+	load := func() *call {
+		op := &wire.Request_Load{Load: &api.LoadRequest{Table: s.table.Id, Records: [][]byte{record}}}
+		return s.submit(s.home("ann"), &wire.Request{Op: op})
+	}
+	s.home("ann").Memory = quota.NewPool(200_000)
+	load().gets(api.Error_OVERLOADED)
+	s.home("ann").Memory = quota.NewPool(64 << 20)
+	load().succeeds()
+	powerCut(s.home("ann"))
+	load().succeeds()
+	s.expect(s.rows() == 1 && s.home("ann").Memory.Used() == 0, "the load counts twice, or is still charged")
+
+	s.table.Restoring = false
+	s.Publish(s.table)
+	s.Run(tick)
+	s.delete("ann").succeeds()
+	load().gets(api.Error_CONDITION_FAILED)
+	s.get("ann").gets(api.Error_NOT_FOUND)
+}

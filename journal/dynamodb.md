@@ -78,7 +78,7 @@ Neither is in this repository. Both ran against three nodes on loopback, without
 |---|---|
 | Query, GSI: "queries a composite GSI (gsi2) with hash and range", in the first run | It waits until one global index has its items, and then reads another without waiting. That may be behind, here as in DynamoDB. Nothing was changed for it, so it can fail again. |
 
-After the merge with the rest of the store, 505 passed again. That run used version 3.1188 of AWS's SDK for streams, since the one in the suite's lock file was not to be had.
+After the merge with the rest of the store, 505 passed in each of two runs. Those used the newest packages that the suite allows, since one in its lock file was not to be had.
 
 That score says little of other programs, so we then ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
 Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:

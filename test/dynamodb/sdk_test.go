@@ -267,6 +267,10 @@ func (r *rig) revokedKey(t *testing.T) {
 		return err
 	}
 	for node := range r.Nodes() {
+		// A busy node may hear of the key only after its creation has been answered.
+		for deadline := time.Now().Add(time.Minute); get(node) != nil && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+		}
 		must(0, get(node))
 	}
 	must(exec.CommandContext(t.Context(), localtest.Binary(t), "api-key", "revoke", "leaked",

@@ -76,5 +76,5 @@ It compared with the state from before the start, which replays the log before i
 |---|--:|---|
 | 1,500 random restores from 920000, at 07279f2b, for comparison | 0 | |
 | The same at 6b77deff | 2 | The simulation's client panicked at the retry of a write without an id. It is mended. |
-| 1,500 schedules from 1, at 6b77deff | 22 | That commit had only just got resharding and stamped ids. 14 deleted a split's parent early, 4 refused an id, 2 missed a token's write after a loss, 1 was that panic, and in 1434 a late try took effect in the next table of its name. We replayed 13, and none had an unadopted or a torn copy. |
+| 1,500 schedules from 1, at 6b77deff | 22 | That commit had only just got resharding and stamped ids. 14 deleted a split's parent early, 4 refused an id, 2 missed a token's write after a loss, 1 was that panic, and in 1434 a late try took effect in the next table of its name, since stamped ids were not compared with the inherited ones before ae72ecd5. We replayed 13, and none had an unadopted or a torn copy. |
 | 1,000 random restores from 930000, at dfda6e2f | 2 | 930000 leaves the catalog without a leader, also with the rules. In 930453 the check took a deleted replica for lost writes, though every member's state descends from it. The check now looks at that. |

@@ -37,5 +37,7 @@ The last release's `chaos`, with its own client and checker, ran twice for 150 s
 It drew 30 and 33 faults from 21 kinds, and found no violation in 53,581 and 47,796 calls. Restored majorities were not among the kinds.
 
 Its `bench` ran at 500 operations a second while three nodes were upgraded, and then two tables and two indexes were resharded. Of about 50,000 calls none was wrong, and no lookup failed.
-But 19 writes ended in `outcome_unknown`. The old client ends a write in that way if its shard changes while it is under way, since it takes the table for a new one.
+But 19 writes ended in `outcome_unknown`, and 20 in a second run. The old client ends a write in that way if its shard changes while it is under way, since it takes the table for a new one.
 No node can prevent that, so [the guide](../docs/upgrading.md) says to rebuild Go programs or hold resharding back.
+
+After the fixes above, the old shop and all 26 old Python tests ran unchanged against the upgraded cluster, and passed.

@@ -9,13 +9,10 @@ import (
 // checkFormat refuses a client's request that uses what the cluster's data format lacks. Our own clients do not send
 // one, but any program may speak the native protocol, and a write of that kind would stop the older followers.
 func (r *replica) checkFormat(req *wire.Request) *api.Error {
-	view := r.set.View()
-	if !version.Behind(view.Format) {
-		return nil
-	}
 	if req.GetWrite() == nil && req.GetScan() == nil && req.GetQuery() == nil && !req.Bulk() {
 		return nil
 	}
+	view := r.set.View()
 	refusal := version.Permit(view.Format, req)
 	if refusal != nil && req.CatalogVersion > view.Version {
 		return notLeader(r.shard, 0) // The client may have heard first that the format has risen. It will ask again.

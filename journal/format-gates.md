@@ -27,6 +27,7 @@ We had read the old code and believed each of these safe.
 | The new Go client was never gated. Old nodes leave the format out of the catalog that they give to clients. | New nodes send it, and no format means 3. |
 | The old shop could not log in an address with a combining accent. It had created a new, normalized index, and routed by the old key. | The index shard passes such a query on. |
 | One of the old Python client's 26 tests failed. It sorts a token's entries by shard, and the new entry for the table's name came last. | That entry comes first. |
+| The new Python client could not create a table, create an index or scan through an old node. It sent its new options even when they were empty or false. | It leaves those out. |
 
 By reading we found one more: an old Go client queries the last build of a name, which during resharding is the unready shadow. Clients are now shown the shadows first.
 
@@ -36,5 +37,7 @@ The last release's `chaos`, with its own client and checker, ran twice for 150 s
 It drew 30 and 33 faults from 21 kinds, and found no violation in 53,581 and 47,796 calls. Restored majorities were not among the kinds.
 
 Its `bench` ran at 500 operations a second while three nodes were upgraded, and then two tables and two indexes were resharded. Of about 50,000 calls none was wrong, and no lookup failed.
-But 19 writes ended in `outcome_unknown`. The old client ends a write in that way if its shard changes while it is under way, since it takes the table for a new one.
+But 19 writes ended in `outcome_unknown`, and 20 in a second run. The old client ends a write in that way if its shard changes while it is under way, since it takes the table for a new one.
 No node can prevent that, so [the guide](../docs/upgrading.md) says to rebuild Go programs or hold resharding back.
+
+After the fixes above, the old shop and all 26 old Python tests ran unchanged against the upgraded cluster, and passed.

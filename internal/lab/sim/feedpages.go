@@ -21,7 +21,8 @@ type feedPages struct {
 }
 
 func (r *feedReader) readPages(start api.ChangesRequest_Start) {
-	req := &api.ChangesRequest{Table: r.Table, Cursor: r.cursor, Start: start, Limit: oneOf[uint32](r.schedule, 1, 5, 100)}
+	req := &api.ChangesRequest{Table: r.Table, Cursor: r.cursor, Start: start, Limit: oneOf[uint32](r.schedule, 1, 5,
+		100)}
 	if r.draining {
 		req.Limit = 0
 	}
@@ -59,9 +60,6 @@ func (p *feedPages) step() {
 
 // takePage reports whether the same reader goes on to the next.
 func (p *feedPages) takePage(page *api.ChangesReply) bool {
-	if p.cursor == "" {
-		p.Started = p.now
-	}
 	p.Add(page.Changes, p.now)
 	p.cursor = page.Cursor
 	p.stats.Feeds.Pages++
@@ -98,18 +96,22 @@ func (p *feedPages) send(c *changefeed.Call) {
 	if p.chance(20) { // Its records are small, so this stands in for a change that is larger than its share.
 		ask.MaxBytes = oneOf[uint32](p.schedule, 1, 200)
 	}
-	p.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}}, func(_ history.Call, reply *wire.Reply, err error) {
-		switch {
-		case p.over:
-		case err == nil:
-			p.reader.Answer(c, reply.GetChanges(), p.clock())
-		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
-			p.lose(err)
-		default:
-			p.reader.Fail(c, api.Errorf(api.Error_UNAVAILABLE, "%v", err), p.clock())
-		}
-		p.step()
-	})
+	p.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}},
+		func(_ history.Call, reply *wire.Reply, err error) {
+			switch {
+			case p.over:
+			case err == nil:
+				if ask.From.TimeUs == 0 {
+					p.noteStart(table, reply.GetChanges())
+				}
+				p.reader.Answer(c, reply.GetChanges(), p.clock())
+			case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
+				p.lose(err)
+			default:
+				p.reader.Fail(c, api.Errorf(api.Error_UNAVAILABLE, "%v", err), p.clock())
+			}
+			p.step()
+		})
 }
 
 func (p *feedPages) lose(err error) {

@@ -13,9 +13,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// In some schedules the shop's tables have change feeds. Readers follow them through all the faults, each span at its own
-// pace, and now and then cut as a backup does. The checker holds what they got to the history. They go on through a disaster,
-// after which each change must still follow from the one before, unless the reader is told that it has lost its place.
+// In some schedules the shop's tables have change feeds. Readers follow them through all the faults, each span at its
+// own pace, and now and then cut as a backup does. The checker holds what they got to the history. They go on through a
+// disaster, after which each change must still follow from the one before, unless the reader is told that it has lost
+// its place.
 
 // FeedStats counts what the readers got.
 type FeedStats struct{ Changes, Cuts, Divided, Expired, Pages int }
@@ -27,6 +28,7 @@ func (s FeedStats) plus(t FeedStats) FeedStats {
 type feedReader struct {
 	*client
 	*history.Feed
+	table api.TableID
 	// rest is about how long it waits between two calls.
 	rest  time.Duration
 	nowUs int64
@@ -39,12 +41,15 @@ type feedReader struct {
 	draining, expired bool
 }
 
-// retentionOfShop outlasts any jump of the clocks. A bound in bytes has slow readers fall off.
+// longKeepS outlasts any jump of the clocks.
+const longKeepS = 300 * 24 * 3600
+
+// retentionOfShop may have a bound in bytes, which has slow readers fall off.
 func (l *workload) retentionOfShop() *api.ChangeRetention {
 	if !l.feeding {
 		return nil
 	}
-	return &api.ChangeRetention{KeepS: 300 * 24 * 3600, MaxShardBytes: oneOf[uint64](l.schedule, 0, 0, 0, 1000)}
+	return &api.ChangeRetention{KeepS: longKeepS, MaxShardBytes: oneOf[uint64](l.schedule, 0, 0, 0, 1000)}
 }
 
 func (l *workload) startFeeds() {
@@ -64,12 +69,15 @@ func (l *workload) readFeed(table string, start api.ChangesRequest_Start) {
 	name := fmt.Sprint("reader", len(l.readers))
 	r := &feedReader{
 		client: l.newClient(name), Feed: &history.Feed{Table: table, Reader: name, Snapshot: start == api.ChangesRequest_SNAPSHOT},
-		rest: oneOf(l.schedule, 200*time.Millisecond, 4*time.Second),
+		rest: oneOf(l.schedule, 200*time.Millisecond, 4*time.Second), table: l.view.TableNamed(table).GetId(),
 	}
-	l.readers, l.history.Feeds = append(l.readers, r), append(l.history.Feeds, r.Feed)
+	l.readers = append(l.readers, r)
+	if table != trials { // The history has many tables of that name, so only the order of their changes is checked.
+		l.history.Feeds = append(l.history.Feeds, r.Feed)
+	}
 	all := schema.Segment(0, 1)
 	r.open++
-	if l.chance(50) {
+	if table == trials || l.chance(50) {
 		r.readPages(start)
 		return
 	}
@@ -90,7 +98,8 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 		}
 		return
 	}
-	ask, last := &api.ShardChangesRequest{From: from, Start: start, Limit: oneOf[uint32](r.schedule, 1, 3, 100)}, r.draining
+	ask, last := &api.ShardChangesRequest{From: from, Start: start, Limit: oneOf[uint32](r.schedule, 1, 3,
+		100)}, r.draining
 	switch {
 	case last:
 		ask.Limit = 100
@@ -100,28 +109,29 @@ func (r *feedReader) read(from *api.FeedPosition, start api.ChangesRequest_Start
 		ask.WaitMs = 200
 	}
 	shard, _ := schema.SpanShard(table, changefeed.Span(from))
-	r.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}}, func(call history.Call, reply *wire.Reply, err error) {
-		page := reply.GetChanges()
-		switch {
-		case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
-			r.expire(table, err)
-		case err != nil:
-		case ask.Backup: // Its changes lack their old records, so they are read again.
-			if !page.More && len(page.Changes) == 0 {
-				cutUs, r.stats.Feeds.Cuts = max(cutUs, ask.UntilUs), r.stats.Feeds.Cuts+1
+	r.call(shard, &wire.Request{Op: &wire.Request_Changes{Changes: ask}},
+		func(call history.Call, reply *wire.Reply, err error) {
+			page := reply.GetChanges()
+			switch {
+			case asRefusal(err).GetCode() == api.Error_CURSOR_EXPIRED:
+				r.expire(table, err)
+			case err != nil:
+			case ask.Backup: // Its changes lack their old records, so they are read again.
+				if !page.More && len(page.Changes) == 0 {
+					cutUs, r.stats.Feeds.Cuts = max(cutUs, ask.UntilUs), r.stats.Feeds.Cuts+1
+				}
+			default:
+				if from.TimeUs == 0 {
+					r.noteStart(table, page)
+				}
+				r.take(page, cutUs, call.Done)
+				if from = page.To; last && !page.More {
+					r.open, r.ended = r.open-1, append(r.ended, from)
+					return
+				}
 			}
-		default:
-			if from.TimeUs == 0 {
-				r.Started = call.Done
-			}
-			r.take(page, cutUs, call.Done)
-			if from = page.To; last && !page.More {
-				r.open, r.ended = r.open-1, append(r.ended, from)
-				return
-			}
-		}
-		r.after(r.drawRest(), func() { r.read(from, start, cutUs) })
-	})
+			r.after(r.drawRest(), func() { r.read(from, start, cutUs) })
+		})
 }
 
 func (r *feedReader) drawRest() time.Duration {
@@ -129,6 +139,14 @@ func (r *feedReader) drawRest() time.Duration {
 		return r.upTo(50 * time.Millisecond)
 	}
 	return r.upTo(r.rest)
+}
+
+// noteStart takes the answer that gives a span its first position. The oldest position is as old as the table's
+// retention, unless the shard had already passed its bound in bytes, as it may have if earlier answers were lost.
+func (r *feedReader) noteStart(table *api.Table, page *api.ShardChangesReply) {
+	r.Started = r.now
+	dropped := table.Changes.MaxShardBytes != 0 && page.NowUs-page.To.TimeUs < int64(table.Changes.KeepS)*1e6/2
+	r.Late = r.Late || dropped && !r.Snapshot
 }
 
 func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Duration) {
@@ -140,7 +158,8 @@ func (r *feedReader) take(page *api.ShardChangesReply, cutUs int64, now time.Dur
 }
 
 func (r *feedReader) expire(table *api.Table, err error) {
-	if table.GetChanges().GetMaxShardBytes() == 0 && !r.feedsDrained {
+	dropped := r.Table == trials && (table.GetId() != r.table || table.GetDropping())
+	if !dropped && table.GetChanges().GetMaxShardBytes() == 0 && !r.feedsDrained {
 		r.fail("%s lost its place for no reason: %v", r.Reader, err)
 	}
 	r.expired = true
@@ -163,6 +182,15 @@ func (w *world) drainFeeds() {
 		if w.feedsDrained && !r.expired {
 			r.Ended = asked
 		}
+		if r.Table == trials {
+			r.checkOrder("among drops")
+		}
+	}
+}
+
+func (r *feedReader) checkOrder(when string) {
+	if err := checker.FeedOrder(r.Feed, history.Table{Name: r.Table, Key: []string{"id"}}); err != nil {
+		r.fail("%s: %v", when, err)
 	}
 }
 
@@ -186,8 +214,6 @@ func (w *world) checkFeedsAfterDisaster() {
 	}
 	w.drainFeeds()
 	for _, r := range w.readers {
-		if err := checker.FeedOrder(r.Feed, history.Table{Name: r.Table, Key: []string{"id"}}); err != nil {
-			w.fail("after a disaster: %v", err)
-		}
+		r.checkOrder("after a disaster")
 	}
 }

@@ -35,6 +35,10 @@ func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
 			if err := l.addMutations(w, b, old); err != nil {
 				return err
 			}
+			// An index that is being resharded has two builds, and counts once. Otherwise a write would be invalid only meanwhile.
+			if b.Replaces != 0 || b.Superseded {
+				continue
+			}
 			for _, e := range c.Mutations[before:] {
 				size += len(e.Key) + len(e.Fields)
 			}

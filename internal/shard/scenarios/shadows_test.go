@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +29,28 @@ func TestAFormerShadowEnforcesItsRuleWhateverItsNodeHasHeard(t *testing.T) {
 	shadow.shard().View = beforeTheSwitch
 	shadow.shard().FailOver()
 	s.signUp("bob", "a@x").gets(api.Error_DUPLICATE)
+}
+
+func TestReshardingAnIndexMakesNoWriteTooLarge(t *testing.T) {
+	s := begin(t)
+	var last build
+	for range 10 {
+		last = s.startBuild(openOrders())
+	}
+	last.finish()
+	put := func(id string) *call {
+		return s.put(id, `"merchant":1,"open":true,"at":1,"note":%q`, strings.Repeat("x", 400_000))
+	}
+	shadow := s.define(openOrders())
+	shadow.Replaces = last.Build
+	shadow.becomes(api.Index_BUILDING).finish()
+	put("ann").succeeds()
+
+	shadow.Replaces, last.Superseded = 0, true
+	last.becomes(api.Index_RETIRING)
+	s.Run(time.Second)
+	shadow.list(put("bob").token()).shows("ann", "bob")
+
+	s.ready(openOrders())
+	put("cat").gets(api.Error_INVALID)
 }

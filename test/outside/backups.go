@@ -112,9 +112,13 @@ func (b *backups) restoreBeside(ctx, working context.Context) {
 			b.log.Eventf("nothing to restore: %v", err)
 			continue
 		}
+		if !b.restoring.TryLock() {
+			continue
+		}
 		source, name := b.tables[i%len(b.tables)].Name, fmt.Sprint("restored", i)
 		m.args = append(m.args, "--table", source, "--as", name, "--shards=2")
 		b.restore(ctx, b.cluster, m, map[string]string{name: source})
+		b.restoring.Unlock()
 	}
 }
 

@@ -23,6 +23,7 @@ func main() {
 	flag.DurationVar(&r.length, "for", 3*time.Minute, "how long the faults go on")
 	flag.IntVar(&r.port, "port", 13000, "the first of 20 free ports on loopback")
 	flag.StringVar(&r.dir, "dir", ".data/outside", "a new directory for the history, the logs and the disks")
+	flag.BoolVar(&r.withLosses, "losses", false, "also go back to old disks, and give up two nodes that later return")
 	onlyJudge := flag.Bool("judge", false, "run nothing, and judge the history in --dir again")
 	flag.Parse()
 

@@ -17,9 +17,12 @@ type run struct {
 	program, oldProgram, dir string
 	seed                     uint64
 	length                   time.Duration
+	withLosses               bool
 	port                     int
 
 	log       history.Log
+	gate      sync.RWMutex // It holds the writers.
+	restoring sync.Mutex   // It keeps the restore of a table apart from a loss, which would undo it.
 	cluster   *cluster.Cluster
 	tables    []*load.Table
 	users     *crew // Writers, readers and operators, who stop once the faults have ended.
@@ -104,7 +107,7 @@ func (r *run) exercise(ctx context.Context) error {
 	r.users.Go(func() { b.follow(r.users.working) })
 	r.users.Go(func() { b.takeSingles(r.users.working) })
 	r.users.Go(func() { b.restoreBeside(ctx, r.users.working) })
-	if err := r.cluster.Shake(r.seed, r.length); err != nil {
+	if err := r.shake(); err != nil {
 		return err
 	}
 	r.log.Eventf("healed")
@@ -122,7 +125,7 @@ func (r *run) exercise(ctx context.Context) error {
 
 // addTable creates and fills a table, and starts its clients.
 func (r *run) addTable(ctx context.Context, t *load.Table, isModern bool) error {
-	t.URLs, t.Log = r.cluster.URLs(), &r.log
+	t.URLs, t.Log, t.Gate = r.cluster.URLs(), &r.log, &r.gate
 	err := t.Create(ctx)
 	if isModern {
 		err = errors.Join(err, t.Modernize(ctx))

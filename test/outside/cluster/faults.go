@@ -151,6 +151,11 @@ func mistakenCopies(nodes []*Node, away time.Duration) {
 func adoptedCopies(nodes []*Node, _ time.Duration) {
 	powerOff(nodes)
 	each(nodes, (*Node).copyDisk)
+	adopt(nodes)
+}
+
+func adopt(nodes []*Node) {
+	powerOff(nodes)
 	each(nodes, (*Node).swapDisks)
 	each(nodes, func(n *Node) { run(n.Program, "adopt", n.disk) })
 	startAfter(nodes, 0)
@@ -158,11 +163,15 @@ func adoptedCopies(nodes []*Node, _ time.Duration) {
 
 // leaveOldCopies copies the nodes' disks, lets the nodes go on for a while, and switches them off.
 func leaveOldCopies(nodes []*Node) {
+	copyDisks(nodes)
+	time.Sleep(8 * time.Second)
+	powerOff(nodes)
+}
+
+func copyDisks(nodes []*Node) {
 	kill(nodes)
 	each(nodes, (*Node).copyDisk)
 	startAfter(nodes, 0)
-	time.Sleep(8 * time.Second)
-	powerOff(nodes)
 }
 
 func (n *Node) copyDisk() {

@@ -168,13 +168,16 @@ type Call struct {
 	Read       *Read   `json:",omitempty"`
 	Page       *Page   `json:",omitempty"`
 	Breach     *Breach `json:",omitempty"` // One that needs no judging, such as a node's panic.
+	LostToken  string  `json:",omitempty"` // OK or an error: what a query got for the token of a lost write.
+	Loss       bool    `json:",omitempty"` // An operator has given up all that happened between Sent and Done.
 	Event      string  `json:",omitempty"`
 }
 
 // Log collects the calls of a run. It is safe for concurrent use.
 type Log struct {
-	mu    sync.Mutex
-	calls []Call
+	mu     sync.Mutex
+	calls  []Call
+	losses Losses
 }
 
 // Add records a call, which has ended just now unless it says otherwise.
@@ -185,6 +188,24 @@ func (l *Log) Add(c Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.calls = append(l.calls, c)
+	if c.Loss {
+		l.losses = append(l.losses, c)
+	}
+}
+
+// Losses is the calls of a history that are losses.
+type Losses []Call
+
+// Touch reports whether any instant between the two times was lost.
+func (losses Losses) Touch(from, to Time) bool {
+	return slices.ContainsFunc(losses, func(c Call) bool { return c.Sent <= to && from <= c.Done })
+}
+
+// Losses returns the losses so far.
+func (l *Log) Losses() Losses {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.losses
 }
 
 // Eventf records and prints a fault, or an operator's step.

@@ -10,7 +10,7 @@ import (
 
 // Follow reads the change feed, from a snapshot or its oldest change, until it catches up after finish is closed.
 func (t *Table) Follow(ctx context.Context, finish <-chan struct{}, snapshot bool) {
-	consumer, start := newID(), "oldest"
+	consumer, start, began := newID(), "oldest", history.Now()
 	if snapshot {
 		start = "snapshot"
 	}
@@ -23,6 +23,9 @@ func (t *Table) Follow(ctx context.Context, finish <-chan struct{}, snapshot boo
 		case <-finish:
 			isLast = true
 		default:
+			if oneIn(100) {
+				Rest(ctx, 30*time.Second) // Its cursor then dates from several splits ago.
+			}
 		}
 		sent, page := history.Now(), &history.Page{Consumer: consumer, Snapshot: snapshot, CaughtUp: true}
 		for i, request := range requests {
@@ -34,6 +37,9 @@ func (t *Table) Follow(ctx context.Context, finish <-chan struct{}, snapshot boo
 			}
 			if err := t.ask(ctx, http.MethodPost, "/changes", request, &reply); isPassing(err) {
 				t.Log.Breachf("heals", "the feed of %s never caught up: %v", t.Name, err)
+				return
+			} else if hasCode(err, "cursor_expired") && t.Log.Losses().Touch(began, history.Now()) {
+				t.Follow(ctx, finish, true)
 				return
 			} else if err != nil {
 				t.Log.Breachf("errors", "the feed of %s, for %s at %v: %v", t.Name, consumer, request, err)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,19 @@ type Table struct {
 	Partitioned bool // It has a partition and a local index, and is also used by DynamoDB's protocol.
 	URLs        []string
 	Log         *history.Log
-	isModern    atomic.Bool // Until this is set, the clients keep to the calls of data format 3.
+	Gate        *sync.RWMutex // Whoever locks it holds the writers between two writes.
+	isModern    atomic.Bool   // Until this is set, the clients keep to the calls of data format 3.
 }
 
 // refusal is an error that a node has sent, in either protocol.
 type refusal struct{ Code, Reason, Message string }
 
 func (r *refusal) Error() string { return fmt.Sprintf("%s %s: %s", r.Code, r.Reason, r.Message) }
+
+func hasCode(err error, code string) bool {
+	var r *refusal
+	return errors.As(err, &r) && r.Code == code
+}
 
 // isPassing reports whether a fault explains the error, so that the call should be made again.
 func isPassing(err error) bool {

@@ -54,36 +54,57 @@ func (t *Table) settleAlone(ctx context.Context, w *write) {
 func (t *Table) Write(ctx, working context.Context, writer int) {
 	var past []*write
 	for Rest(working, 40*time.Millisecond) {
-		var writes []*write
-		for _, id := range rand.Perm(lasting + expiring)[:5] {
-			writes = append(writes, t.draw(history.Key{Owner: owner(writer), ID: id}))
-		}
-		counter := history.Key{Owner: history.Shared, ID: rand.N(counters)}
-		w, increment := writes[0], newWrite(history.Add, history.Record{Key: counter, N: 1})
-		switch isModern := t.isModern.Load(); {
-		case isModern && oneIn(4):
-			t.settle(ctx, batch, append(writes, increment)...)
-		case isModern && oneIn(4):
-			w = increment
-			t.settleAlone(ctx, w)
-		default:
-			t.settleAlone(ctx, w)
-		}
-		// Tokens and request ids must outlive splits and faults. DynamoDB's retries count as one for five minutes.
+		t.Gate.RLock()
+		w := t.writeNext(ctx, writer)
 		past = append(past, w)
-		earlier := pick(past...)
-		if oneIn(5) && earlier.isBinding && history.Now()-earlier.done < 100*history.Second {
-			t.try(working, earlier.Via, []*write{earlier})
-		}
-		if w.token != "" && w.Args.Team != "" && oneIn(2) {
-			r := history.Read{Kind: history.Global, Partial: oneIn(2), Token: w.Args.Key}
-			r.Scope.Team = w.Args.Team
-			brief, cancel := context.WithTimeout(working, time.Second)
-			_ = t.read(brief, &r, w.token, cmp.Or(earlier.token, w.token)) // It has recorded any error that matters.
-			cancel()
-		}
+		t.lookBack(working, w, pick(past...))
+		t.Gate.RUnlock()
 	}
 }
+
+// writeNext makes a write or a batch, and returns one of its writes.
+func (t *Table) writeNext(ctx context.Context, writer int) *write {
+	var writes []*write
+	for _, id := range rand.Perm(lasting + expiring)[:5] {
+		writes = append(writes, t.draw(history.Key{Owner: owner(writer), ID: id}))
+	}
+	counter := history.Key{Owner: history.Shared, ID: rand.N(counters)}
+	increment := newWrite(history.Add, history.Record{Key: counter, N: 1})
+	switch isModern := t.isModern.Load(); {
+	case isModern && oneIn(4):
+		t.settle(ctx, batch, append(writes, increment)...)
+	case isModern && oneIn(4):
+		t.settleAlone(ctx, increment)
+		return increment
+	default:
+		t.settleAlone(ctx, writes[0])
+	}
+	return writes[0]
+}
+
+// lookBack sometimes uses the last write's token, or the token or request id of one from before splits and faults.
+func (t *Table) lookBack(ctx context.Context, last, earlier *write) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	r := history.Read{Kind: history.Global, Partial: oneIn(2), Token: last.Args.Key}
+	r.Scope.Team = cmp.Or(last.Args.Team, team(0))
+	if t.Log.Losses().Touch(earlier.done, earlier.done) {
+		if earlier.token != "" {
+			err := t.fetch(ctx, &r, []string{earlier.token})
+			t.Log.Add(history.Call{Sent: earlier.done, Table: t.Name, LostToken: fmt.Sprint(cmp.Or(err, errServed))})
+		}
+		return
+	}
+	// DynamoDB's retries count as one write for five minutes.
+	if oneIn(5) && earlier.isBinding && history.Now()-earlier.done < 100*history.Second {
+		t.try(ctx, earlier.Via, []*write{earlier})
+	}
+	if last.token != "" && oneIn(3) {
+		_ = t.read(ctx, &r, last.token, cmp.Or(earlier.token, last.token)) // It has recorded any error that matters.
+	}
+}
+
+var errServed = errors.New(history.OK)
 
 // draw chooses a write to a key that has one writer.
 func (t *Table) draw(key history.Key) *write {

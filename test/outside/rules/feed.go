@@ -3,21 +3,30 @@ package rules
 import "github.com/ledgerline/ledgerline/test/outside/history"
 
 // checkFeeds demands that each consumer gets each key's states once, in order and with no gap.
-func (t table) checkFeeds(calls []history.Call) {
+func (t table) checkFeeds(calls []history.Call, lost lost) {
 	consumers := map[string]map[history.Key]int{}
+	inDoubt, misled := map[string]bool{}, map[string]bool{}
 	for _, c := range calls {
 		if c.Page == nil {
 			continue
 		}
-		if consumers[c.Page.Consumer] == nil {
-			consumers[c.Page.Consumer] = map[history.Key]int{}
+		name := c.Page.Consumer
+		if consumers[name] == nil {
+			consumers[name] = map[history.Key]int{}
 		}
-		places := consumers[c.Page.Consumer]
 		for _, change := range c.Page.Changes {
-			t.checkChange(c, change, places)
+			// A consumer that has seen a lost write must be told. An expiry of that time may or may not be lost.
+			misled[name] = misled[name] || lost.stamps[change.Record.Stamp]
+			inDoubt[name] = inDoubt[name] || misled[name] || lost.Touch(change.Time, change.Time)
+			if !inDoubt[name] {
+				t.checkChange(c, change, consumers[name])
+			}
 		}
-		if c.Page.CaughtUp {
-			t.checkCaughtUp(c, places)
+		if misled[name] {
+			t.demand(!c.Page.CaughtUp || lost.Touch(c.Sent, c.Done), "lost", c, "%s goes on after lost writes", name)
+		}
+		if c.Page.CaughtUp && !inDoubt[name] {
+			t.checkCaughtUp(c, consumers[name])
 		}
 	}
 }

@@ -18,9 +18,13 @@ type Verdict struct {
 func Judge(calls []history.Call) Verdict {
 	verdict := Verdict{Checked: map[string]int{}}
 	byTable := map[string][]history.Call{}
+	calls, lost := setLossesAside(calls)
 	for _, c := range calls {
 		if c.Breach != nil {
 			verdict.demand(false, c.Breach.Rule, c, "%s", c.Breach.Detail)
+		}
+		if c.LostToken != "" {
+			verdict.demand(c.LostToken != history.OK, "lost", c, "the token of a lost write of %v passed", c.Sent)
 		}
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
@@ -30,7 +34,7 @@ func Judge(calls []history.Call) Verdict {
 		t.replay(calls)
 		t.checkRetries(calls)
 		t.checkUnique(calls)
-		t.checkFeeds(calls)
+		t.checkFeeds(calls, lost)
 		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
 		for _, c := range calls {
 			if c.Read != nil && c.Read.Kind == history.Global {

@@ -20,6 +20,7 @@ var (
 	annPlus = record{Key: ann.Key, Stamp: 2, N: 7, Email: "e", Team: "red"}
 	bob     = record{Key: history.Key{Owner: "a", ID: 2}, Stamp: 3, N: 1, Team: "red"}
 	lease   = record{Key: history.Key{Owner: "b"}, Stamp: 4, Until: 50}
+	ghost   = record{Key: bob.Key, Stamp: 20}
 	counter = record{Key: history.Key{Owner: history.Shared}, Stamp: 5, N: 1}
 )
 
@@ -60,7 +61,7 @@ func newStory() story {
 		"scan":      read(history.Scan, history.Scope{}, bob, annPlus),
 		"count":     read(history.Scan, team),
 		"audit":     at(read(history.Audit, history.Scope{}, bob, annPlus), 60, 61),
-		"restore":   at(read(history.Restore, history.Scope{}, ann), 2, 30),
+		"restore":   at(read(history.Restore, history.Scope{}, ann), 2, 11),
 		"feed": at(&history.Call{Page: &history.Page{CaughtUp: true, Changes: []history.Change{
 			{Key: ann.Key, Record: ann, Time: 1},
 			{Key: ann.Key, Record: annPlus, Old: ann, Time: 2},
@@ -73,6 +74,9 @@ func newStory() story {
 	s["global"].Read.Lag = 16 * history.Second
 	s["count"].Read.Count = new(2)
 	s["retry"] = &history.Call{Retry: new(*s["add"].Write)}
+	s["loss"] = at(&history.Call{Loss: true}, 12, 16)
+	s["lost"] = write(13, history.Put, ghost, history.OK, bob)
+	s["lost token"] = &history.Call{LostToken: "invalid"}
 	return s
 }
 
@@ -122,6 +126,8 @@ func TestEachOutsideRuleCanFail(t *testing.T) {
 		{"expiry", "it never comes", func(s story) { s["audit"].Read.Rows = records{bob, annPlus, lease} }},
 		{"get", "it is stale", func(s story) { s["get"].Read.Rows = records{ann} }},
 		{"get", "it goes back behind another read", func(s story) {
+			delete(s, "lost")
+			delete(s, "loss")
 			at(s["add"], 3, 30)
 			at(s["get"], 22, 23).Read.Rows = records{ann}
 		}},
@@ -138,11 +144,11 @@ func TestEachOutsideRuleCanFail(t *testing.T) {
 		{"count", "it is low", func(s story) { *s["count"].Read.Count = 1 }},
 		{"count", "it is high", func(s story) { *s["count"].Read.Count = 3 }},
 		{"audit", "a record is lost", func(s story) { s["audit"].Read.Rows = records{bob} }},
-		{"restore", "it lacks an earlier write", func(s story) { at(s["restore"], 10, 30) }},
+		{"restore", "it lacks an earlier write", func(s story) { at(s["restore"], 10, 11) }},
 		{"cut", "it has only the later of two writes", func(s story) { s["restore"].Read.Rows = records{ann, bob} }},
 		{"cut", "two tables are of different instants", func(s story) {
 			s["other put"] = write(5, history.Put, bob, history.OK, record{})
-			s["other restore"] = at(read(history.Restore, history.Scope{}, bob), 2, 30)
+			s["other restore"] = at(read(history.Restore, history.Scope{}, bob), 2, 11)
 			s["other put"].Table, s["other restore"].Table = "other", "other"
 		}},
 		{"feed", "it has a gap", func(s story) { s["feed"].Page.Changes = s["feed"].Page.Changes[1:] }},
@@ -152,6 +158,11 @@ func TestEachOutsideRuleCanFail(t *testing.T) {
 		{"caught-up", "a snapshot lacks a record", func(s story) {
 			s["feed"].Page.Snapshot, s["feed"].Page.Changes = true, s["feed"].Page.Changes[2:]
 		}},
+		{"lost", "a lost write's token passes", func(s story) { s["lost token"].LostToken = history.OK }},
+		{"lost", "a consumer of a lost write is not told", func(s story) {
+			s["feed"].Page.Changes[3] = history.Change{Key: ghost.Key, Record: ghost}
+		}},
+		{"scan", "a lost write comes back", func(s story) { s["scan"].Read.Rows = records{ghost, annPlus} }},
 		{"errors", "a sound write is invalid", func(s story) { s["refused"].Write.Outcome = "invalid" }},
 		{"heals", "a write stays in doubt", func(s story) { s["second"].Write.Outcome = history.Unknown }},
 		{"alive", "a node ends", func(s story) { s["end"] = &history.Call{Breach: &history.Breach{Rule: "alive"}} }},

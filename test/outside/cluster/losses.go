@@ -1,0 +1,33 @@
+package cluster
+
+import (
+	"context"
+	"syscall"
+	"time"
+)
+
+// CopyDisks kills all nodes at once, copies their directories, and starts them again.
+func (c *Cluster) CopyDisks() {
+	c.Log.Eventf("loss: all disks are copied")
+	copyDisks(c.Nodes)
+}
+
+// AdoptCopies takes the cluster back to what CopyDisks has left.
+func (c *Cluster) AdoptCopies() {
+	c.Log.Eventf("loss: all nodes go back to the copies")
+	adopt(c.Nodes)
+}
+
+// GiveUpPair pauses two nodes, gives them up, and wakes them once the others have gone on.
+func (c *Cluster) GiveUpPair(seed uint64, whenPaused func()) {
+	first := int(seed / 4 % uint64(c.Size))
+	pair := []*Node{c.Nodes[first], c.Nodes[(first+1)%c.Size]}
+	c.Log.Eventf("loss: %v are paused", pair)
+	signal(pair, syscall.SIGSTOP)
+	whenPaused()
+	out, err := c.Command(context.Background(), "give-up", pair[0].Name, pair[1].Name,
+		"--accept-data-loss", "--timeout=30s")
+	c.Log.Eventf("loss: give-up says %q, %v", out, err)
+	time.Sleep(10 * time.Second)
+	signal(pair, syscall.SIGCONT)
+}

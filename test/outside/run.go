@@ -68,6 +68,10 @@ func (r *run) stage() error {
 	}
 	if err := r.exercise(ctx); err != nil {
 		r.log.Breachf("heals", "%v", err)
+		// An increment that is left in doubt would look like a wrong count, so the writers get some time to finish.
+		defer time.AfterFunc(20*time.Second, cancel).Stop()
+		r.users.finish()
+		r.consumers.finish()
 	}
 	return nil
 }

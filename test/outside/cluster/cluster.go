@@ -4,6 +4,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,7 +20,7 @@ import (
 type Config struct {
 	Program string // It runs the commands, and the nodes unless they name another.
 	Dir     string
-	Port    int // Each node takes two ports, from this one on.
+	Port    int // Each node takes three ports, from this one on.
 	Size    int
 	Flags   []string
 	Log     *history.Log
@@ -37,6 +38,8 @@ type Node struct {
 	Name, Program    string
 	cluster          *Cluster
 	addr, http       string
+	proxyAddr        string
+	isCutOff         atomic.Bool
 	disk, memory     string
 	process          *os.Process
 	ended            chan struct{}
@@ -53,8 +56,9 @@ func New(config Config) *Cluster {
 		name := fmt.Sprint("n", i+1)
 		c.Nodes = append(c.Nodes, &Node{
 			Name: name, Program: c.Program, cluster: c,
-			addr: fmt.Sprint("127.0.0.1:", c.Port+2*i), http: fmt.Sprint("127.0.0.1:", c.Port+2*i+1),
-			disk: filepath.Join(c.Dir, "machines", name), memory: filepath.Join(c.Dir, "machines", name+".memory"),
+			addr: fmt.Sprint("127.0.0.1:", c.Port+3*i), http: fmt.Sprint("127.0.0.1:", c.Port+3*i+1),
+			proxyAddr: fmt.Sprint("127.0.0.1:", c.Port+3*i+2),
+			disk:      filepath.Join(c.Dir, "machines", name), memory: filepath.Join(c.Dir, "machines", name+".memory"),
 		})
 		addrs = append(addrs, c.Nodes[i].addr)
 	}
@@ -112,14 +116,19 @@ func (n *Node) start() {
 	command := exec.Command(n.Program, append([]string{
 		"node", "--name", n.Name, "--dir", n.disk, "--run-dir", n.memory, "--listen", n.addr, "--http", n.http,
 		"--peers", c.peers, "--cores", "2", "--lanes", "2", "--memory", "512MiB", "--shed-after", "200ms",
+		"--peer-proxy", n.proxyAddr,
 	}, c.Flags...)...)
 	command.Stderr = log
+	listener, err := net.Listen("tcp", n.proxyAddr)
+	must(err)
+	go n.proxy(listener)
 	must(command.Start())
 	ended := make(chan struct{})
 	n.process, n.ended = command.Process, ended
 	n.isExpectedToStop.Store(false)
 	go func() {
 		defer close(ended)
+		defer listener.Close()
 		if err := command.Wait(); !n.isExpectedToStop.Load() {
 			c.Log.Breachf("alive", "%s ended by itself: %v", n, err)
 		}

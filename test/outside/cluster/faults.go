@@ -18,7 +18,11 @@ type fault struct {
 }
 
 var faults = []fault{
-	{"kill", 1, false, crash},
+	{"flurry", 0, false, flurry},
+	{"flurry", 0, false, flurry},
+	{"cut", 1, false, cut},
+	{"cut", 2, false, cut},
+	{"long cut", 1, false, long(cut)},
 	{"kill", 1, false, crash},
 	{"kill", 2, false, crash},
 	{"kill", 0, false, crash},
@@ -118,6 +122,16 @@ func pause(nodes []*Node, away time.Duration) {
 	signal(nodes, syscall.SIGSTOP)
 	time.Sleep(away)
 	signal(nodes, syscall.SIGCONT)
+}
+
+// flurry is many short faults in a row, so that some meet the brief stages of a split.
+func flurry(nodes []*Node, away time.Duration) {
+	for _, do := range []func([]*Node, time.Duration){crash, cut, crash, pause, crash} {
+		for i := range nodes {
+			do(nodes[i:i+1], away/4)
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
 }
 
 // long stretches a fault beyond the ten seconds after which a node must ask whether it was given up.

@@ -49,7 +49,7 @@ func (t *Table) Modernize(ctx context.Context) error {
 
 // Reshard keeps asking for other numbers of shards, often before the last has been reached.
 func (t *Table) Reshard(ctx context.Context) {
-	for Rest(ctx, 14*time.Second) {
+	for Rest(ctx, 8*time.Second) {
 		path, shards := pick("", "", "", "/indexes/by_email", "/indexes/by_team"), pick(1, 2, 3, 4, 6)
 		var now struct{ Shards int }
 		err := errors.Join(

@@ -83,6 +83,7 @@ const (
 	NotFound        = "not_found"
 	ConditionFailed = "condition_failed"
 	Duplicate       = "duplicate"
+	NotReady        = "index_not_ready"
 	Unknown         = "outcome_unknown"
 )
 

@@ -15,7 +15,7 @@ const unknownLag = 1e6 * history.Second
 func (t *Table) read(ctx context.Context, r *history.Read, tokens ...string) error {
 	sent := history.Now()
 	err := t.fetch(ctx, r, tokens)
-	isRebuilding := hasCode(err, "index_not_ready") && len(t.Log.Losses()) > 0
+	isRebuilding := hasCode(err, history.NotReady) && len(t.Log.Losses()) > 0
 	if err == nil {
 		t.Log.Add(history.Call{Sent: sent, Table: t.Name, Read: r})
 	} else if !isPassing(err) && !isRebuilding {

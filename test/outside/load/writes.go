@@ -132,7 +132,8 @@ func outcomeOf(err error) string {
 		return history.Duplicate
 	case r.Code == "ConditionalCheckFailedException":
 		return history.ConditionFailed
-	case r.Code == history.Duplicate, r.Code == history.ConditionFailed, r.Code == history.NotFound && r.Reason == "":
+	case r.Code == history.Duplicate, r.Code == history.ConditionFailed, r.Code == history.NotReady,
+		r.Code == history.NotFound && r.Reason == "":
 		return r.Code
 	}
 	return r.Error()

@@ -3,7 +3,7 @@ package rules
 import "github.com/ledgerline/ledgerline/test/outside/history"
 
 // checkFeeds demands that each consumer gets each key's states once, in order and with no gap.
-func (t table) checkFeeds(calls []history.Call, lost lost) {
+func (t table) checkFeeds(calls []history.Call) {
 	consumers := map[string]map[history.Key]int{}
 	inDoubt, misled := map[string]bool{}, map[string]bool{}
 	for _, c := range calls {
@@ -16,14 +16,14 @@ func (t table) checkFeeds(calls []history.Call, lost lost) {
 		}
 		for _, change := range c.Page.Changes {
 			// A consumer that has seen a lost write must be told. An expiry of that time may or may not be lost.
-			misled[name] = misled[name] || lost.stamps[change.Record.Stamp]
-			inDoubt[name] = inDoubt[name] || misled[name] || lost.Touch(change.Time, change.Time)
+			misled[name] = misled[name] || t.lost.stamps[change.Record.Stamp]
+			inDoubt[name] = inDoubt[name] || misled[name] || t.lost.Touch(change.Time, change.Time)
 			if !inDoubt[name] {
 				t.checkChange(c, change, consumers[name])
 			}
 		}
 		if misled[name] {
-			t.demand(!c.Page.CaughtUp || lost.Touch(c.Sent, c.Done), "lost", c, "%s goes on after lost writes", name)
+			t.demand(!c.Page.CaughtUp || t.lost.Touch(c.Sent, c.Done), "lost", c, "%s goes on after lost writes", name)
 		}
 		if c.Page.CaughtUp && !inDoubt[name] {
 			t.checkCaughtUp(c, consumers[name])

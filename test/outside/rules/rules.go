@@ -30,11 +30,11 @@ func Judge(calls []history.Call) Verdict {
 	}
 	cuts := map[span]span{}
 	for _, calls := range byTable {
-		t := table{Verdict: &verdict, lives: map[history.Key]life{}}
+		t := table{Verdict: &verdict, lives: map[history.Key]life{}, lost: lost}
 		t.replay(calls)
 		t.checkRetries(calls)
 		t.checkUnique(calls)
-		t.checkFeeds(calls, lost)
+		t.checkFeeds(calls)
 		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
 		for _, c := range calls {
 			if c.Read != nil && c.Read.Kind == history.Global {
@@ -57,6 +57,7 @@ func Judge(calls []history.Call) Verdict {
 type table struct {
 	*Verdict
 	lives map[history.Key]life
+	lost  lost
 }
 
 func (v *Verdict) demand(holds bool, rule string, c history.Call, format string, args ...any) {

@@ -59,6 +59,8 @@ func (t table) step(l life, c history.Call) life {
 	case history.NotFound:
 		t.demand(!before.Exists(), "conditions", c, "%+v did not find %+v", *w, before)
 	case history.Duplicate: // checkUnique judges it.
+	case history.NotReady:
+		t.demand(t.lost.Touch(0, c.Done), "errors", c, "%+v met a rebuild, though nothing was lost", *w)
 	case history.Unknown:
 		t.demand(false, "heals", c, "%+v never got a final answer", *w)
 		return append(l, state{apply(w, before.Record), span{c.Sent, never}})

@@ -18,15 +18,19 @@ type Verdict struct {
 func Judge(calls []history.Call) Verdict {
 	verdict := Verdict{Checked: map[string]int{}}
 	byTable := map[string][]history.Call{}
+	calls, lost := setLossesAside(calls)
 	for _, c := range calls {
 		if c.Breach != nil {
 			verdict.demand(false, c.Breach.Rule, c, "%s", c.Breach.Detail)
+		}
+		if c.LostToken != "" {
+			verdict.demand(c.LostToken != history.OK, "lost", c, "the token of a lost write of %v passed", c.Sent)
 		}
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
 	cuts := map[span]span{}
 	for _, calls := range byTable {
-		t := table{Verdict: &verdict, lives: map[history.Key]life{}}
+		t := table{Verdict: &verdict, lives: map[history.Key]life{}, lost: lost}
 		t.replay(calls)
 		t.checkRetries(calls)
 		t.checkUnique(calls)
@@ -53,6 +57,7 @@ func Judge(calls []history.Call) Verdict {
 type table struct {
 	*Verdict
 	lives map[history.Key]life
+	lost  lost
 }
 
 func (v *Verdict) demand(holds bool, rule string, c history.Call, format string, args ...any) {

@@ -203,6 +203,44 @@ class ClientTest(unittest.TestCase):
             self.table.write_all(writes)
         self.assertEqual(self.table.get({"id": 1}).record["n"], 40)
 
+    def test_a_batch_that_is_refused_as_a_whole_is_sent_in_parts(self) -> None:
+        many_parts = [
+            ledgerline.Update({"id": i}, append={"a": [1], "b": [2], "c": [3]}, upsert=True) for i in range(999)
+        ]
+        results = self.table.write_all([*many_parts, ledgerline.Put({"id": 10**40 + 1})])
+        self.assertEqual({type(result) for result in results[:-1]}, {ledgerline.Written})
+        self.assertIsInstance(results[-1], ledgerline.Invalid)
+        self.assertEqual(self.table.count(filter={"size": "a", "op": "eq", "value": 1}), 999)
+
+    def test_a_batch_returns_every_record_that_failed_its_condition(self) -> None:
+        self.table.load({"id": i, "text": "x" * 390_000} for i in range(10))  # They are too large for one reply.
+        puts = [ledgerline.Put({"id": i}, if_absent=True, return_on_failure=True) for i in range(10)]
+        for i, result in enumerate(self.table.write_all(puts)):
+            assert isinstance(result, ledgerline.ConditionFailed) and result.record
+            self.assertEqual(result.record["id"], i)
+
+    def test_connections_that_a_node_has_closed_cost_one_try(self) -> None:
+        accepted: list[asyncio.StreamWriter] = []
+
+        async def answer_once(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            accepted.append(writer)
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+
+        def hang_up() -> None:
+            for writer in accepted:
+                writer.close()
+
+        async def use() -> None:
+            with closing(await asyncio.start_server(answer_once, "127.0.0.1", 0, backlog=256)) as node:
+                async with ledgerline.AsyncClient(f"127.0.0.1:{node.sockets[0].getsockname()[1]}", timeout=15) as db:
+                    await asyncio.gather(*(db.status() for _ in range(128)))
+                    hang_up()
+                    self.assertEqual(await db.status(), {})
+                    hang_up()
+
+        asyncio.run(use())
+
     def test_asyncio(self) -> None:
         async def use(addresses: list[str]) -> None:
             async with ledgerline.AsyncClient(addresses, timeout=15) as db:

@@ -57,9 +57,7 @@ class AsyncClient(ClientCalls):
 
     async def close(self) -> None:
         for connections in self._idle.values():
-            while connections:
-                _, writer = connections.pop()
-                writer.transport.abort()
+            _close(connections)
         await asyncio.sleep(0)  # The loop closes the sockets.
 
     def table(self, name: str) -> AsyncTable:
@@ -101,6 +99,7 @@ class AsyncClient(ClientCalls):
             response, reusable = await asyncio.wait_for(_response(reader), step.seconds)
         except (OSError, EOFError, ValueError, IndexError, asyncio.TimeoutError, asyncio.LimitOverrunError) as cause:
             writer.transport.abort()
+            _close(idle)  # The node has probably closed those too, and to try each would use up the call's time.
             raise OutcomeUnknown(f"no usable reply from {step.address}: {cause!r}") from cause
         except BaseException:  # It was cancelled, and the reply is still to come.
             writer.transport.abort()
@@ -118,6 +117,12 @@ class AsyncClient(ClientCalls):
             return await asyncio.wait_for(opening, step.seconds)
         except (OSError, asyncio.TimeoutError) as cause:
             raise Unavailable(f"cannot reach {step.address}: {cause!r}") from cause
+
+
+def _close(connections: list[_Connection]) -> None:
+    while connections:
+        _, writer = connections.pop()
+        writer.transport.abort()
 
 
 def _request(step: Exchange) -> bytes:

@@ -8,7 +8,7 @@ from typing import Any
 
 from . import _json
 from ._calls import MAX_DRAWS
-from ._errors import Error, Forbidden, OutcomeUnknown, Overloaded, Unauthenticated, Unavailable, from_reply
+from ._errors import Error, Forbidden, Invalid, OutcomeUnknown, Overloaded, Unauthenticated, Unavailable, from_reply
 from ._results import Row, Written, row_of, written_of
 from ._source import SourceCalls
 from ._steps import Steps, T
@@ -103,6 +103,9 @@ class BatchCalls(SourceCalls):
 
     def _take(self, p: _Pending, reply: Any, was_retry: bool) -> bool:
         """Notes the answer to one try, and says whether to send another."""
+        if not isinstance(reply, Error) and "error" in reply:
+            p.result, p.retry = from_reply(reply["error"]), was_retry
+            return True  # The record that failed its condition did not fit, and would pass for absent.
         if not isinstance(reply, Error):
             p.result, p.retry = written_of(reply), True
             return "cut" in reply  # A retry brings the records that did not fit.
@@ -122,7 +125,10 @@ class BatchCalls(SourceCalls):
         return isinstance(reply, (Unavailable, Overloaded))
 
     def _batch(self, op: str, body: dict[str, object], size: int, clock: Backoff) -> Steps[list[Any]]:
-        """Returns a reply or an Error for each of a request's gets or writes, even if it fails as a whole."""
+        """Returns a reply or an Error for each of a request's gets or writes, even if it fails as a whole.
+
+        An error that was cut stays a reply, so that the caller can tell.
+        """
         writes = "writes" in body
         session = self._session if writes else None
         try:
@@ -132,8 +138,21 @@ class BatchCalls(SourceCalls):
             if session:
                 session._note(reply.get("token", ""), None)
         except Error as error:
+            if isinstance(error, Invalid) and size > 1:
+                return (yield from self._halves(op, body, "writes" if writes else "keys"))
             return [error] * size
-        return [from_reply(result["error"]) if "error" in result else result for result in reply["results"]]
+        return [from_reply(r["error"]) if "error" in r and "cut" not in r else r for r in reply["results"]]
+
+    def _halves(self, op: str, body: dict[str, Any], items: str) -> Steps[list[Any]]:
+        """Sends a refused request again as two. It may have had too many parts, or a single malformed item."""
+        middle = len(body[items]) // 2
+        replies: list[Any] = []
+        for half in body[items][:middle], body[items][middle:]:
+            part = {**body, items: half}
+            replies += yield from self._batch(op, part, len(half), Backoff(self._client.timeout))
+            if part.get("retry"):
+                body["retry"] = True
+        return replies
 
 
 def _batches(sized: Iterable[tuple[T, int]]) -> Iterator[list[T]]:

@@ -218,3 +218,16 @@ func FuzzCall(f *testing.F) {
 		}
 	})
 }
+
+func TestAnIndexThatIgnoresCaseTakesAStartingKeyInAnyCase(t *testing.T) {
+	f := newFake(t)
+	f.table.Indexes[0].Definition.CaseInsensitive = true
+	for tag, want := range map[string]int{"T": http.StatusOK, "u": http.StatusBadRequest} {
+		status, reply := f.call("Query", `{"TableName":"orders","IndexName":"global","KeyConditionExpression":"tag=:t",
+			"ExpressionAttributeValues":{":t":{"S":"t"}},
+			"ExclusiveStartKey":{"pk":{"S":"a"},"sk":{"N":"1"},"tag":{"S":"`+tag+`"}}}`)
+		if status != want {
+			t.Errorf("after %q: got %d %s", tag, status, reply)
+		}
+	}
+}

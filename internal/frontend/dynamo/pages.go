@@ -308,7 +308,7 @@ func (c *call) query(r *queryRequest) error {
 		if r.ConsistentRead && read.global() && !read.index.Definition.Unique { // A lookup by a unique value is always consistent.
 			return errConsistentRead
 		}
-		return first(tests.bound(q, read.keys[0]), r.checkFilter(read.filter, read.keys[0]), r.checkStart(keyCondition, q.Match))
+		return first(tests.bound(q, read.keys[0]), r.checkFilter(read.filter, read.keys[0]), read.checkStart(keyCondition, q.Match))
 	}); err != nil {
 		return err
 	}
@@ -374,10 +374,14 @@ func (r *queryRequest) checkFilter(filter *api.Condition, k keySchema) (err erro
 	return err
 }
 
-func (r *queryRequest) checkStart(keyCondition *api.Condition, match record.Doc) error {
+func (r *reading) checkStart(keyCondition *api.Condition, match record.Doc) error {
 	start := r.ExclusiveStartKey
 	if !start.Given {
 		return nil
+	}
+	// The row may spell its value otherwise than the query does. The shard then judges whether the two agree.
+	if r.index.GetDefinition().GetCaseInsensitive() {
+		start.Doc = record.Update(start.Doc, match, nil)
 	}
 	for name, v := range match.All() {
 		if given, _ := start.Get(string(name)); !record.Equal(given, v) {

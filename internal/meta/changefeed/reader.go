@@ -28,6 +28,8 @@ type Reader struct {
 	// parts are in the order of their hashes, and leave no gap.
 	parts []*part
 	page  page
+	// saidMore is what the last page said. The next one then waits for no change, since the caller is catching up.
+	saidMore bool
 	// nowUs is the latest time that a shard has named, at heardAt.
 	nowUs   int64
 	heardAt time.Time
@@ -114,7 +116,7 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	}
 	r.take()
 	current := !r.anyPart(func(p *part) bool { return !p.current })
-	if len(page.changes) > 0 && (page.full() || current || lingered) ||
+	if len(page.changes) > 0 && (page.full() || current || lingered) || current && r.saidMore ||
 		waited && (current || page.watching || lingered && settled) {
 		return r.finish(now)
 	}
@@ -206,7 +208,8 @@ func (r *Reader) take() {
 			page.rows, p.current = 0, false
 			continue
 		}
-		page.changes, page.rows, page.bytes = append(page.changes, reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
+		page.changes, page.rows, page.bytes = append(page.changes,
+			reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
 		p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
 		p.starting = p.at.TimeUs == 0 && reply.More
 		p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs
@@ -231,6 +234,6 @@ func (r *Reader) finish(now time.Time) *api.ChangesReply {
 			reply.More, reply.LagMs = true, max(reply.LagMs, uint64(max(nowUs-p.throughUs, 0)/1000))
 		}
 	}
-	reply.Cursor = cursor.String()
+	reply.Cursor, r.saidMore = cursor.String(), r.anyPart(func(p *part) bool { return !p.current })
 	return reply
 }

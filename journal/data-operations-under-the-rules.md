@@ -19,6 +19,11 @@ The merge compiled without obeying them. We listed the hazards by reading, and t
 Version 0 stays legal. It means "absent", programs rely on that, and it is a real condition: a write with the 0 of an index's row fails for every record that exists.
 It does pass a `put` if the record has been deleted since. We considered giving such rows an impossible version in Go, but programs compare that field with 0.
 
+## A gap in the checks
+
+A planted bug in filters on paths outlived 80 schedules, though the first 9 used to catch it. Clients send plain comparisons in the short form that older nodes know,
+but the simulation and chaos sent only trees, so the form that is used most went unchecked. They now send both, and seed 2 catches the bug.
+
 ## Memory
 
 Three nodes with `--memory 512MiB` shared three cores of a loaded machine. The figure is the largest peak resident size of any node, in one run each.

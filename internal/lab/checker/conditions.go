@@ -32,6 +32,8 @@ func passes(c *api.Condition, r history.Record) bool {
 		return slices.ContainsFunc(c.Terms, holds)
 	case c.Op == api.Condition_NOT:
 		return !holds(c.Terms[0])
+	case len(c.Operands) == 0:
+		return passesShort(c, r)
 	}
 	values := make([]any, len(c.Operands))
 	for i, o := range c.Operands {
@@ -41,6 +43,16 @@ func passes(c *api.Condition, r history.Record) bool {
 		return all(valuesAt(first.Path, r), func(v any) bool { return test(c.Op, v, values[1:]) })
 	}
 	return test(c.Op, values[0], values[1:])
+}
+
+// passesShort applies a comparison in the short form, where an absent field counts as null.
+func passesShort(c *api.Condition, r history.Record) bool {
+	other, _ := operand(&api.Operand{Value: c.Value}, r)
+	values := valuesAt(&api.Path{Dotted: c.Field}, r)
+	if len(values) == 0 {
+		values = []any{nil}
+	}
+	return all(values, func(v any) bool { return test(c.Op, v, []any{other}) })
 }
 
 func all[T any](list []T, such func(T) bool) bool {

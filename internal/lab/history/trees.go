@@ -15,9 +15,9 @@ func Field(dotted string) *api.Operand {
 	return &api.Operand{Op: api.Operand_PATH, Path: &api.Path{Dotted: dotted}}
 }
 
-// Compare makes a condition on the value at a dotted path.
+// Compare makes a condition on the value at a dotted path, in the short form that clients send for plain comparisons.
 func Compare(dotted string, op api.Condition_Op, v any) *api.Condition {
-	return &api.Condition{Op: op, Operands: []*api.Operand{Field(dotted), Literal(v)}}
+	return &api.Condition{Op: op, Field: dotted, Value: EncodeValue(v)}
 }
 
 // Describe spells a condition, an action, an operand or a path for a person.
@@ -25,6 +25,9 @@ func Describe(tree any) string {
 	var parts []string
 	switch t := tree.(type) {
 	case *api.Condition:
+		if t.Value != nil {
+			return call[any](t.Op, []*api.Operand{Field(t.Field), {Value: t.Value}}, nil)
+		}
 		return call(t.Op, t.Operands, t.Terms)
 	case *api.Action:
 		if t.Operand == nil {

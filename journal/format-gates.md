@@ -33,8 +33,8 @@ By reading we found one more: an old Go client queries the last build of a name,
 
 ## Runs beyond the tests
 
-The last release's `chaos`, with its own client and checker, ran twice for 150 s on five nodes and more. Two stayed old, one was new, and the rest drew a release at each start.
-It drew 30 and 33 faults from 21 kinds, and found no violation in 53,581 and 47,796 calls. Restored majorities were not among the kinds.
+The last release's `chaos`, with its own client and checker, ran three times for 150 s on five nodes and more. Two stayed old, one was new, and the rest drew a release at each start.
+It drew 30, 33 and 28 faults from 21 kinds, and found no violation in 53,581, 47,796 and 50,371 calls. Restored majorities were not among the kinds.
 
 Its `bench` ran at 500 operations a second while three nodes were upgraded, and then two tables and two indexes were resharded. Of about 50,000 calls none was wrong, and no lookup failed.
 But 19 writes ended in `outcome_unknown`, and 20 in a second run. The old client ends a write in that way if its shard changes while it is under way, since it takes the table for a new one.

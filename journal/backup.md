@@ -28,6 +28,8 @@ Every moment between two cuts can be restored too, since commit times follow cau
 
 A backup never leaves a table out in silence: if one may have existed at the moment that is asked for and has no copy then, the restore is refused, and says which moments it has.
 
+Definitions are read only at cuts. A restore between two cuts once took the earlier expiry, which had ended by then, and deleted a live record. It now sets an expiry only if both cuts agree, and says what differs.
+
 ## The restore
 
 Ordinary writes would each take a latch, a request id and claims, and replayed changes would have to keep their order. Instead the command works out each key's last record, and loads 128 KB at a time into a table that serves nobody.

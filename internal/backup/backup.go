@@ -224,10 +224,11 @@ func (b *Backup) noteCut(cutUs int64) {
 		}
 	}
 	for _, t := range b.tables {
-		t.FromUs, t.ThroughUs = cmp.Or(t.FromUs, cutUs), cutUs
 		if !t.definition.EqualVT(t.SchemaAt(cutUs)) {
-			t.Schemas = append(t.Schemas, archive.Schema{FromUs: cutUs, Table: archive.Definition{Table: t.definition}})
+			found := archive.Definition{Table: t.definition}
+			t.Schemas = append(t.Schemas, archive.Schema{FromUs: cutUs, AfterUs: t.ThroughUs, Table: found})
 		}
+		t.FromUs, t.ThroughUs = cmp.Or(t.FromUs, cutUs), cutUs
 	}
 }
 

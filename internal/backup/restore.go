@@ -49,6 +49,8 @@ type Restored struct {
 	Tables []string  `json:"tables"`
 	// Records counts those that this run has loaded.
 	Records int64 `json:"records"`
+	// Warnings name the settings of which the backup cannot tell whether they held at the moment.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 type restore struct {
@@ -163,7 +165,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 	r.from, r.result = backup+archive.Moment(r.atUs), Restored{At: time.UnixMicro(r.atUs).UTC()}
 	resuming := slices.ContainsFunc(view.Tables(), func(t *api.Table) bool { return t.Restoring && t.Origin.From == r.from })
 	for _, c := range copies {
-		t := &target{name: cmp.Or(r.As, c.Table), definition: c.SchemaAt(r.atUs)}
+		t := &target{name: cmp.Or(r.As, c.Table), definition: r.definitionOf(c)}
 		r.result.Tables = append(r.result.Tables, t.name)
 		switch existing := view.TableNamed(t.name); {
 		case existing == nil:
@@ -181,6 +183,27 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 		targets = append(targets, t)
 	}
 	return targets, nil
+}
+
+// definitionOf returns the table's definition at the cut before the moment. If the next cut found another, the backup
+// cannot tell which one held. Records then get no expiry that is in doubt, since it could delete them wrongly.
+func (r *restore) definitionOf(c *archive.Copy) *api.Table {
+	before, after := c.SchemaAt(r.atUs).CloneVT(), c.NextSchema(r.atUs)
+	if after == nil {
+		return before
+	}
+	warn := func(what string) {
+		r.result.Warnings = append(r.result.Warnings,
+			fmt.Sprintf("table %s: between the cuts before and after this moment, %s", c.Table, what))
+	}
+	if before.Expires != after.Expires {
+		before.Expires = ""
+		warn("its expiry was changed, so it is restored with none; `ledgerline table expire` sets one")
+	}
+	if !slices.EqualFunc(before.Indexes, after.Indexes, (*api.Index).EqualVT) || !before.Changes.EqualVT(after.Changes) {
+		warn("its indexes or its change feed were changed; it is restored with the earlier ones")
+	}
+	return before
 }
 
 // moment returns the one that was asked for, or else that of a restore which was interrupted, since the backup may have

@@ -56,6 +56,9 @@ exits once they serve. None serves before every file has been checked. Run again
 		if bar.Clear(); restored.At.IsZero() {
 			return err
 		}
+		for _, warning := range restored.Warnings {
+			fmt.Fprintln(r.notes, "ledgerline:", warning)
+		}
 		return errors.Join(err, r.show(restored, func() {
 			r.say("Restored as of %s, and serving: %s.", moment(restored.At), list(restored.Tables))
 		}))

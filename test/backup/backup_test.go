@@ -177,6 +177,7 @@ func TestBackup(t *testing.T) {
 	for name, scenario := range map[string]func(rig){
 		"moments": moments, "crashes": crashes, "folder": throughAFolder, "bucket": throughABucket,
 		"handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces, "values": everyValue,
+		"redefined": redefined,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -374,6 +375,28 @@ func handovers(r rig) {
 			r.Errorf("write %d of account %d was acknowledged before the cut, which has %v", n, id, a)
 		}
 	}
+}
+
+// The backup cannot tell when between two cuts the expiry ended. The table has the name of the backup's own file.
+func redefined(r rig) {
+	ctx, table, place := r.Context(), r.Table("manifest.json"), r.folder()
+	r.check(table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1, Expires: "until"}))
+	b := r.open(place)
+	r.check(b.Cut(ctx))
+	r.check(table.ExpireBy(ctx, ""))
+	_, err := table.Put(ctx, client.Fields{"id": 1, "until": time.Now().Unix() - 60})
+	r.check(err)
+	at := time.Now()
+	r.check(b.Cut(ctx))
+	r.check(table.Drop(ctx))
+
+	restored, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{At: at})
+	r.check(err)
+	catalog, err := r.Catalog(ctx)
+	if r.check(err); catalog.Tables[0].Expires != "" || len(restored.Warnings) != 1 {
+		r.Errorf("records expire by %q, and the warnings are %q", catalog.Tables[0].Expires, restored.Warnings)
+	}
+	r.has("manifest.json", accounts{1: {ID: 1}})
 }
 
 func everyValue(r rig) {

@@ -107,7 +107,7 @@ func TestPrune(t *testing.T) {
 	for range 4 {
 		p.changeAndCut(b)
 	}
-	foreign := filepath.Join(p.place.String(), "accounts", "notes.txt")
+	foreign := filepath.Join(p.place.String(), "table-accounts", "notes.txt")
 	p.check(os.WriteFile(foreign, nil, 0o600))
 
 	// A prune that stops at any step leaves a whole backup.
@@ -137,7 +137,7 @@ func TestPrune(t *testing.T) {
 		t.Errorf("the restore has left its table: %v", err)
 	}
 
-	if names, err := p.place.List(ctx); err != nil || len(names) != 2 || names[0] != "accounts/notes.txt" {
+	if names, err := p.place.List(ctx); err != nil || len(names) != 2 || names[0] != "table-accounts/notes.txt" {
 		t.Errorf("want the notes and one file of records, got %q: %v", names, err)
 	}
 	p.check(p.Table("accounts").Drop(ctx))

@@ -28,7 +28,10 @@ func TestCommandsWorkThoughTheirClockIsAhead(t *testing.T) {
 	}
 	s.ok("import notes notes.jsonl", ``)
 	s.ok("get notes id=3", ``)
+	s.ok("backup --to copy", `is complete`)
 	s.ok("table drop notes --yes", ``)
+	s.ok("restore --from copy", `notes`)
+	s.ok("get notes id=3", ``)
 }
 
 func TestAClientLearnsThatItsClockIsAheadBeforeItWrites(t *testing.T) {

@@ -69,7 +69,7 @@ func (f *File) put(ctx context.Context, s store.Store, table string, data []byte
 		suffix = "json"
 	}
 	f.Bytes, f.SHA256 = int64(len(data)), checksum(data)
-	f.Name = fmt.Sprintf("%s/%s-%s.%s", table, f.Kind, rand.Text(), suffix)
+	f.Name = fmt.Sprintf("table-%.200s/%s-%s.%s", table, f.Kind, rand.Text(), suffix)
 	return s.Put(ctx, f.Name, data)
 }
 

@@ -1,9 +1,9 @@
 // Package archive is the format of a backup, and says which moments one can restore.
 //
 //	manifest.json                   the only file that ever changes
-//	TABLE/records-ID.zst            records, as they were when the table's copy began or was pruned
-//	TABLE/changes-ID.zst            changes since, each with its commit time
-//	TABLE/list-ID.json              a list of older files, which keeps the manifest short
+//	table-NAME/records-ID.zst       records, as they were when the table's copy began or was pruned
+//	table-NAME/changes-ID.zst       changes since, each with its commit time
+//	table-NAME/list-ID.json         a list of older files, which keeps the manifest short
 //
 // A .zst file is one api.ChangesReply, compressed. The manifest has its own checksum, and that of every file and list.
 // A file is stored before the manifest that names it, so a crash at any point leaves a whole backup, and perhaps files
@@ -77,8 +77,10 @@ type Copy struct {
 
 // Schema is a table's definition from some cut on.
 type Schema struct {
-	FromUs int64      `json:"from_us"`
-	Table  Definition `json:"table"`
+	FromUs int64 `json:"from_us"`
+	// AfterUs is the cut before that, which still found the earlier definition.
+	AfterUs int64      `json:"after_us,omitempty"`
+	Table   Definition `json:"table"`
 }
 
 // Definition is a table as JSON.

@@ -89,3 +89,13 @@ func (c *Copy) SchemaAt(atUs int64) (table *api.Table) {
 	}
 	return table
 }
+
+// NextSchema returns the definition that the next cut found, if that is another and may already have held at a moment.
+func (c *Copy) NextSchema(atUs int64) *api.Table {
+	for _, s := range c.Schemas {
+		if s.AfterUs < atUs && atUs < s.FromUs {
+			return s.Table.Table
+		}
+	}
+	return nil
+}

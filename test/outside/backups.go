@@ -125,7 +125,7 @@ func (b *backups) restoreBeside(ctx, working context.Context) {
 // restoreElsewhere restores all tables together into a new cluster of one node, at several moments.
 func (b *backups) restoreElsewhere(ctx context.Context) error {
 	other := cluster.New(cluster.Config{
-		Program: b.program, Dir: filepath.Join(b.dir, "elsewhere"), Port: b.port + 18, Size: 1, Log: &b.log,
+		Program: b.program, Dir: filepath.Join(b.dir, "elsewhere"), Port: b.port + 15, Size: 1, Log: &b.log,
 	})
 	defer other.Close()
 	other.Begin()

@@ -786,10 +786,12 @@ type FinishRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// As in Origin.
-	From          string           `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	Expires       string           `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	Changes       *ChangeRetention `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
-	MinShards     uint32           `protobuf:"varint,5,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
+	From      string           `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Expires   string           `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Changes   *ChangeRetention `protobuf:"bytes,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	MinShards uint32           `protobuf:"varint,5,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
+	// Unless 0, that of the table which was backed up.
+	CreatedShards uint32 `protobuf:"varint,6,opt,name=created_shards,json=createdShards,proto3" json:"created_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *FinishRestore) GetChanges() *ChangeRetention {
 func (x *FinishRestore) GetMinShards() uint32 {
 	if x != nil {
 		return x.MinShards
+	}
+	return 0
+}
+
+func (x *FinishRestore) GetCreatedShards() uint32 {
+	if x != nil {
+		return x.CreatedShards
 	}
 	return 0
 }
@@ -1033,7 +1042,10 @@ type CreateIndex struct {
 	Name       *IndexName             `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Definition *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
 	// Only a restore sets this, to the `from` of its table's Origin. A table's first index ends its loading, so others wait until it serves.
-	RestoredFrom  string `protobuf:"bytes,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	RestoredFrom string `protobuf:"bytes,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// Only for a restore: unless `created_shards` is 0, these are those of the Index that was backed up.
+	CreatedShards uint32 `protobuf:"varint,145,opt,name=created_shards,json=createdShards,proto3" json:"created_shards,omitempty"`
+	MinShards     uint32 `protobuf:"varint,146,opt,name=min_shards,json=minShards,proto3" json:"min_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1099,20 @@ func (x *CreateIndex) GetRestoredFrom() string {
 		return x.RestoredFrom
 	}
 	return ""
+}
+
+func (x *CreateIndex) GetCreatedShards() uint32 {
+	if x != nil {
+		return x.CreatedShards
+	}
+	return 0
+}
+
+func (x *CreateIndex) GetMinShards() uint32 {
+	if x != nil {
+		return x.MinShards
+	}
+	return 0
 }
 
 type IndexName struct {
@@ -2822,14 +2848,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"SetChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12<\n" +
 	"\tretention\x18\x02 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\tretention\x12\x16\n" +
-	"\x06backup\x18\x03 \x01(\x06R\x06backup\"\xac\x01\n" +
+	"\x06backup\x18\x03 \x01(\x06R\x06backup\"\xd3\x01\n" +
 	"\rFinishRestore\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
 	"\aexpires\x18\x03 \x01(\tR\aexpires\x128\n" +
 	"\achanges\x18\x04 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\achanges\x12\x1d\n" +
 	"\n" +
-	"min_shards\x18\x05 \x01(\rR\tminShards\"?\n" +
+	"min_shards\x18\x05 \x01(\rR\tminShards\x12%\n" +
+	"\x0ecreated_shards\x18\x06 \x01(\rR\rcreatedShards\"?\n" +
 	"\vSetReplicas\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"7\n" +
@@ -2839,13 +2866,16 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aReshard\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xa0\x01\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xe8\x01\n" +
 	"\vCreateIndex\x12,\n" +
 	"\x04name\x18\x01 \x01(\v2\x18.ledgerline.v1.IndexNameR\x04name\x12>\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1e.ledgerline.v1.IndexDefinitionR\n" +
 	"definition\x12#\n" +
-	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\"7\n" +
+	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12&\n" +
+	"\x0ecreated_shards\x18\x91\x01 \x01(\rR\rcreatedShards\x12\x1e\n" +
+	"\n" +
+	"min_shards\x18\x92\x01 \x01(\rR\tminShards\"7\n" +
 	"\tIndexName\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\"i\n" +

@@ -326,6 +326,7 @@ func (m *FinishRestore) CloneVT() *FinishRestore {
 	r.Expires = m.Expires
 	r.Changes = m.Changes.CloneVT()
 	r.MinShards = m.MinShards
+	r.CreatedShards = m.CreatedShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,6 +401,8 @@ func (m *CreateIndex) CloneVT() *CreateIndex {
 	r.Name = m.Name.CloneVT()
 	r.Definition = m.Definition.CloneVT()
 	r.RestoredFrom = m.RestoredFrom
+	r.CreatedShards = m.CreatedShards
+	r.MinShards = m.MinShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1670,6 +1673,9 @@ func (this *FinishRestore) EqualVT(that *FinishRestore) bool {
 	if this.MinShards != that.MinShards {
 		return false
 	}
+	if this.CreatedShards != that.CreatedShards {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1762,6 +1768,12 @@ func (this *CreateIndex) EqualVT(that *CreateIndex) bool {
 		return false
 	}
 	if this.RestoredFrom != that.RestoredFrom {
+		return false
+	}
+	if this.CreatedShards != that.CreatedShards {
+		return false
+	}
+	if this.MinShards != that.MinShards {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3417,6 +3429,11 @@ func (m *FinishRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreatedShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedShards))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MinShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
 		i--
@@ -3629,6 +3646,20 @@ func (m *CreateIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.CreatedShards != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedShards))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.RestoredFrom) > 0 {
 		i -= len(m.RestoredFrom)
@@ -5629,6 +5660,9 @@ func (m *FinishRestore) SizeVT() (n int) {
 	if m.MinShards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinShards))
 	}
+	if m.CreatedShards != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedShards))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5706,6 +5740,12 @@ func (m *CreateIndex) SizeVT() (n int) {
 	l = len(m.RestoredFrom)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CreatedShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedShards))
+	}
+	if m.MinShards != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShards))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8149,6 +8189,25 @@ func (m *FinishRestore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedShards", wireType)
+			}
+			m.CreatedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8679,6 +8738,44 @@ func (m *CreateIndex) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoredFrom = stringValue
 			iNdEx = postIndex
+		case 145:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedShards", wireType)
+			}
+			m.CreatedShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 146:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinShards", wireType)
+			}
+			m.MinShards = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,9 @@ We wrote a scenario for each way in which they might break those rules, in `scen
 | A cut at the greatest time was taken, after which the time would overflow. | | It is refused. |
 | Two restores gave out the same versions, and versions could pass 2^53 (two scenarios). | The jump was a fixed 2^40. | A restored table begins with an era, above the backup's versions unless those pass 3 × 2^49. |
 
+A later trial found that a merge could expire a reader who was up to date. An idle parent moved its time on only every 10 s, and its busy neighbour's bound in bytes held less than that. A parent now does so four times a second.
+A merged shard still has one floor, so a reader that lags on one parent expires if the other has dropped changes of that time.
+
 ## Eras or timelines
 
 The plan was to have cursors name eras, as tokens do, since those do not grow with elections. But a disk's copy may end in a commit that the next leader abandons.

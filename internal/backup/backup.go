@@ -277,20 +277,24 @@ func (b *Backup) copyOf(t *api.Table) *archive.Copy {
 	return next
 }
 
-// definitionOf leaves out where a table's shards are, and what is under way. CreatedShards says how many it has.
+// definitionOf leaves out where a table's shards are, and what is under way. WantedShards says how many it has.
 func definitionOf(t *api.Table) *api.Table {
 	d := &api.Table{
 		Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, NarrowNumbers: t.NarrowNumbers,
 		Labels:   t.Labels,
 		Replicas: t.Replicas, Expires: t.Expires, Changes: t.Changes, Origin: t.Origin,
-		CreatedShards: cmp.Or(t.WantedShards, uint32(len(t.Ranges))), MinShards: t.MinShards,
+		WantedShards:  cmp.Or(t.WantedShards, uint32(len(t.Ranges))),
+		CreatedShards: t.CreatedShards, MinShards: t.MinShards,
 	}
 	for _, x := range t.LocalIndexes {
 		d.LocalIndexes = append(d.LocalIndexes, &api.Index{Name: x.Name, Definition: x.Definition})
 	}
 	for _, x := range t.Indexes {
 		if topology.IndexNamed(t, x.Name) == x && x.State <= api.Index_READY {
-			d.Indexes = append(d.Indexes, &api.Index{Name: x.Name, Definition: x.Definition, State: x.State})
+			d.Indexes = append(d.Indexes, &api.Index{
+				Name: x.Name, Definition: x.Definition, State: x.State,
+				CreatedShards: x.CreatedShards, MinShards: x.MinShards,
+			})
 		}
 	}
 	return d

@@ -119,7 +119,12 @@ func sideBySide(ctx context.Context, targets []*target, step func(context.Contex
 
 func (r *restore) finish(ctx context.Context, t *target) error {
 	d := t.definition
-	finish := &api.FinishRestore{Table: t.name, From: r.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards}
+	finish := &api.FinishRestore{
+		Table: t.name, From: r.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards,
+	}
+	if r.Shards == 0 { // An application may then still repeat the request by which it created the table.
+		finish.CreatedShards = d.CreatedShards
+	}
 	return alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
 }
 
@@ -279,7 +284,7 @@ func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *
 	create := &api.CreateTable{
 		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers,
 		Labels: d.Labels,
-		Shards: cmp.Or(uint32(r.Shards), d.CreatedShards), Origin: origin,
+		Shards: cmp.Or(uint32(r.Shards), d.WantedShards), Origin: origin,
 	}
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
 	if int(d.Replicas) <= len(active) {
@@ -313,7 +318,11 @@ func (r *restore) createIndexes(ctx context.Context, t *target) error {
 			continue
 		}
 		create := &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: r.from}
-		create.Definition.Shards = cmp.Or(uint32(r.Shards), x.Definition.Shards)
+		if r.Shards == 0 {
+			create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
+		} else {
+			create.Definition.Shards = uint32(r.Shards)
+		}
 		err = alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}})
 	}
 	return err

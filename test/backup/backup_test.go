@@ -200,6 +200,7 @@ func moments(r rig) {
 	_, err := table.Delete(ctx, client.Fields{"id": 1})
 	r.check(err)
 	r.check(errors.Join(table.Reshard(ctx, 2), table.AwaitResharded(ctx, nil)))
+	r.check(errors.Join(table.Index("emails").Reshard(ctx, 1), table.Index("emails").AwaitResharded(ctx, nil)))
 	_, err = table.Put(ctx, account{100, "1@accounts", "took the address"})
 	r.check(err)
 	good, want := time.Now(), r.read("accounts")
@@ -213,7 +214,8 @@ func moments(r rig) {
 	r.refused(r.restore(place, backup.RestoreOptions{At: first.Add(-time.Microsecond)}),
 		`does not have table "accounts"`)
 	r.refused(r.restore(place, backup.RestoreOptions{At: time.Now().Add(time.Minute)}), "the backup ends at")
-	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last", Shards: 1}))
+	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last"}))
+	r.createAccounts("last", 0) // An application may repeat its first requests, with their numbers of shards.
 	r.has("last", last)
 	r.check(r.restore(place, backup.RestoreOptions{At: good, MemoryBytes: 200}))
 	r.has("accounts", want)

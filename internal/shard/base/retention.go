@@ -42,6 +42,9 @@ func (l *leader) tendChanges(now time.Duration) {
 		return
 	}
 	s, retention := l.state.Captured, changefeed.Retention(l.table)
+	if l.state.Dirty != nil { // A merge may be near.
+		l.tendAt = min(l.tendAt, now+minTendInterval)
+	}
 	if now < l.tendAt && s.Bytes <= retention.MaxShardBytes {
 		return
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,6 +76,7 @@ func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.Alte
 	}
 	next := e.table(t.Id)
 	next.Restoring, next.Expires, next.Changes, next.MinShards = false, c.Expires, c.Changes, min(c.MinShards, next.MinShards)
+	next.CreatedShards = cmp.Or(min(c.CreatedShards, schema.MaxShards), next.CreatedShards)
 	l.term.Log().Info("table restored", "table", t.Name, "from", c.From)
 	return nil
 }

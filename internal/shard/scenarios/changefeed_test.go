@@ -189,6 +189,22 @@ func TestACursorOfASecondFeedOutlastsAMergeAndOneOfTheFirstExpires(t *testing.T)
 	c.reads("ann", "ann")
 }
 
+func TestAMergeWithABusyShardKeepsAnIdleShardsReader(t *testing.T) {
+	s := begin(t)
+	s.table.Changes = &api.ChangeRetention{KeepS: 3600, MaxShardBytes: 1000}
+	s.Publish(s.table)
+	c := s.consume("ann", api.ChangesRequest_NOW)
+	s.Run(time.Second)
+	for range 50 {
+		s.put("bob", `"n":1`).succeeds()
+	}
+	merge := s.mergeAll().catchesUp()
+	s.Run(time.Second)
+	c.reads()
+	merge.completes()
+	c.reads()
+}
+
 func TestADeleteOnAFullDiskStoresNoRecordForABackupAndStaysDeleted(t *testing.T) {
 	s := begin(t)
 	s.keepChanges(false, true)

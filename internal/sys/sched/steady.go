@@ -1,12 +1,19 @@
 package sched
 
+import "time"
+
 // Resharding is bulk work of another kind than a build. Nobody waits for it, so it should not take all that clients leave over.
 // But it is most needed when they leave nothing, since the cause of an overload may be too few shards. So it gets a small
 // share of the time whatever the load. journal/resharding-pace.md has the measurements.
 
-// SteadyShare is the part of the time in which a lane that has clients has such a job under way.
-// A job's time includes its waits for other nodes, so on a busy cluster it takes far less of the CPU than that.
-const SteadyShare = 1.0 / 4
+// These are the parts of the time in which a lane has such a job under way. A job's time
+// includes its waits for other nodes, so on a busy cluster it takes far less of the CPU than that.
+const (
+	// steadyShare is for a lane that has clients.
+	steadyShare = 1.0 / 8
+	// OverloadedShare is for one that holds its background work. It is larger, since resharding may end the overload.
+	OverloadedShare = 1.0 / 4
+)
 
 // steadyJobs run one at a time.
 type steadyJobs struct {
@@ -35,13 +42,19 @@ func (l *Lane) startSteady() {
 	job, start := s.waiting[0], l.Now()
 	s.waiting, s.running = s.waiting[1:], true
 	job(func() {
-		rest := min((l.Now()-start)*(1/SteadyShare-1), maxRest)
-		if l.open < noClients {
-			rest = 0
-		}
-		l.After(rest, func() {
+		l.After(min(l.steadyRest(l.Now()-start), maxRest), func() {
 			s.running = false
 			l.startSteady()
 		})
 	})
+}
+
+func (l *Lane) steadyRest(took time.Duration) time.Duration {
+	switch {
+	case l.open < noClients:
+		return 0
+	case l.held:
+		return took * (1/OverloadedShare - 1)
+	}
+	return took * (1/steadyShare - 1)
 }

@@ -54,7 +54,7 @@ func (p *pace) end(now time.Duration, share float64) time.Duration {
 func (in *Ingester) chunkShare() float64 {
 	share := maxShare * min(in.term.Spare(), 1)
 	if in.state.Index.Replaces != 0 { // Resharding goes on under any load.
-		return max(share, sched.SteadyShare)
+		return max(share, sched.OverloadedShare)
 	}
 	return share
 }

@@ -20,12 +20,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-const (
-	// giveUpTimeout is how long the catalog has to record a give-up.
-	giveUpTimeout = 5 * time.Second
-	// watchInterval is well within the second for which a node must run before it counts itself as present.
-	watchInterval = 250 * time.Millisecond
-)
+// giveUpTimeout is how long the catalog has to record a give-up.
+const giveUpTimeout = 5 * time.Second
 
 // findAlive is inspect, but also finds the nodes that this one reaches only by a detour. They come without their reports.
 func (s *Server) findAlive(ctx context.Context, host Host, nodes []*api.Node) map[api.NodeID]catalog.Heard {
@@ -74,15 +70,17 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost); err != nil {
 		return nil, err
 	}
-	if err := a.watchSilence(ctx, b.Host, lost); err != nil {
-		return nil, err
-	}
-	if err := a.checkNotRevoked(ctx, b.Host); err != nil {
-		return nil, err
-	}
-	view = b.Host.View()
-	// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
-	heard, damaged, err := a.checkSurvivors(ctx, b.Host, view, lost)
+	var heard map[api.NodeID]catalog.Heard
+	var damaged []api.ReplicaID
+	err = a.watchSilence(ctx, b.Host, lost, func() (err error) {
+		if err := a.checkNotRevoked(ctx, b.Host); err != nil {
+			return err
+		}
+		view = b.Host.View()
+		// Once the nodes are told, their damaged replicas are filled from what is left, and no longer show.
+		heard, damaged, err = a.checkSurvivors(ctx, b.Host, view, lost)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -180,35 +178,6 @@ func addLost(lost *wire.Lost, view *topology.View, alive map[api.NodeID]catalog.
 		return notLost(name)
 	}
 	return nil
-}
-
-// watchSilence fails unless the lost nodes stay silent for so long that each will know of its absence if it returns,
-// and ask before it serves (package absence).
-func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost) error {
-	view, watch := host.View(), cmp.Or(s.GiveUpWatch, api.GiveUpWatch)
-	nodes := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return !slices.Contains(lost.Nodes, n.Id) })
-	if len(nodes) == 0 {
-		return nil
-	}
-	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < watch {
-		return api.Errorf(api.Error_INVALID, "nothing was done, since a give-up first watches the nodes stay silent "+
-			"for %v; allow the call %v", watch, watch+2*giveUpTimeout)
-	}
-	ctx, refuse := context.WithCancelCause(ctx)
-	defer refuse(nil)
-	// Probes overlap, since one that gets no answer takes surveyTimeout.
-	watching, stop := context.WithTimeout(ctx, watch)
-	defer stop()
-	var probes sync.WaitGroup
-	every(watching, watchInterval, func() {
-		probes.Go(func() {
-			for node := range s.findAlive(watching, host, nodes) {
-				refuse(notLost(view.Node(node).Name))
-			}
-		})
-	})
-	probes.Wait()
-	return context.Cause(ctx)
 }
 
 func notLost(name string) error {

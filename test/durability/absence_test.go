@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/ledgerline/ledgerline/api"
 )
 
@@ -33,6 +36,31 @@ func TestAGiveUpIsRefusedIfItsNodeReturnsDuringTheWatch(t *testing.T) {
 	l.restart(c)
 	if err := <-ended; !strings.Contains(fmt.Sprint(err), "is not lost") {
 		t.Errorf("the give-up ended with %v", err)
+	}
+}
+
+// The Go client hangs up on a node that is paused, unless it is paused too, as on the same machine. A plain gRPC call
+// stands in for that.
+func TestAPauseOfTheWatchingNodeIsNoSilenceOfTheOthers(t *testing.T) {
+	l := newLab(t, 3, 100, "--give-up-watch", "0")
+	l.awaitStatus(healthy)
+	l.Kill(c)
+	conn, err := grpc.NewClient(l.Nodes()[a].GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := api.NewAdminClient(conn).GiveUp(t.Context(), &api.GiveUpRequest{Nodes: []string{"n3"}})
+		ended <- err
+	}()
+	time.Sleep(3 * time.Second) // The first look for the node is over.
+	l.Freeze(a)
+	l.restart(c)
+	time.Sleep(api.GiveUpWatch)
+	l.Thaw(a)
+	if err := <-ended; !strings.Contains(fmt.Sprint(err), "is not lost") &&
+		!strings.Contains(fmt.Sprint(err), "nothing was done") { // A slow node was paused before its watch.
+		t.Errorf("the give-up of a node that runs ended with %v", err)
 	}
 }
 

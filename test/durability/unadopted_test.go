@@ -1,11 +1,13 @@
 package durability
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,9 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // copyAll takes a backup of every node while the cluster is down.
@@ -135,4 +140,43 @@ func TestCopiesThatHaveCaughtUpOutliveAPowerCut(t *testing.T) {
 	l.cutPower()
 	l.restart(a, b, c)
 	l.recovers(a)
+}
+
+func birthmarkIn(dir string) string { return filepath.Join(dir, "log", birthmark.Name) }
+
+// Each copy lacks acknowledged writes, which a majority of such copies would lose.
+func TestEveryCopyOfFilesIsNoticed(t *testing.T) {
+	l := newLab(t, 3, 100)
+	dir := l.Nodes()[a].Dir
+	unnoticed := func() error {
+		if datadir.IsCopy(dir) {
+			return nil
+		}
+		return errors.New("an old copy passes for the node's own disk")
+	}
+	var backup string
+	eventually(t, func() error {
+		backup = t.TempDir()
+		if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
+			return err
+		}
+		l.write(1)
+		l.PowerOff(a)
+		then, err := os.ReadFile(birthmarkIn(backup))
+		must(t, err)
+		now, err := os.ReadFile(birthmarkIn(dir))
+		must(t, err)
+		if !bytes.Equal(then, now) {
+			l.restart(a)
+			return errors.New("the birthmark was renewed between the backup and the crash")
+		}
+		return nil
+	})
+	must(t, local.RestoreOver(dir, backup))
+	xfail.Known(t, "a backup of the last seconds is restored over the same files", unnoticed())
+
+	must(t, local.RestoreAsNewFiles(dir, backup))
+	must(t, unnoticed())
+	must(t, os.Remove(birthmarkIn(dir)))
+	xfail.Known(t, "a copy has lost its birthmark", unnoticed())
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -30,11 +31,16 @@ func (w *world) staysDown(id api.ShardID) {
 
 // apartFromTheCatalog returns a world under load, and a shard that has no machine in common with its catalog.
 func apartFromTheCatalog(t *testing.T) (*world, api.ShardID) {
+	w, load, id := idleAndApartFromTheCatalog(t)
+	load.startClients()
+	return w, id
+}
+
+func idleAndApartFromTheCatalog(t *testing.T) (*world, *workload, api.ShardID) {
 	for seed := uint64(0); ; seed++ {
 		w, load := worldWithTables(t, seed, 8)
 		if id := w.baseShardApartFromTheCatalog(); id != 0 || w.err != nil {
-			load.startClients()
-			return w, id
+			return w, load, id
 		}
 	}
 }
@@ -68,6 +74,23 @@ func TestCopiesDecideNothingBesideALiveCatalog(t *testing.T) {
 	w.staysDown(id)
 	undo()
 	w.serves("on the own disks")
+}
+
+// The pair's own disks could have writes that the third lacks. No client writes here, so that only the verdict fails.
+func TestACopyMakesNoMajorityWithASnapshot(t *testing.T) {
+	t.Parallel()
+	w, _, id := idleAndApartFromTheCatalog(t)
+	holders := w.holders(id)
+	disks := map[*machine]*disk{holders[0]: holders[0].copyFiles(), holders[1]: holders[1].copyDisk()}
+	w.sleep(time.Second)
+	w.runOn(disks)
+	w.sleep(time.Second) // A former leader notices that it has lost its majority.
+	var wentOn error
+	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
+	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
+		wentOn = fmt.Errorf("shard %d has gone on", id)
+	}
+	xfail.Known(t, "a copy makes a majority with a snapshot", wentOn)
 }
 
 // The pair's disks are their own, and only the third machine's own disk knows that they were given up.

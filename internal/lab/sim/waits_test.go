@@ -37,6 +37,14 @@ func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 			dead.crash(true)
 			others[0].boot()
 		}},
+		"two long stops together beside a dead node": {3, func(w *world, dead *machine, others []*machine) {
+			dead.crash(true)
+			others[0].crash(false)
+			others[1].crash(false)
+			w.sleep(long)
+			others[0].boot()
+			others[1].boot()
+		}},
 		"a power cut beside a dead node that holds nothing": {4, func(w *world, dead *machine, others []*machine) {
 			dead.crash(true)
 			w.giveUp(dead)

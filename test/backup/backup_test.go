@@ -177,6 +177,7 @@ func TestBackup(t *testing.T) {
 	for name, scenario := range map[string]func(rig){
 		"moments": moments, "crashes": crashes, "folder": throughAFolder, "bucket": throughABucket,
 		"handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces, "values": everyValue,
+		"redefined": redefined,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -199,6 +200,7 @@ func moments(r rig) {
 	_, err := table.Delete(ctx, client.Fields{"id": 1})
 	r.check(err)
 	r.check(errors.Join(table.Reshard(ctx, 2), table.AwaitResharded(ctx, nil)))
+	r.check(errors.Join(table.Index("emails").Reshard(ctx, 1), table.Index("emails").AwaitResharded(ctx, nil)))
 	_, err = table.Put(ctx, account{100, "1@accounts", "took the address"})
 	r.check(err)
 	good, want := time.Now(), r.read("accounts")
@@ -212,7 +214,8 @@ func moments(r rig) {
 	r.refused(r.restore(place, backup.RestoreOptions{At: first.Add(-time.Microsecond)}),
 		`does not have table "accounts"`)
 	r.refused(r.restore(place, backup.RestoreOptions{At: time.Now().Add(time.Minute)}), "the backup ends at")
-	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last", Shards: 1}))
+	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last"}))
+	r.createAccounts("last", 0) // An application may repeat its first requests, with their numbers of shards.
 	r.has("last", last)
 	r.check(r.restore(place, backup.RestoreOptions{At: good, MemoryBytes: 200}))
 	r.has("accounts", want)
@@ -374,6 +377,28 @@ func handovers(r rig) {
 			r.Errorf("write %d of account %d was acknowledged before the cut, which has %v", n, id, a)
 		}
 	}
+}
+
+// The backup cannot tell when between two cuts the expiry ended. The table has the name of the backup's own file.
+func redefined(r rig) {
+	ctx, table, place := r.Context(), r.Table("manifest.json"), r.folder()
+	r.check(table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1, Expires: "until"}))
+	b := r.open(place)
+	r.check(b.Cut(ctx))
+	r.check(table.ExpireBy(ctx, ""))
+	_, err := table.Put(ctx, client.Fields{"id": 1, "until": time.Now().Unix() - 60})
+	r.check(err)
+	at := time.Now()
+	r.check(b.Cut(ctx))
+	r.check(table.Drop(ctx))
+
+	restored, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{At: at})
+	r.check(err)
+	catalog, err := r.Catalog(ctx)
+	if r.check(err); catalog.Tables[0].Expires != "" || len(restored.Warnings) != 1 {
+		r.Errorf("records expire by %q, and the warnings are %q", catalog.Tables[0].Expires, restored.Warnings)
+	}
+	r.has("manifest.json", accounts{1: {ID: 1}})
 }
 
 func everyValue(r rig) {

@@ -18,7 +18,11 @@ type fault struct {
 }
 
 var faults = []fault{
-	{"kill", 1, false, crash},
+	{"flurry", 0, false, flurry},
+	{"flurry", 0, false, flurry},
+	{"cut", 1, false, cut},
+	{"cut", 2, false, cut},
+	{"long cut", 1, false, long(cut)},
 	{"kill", 1, false, crash},
 	{"kill", 2, false, crash},
 	{"kill", 0, false, crash},
@@ -120,6 +124,16 @@ func pause(nodes []*Node, away time.Duration) {
 	signal(nodes, syscall.SIGCONT)
 }
 
+// flurry is many short faults in a row, so that some meet the brief stages of a split.
+func flurry(nodes []*Node, away time.Duration) {
+	for _, do := range []func([]*Node, time.Duration){crash, cut, crash, pause, crash} {
+		for i := range nodes {
+			do(nodes[i:i+1], away/4)
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+}
+
 // long stretches a fault beyond the ten seconds after which a node must ask whether it was given up.
 func long(do func([]*Node, time.Duration)) func([]*Node, time.Duration) {
 	return func(nodes []*Node, away time.Duration) { do(nodes, 11*time.Second+away) }
@@ -151,6 +165,11 @@ func mistakenCopies(nodes []*Node, away time.Duration) {
 func adoptedCopies(nodes []*Node, _ time.Duration) {
 	powerOff(nodes)
 	each(nodes, (*Node).copyDisk)
+	adopt(nodes)
+}
+
+func adopt(nodes []*Node) {
+	powerOff(nodes)
 	each(nodes, (*Node).swapDisks)
 	each(nodes, func(n *Node) { run(n.Program, "adopt", n.disk) })
 	startAfter(nodes, 0)
@@ -158,11 +177,15 @@ func adoptedCopies(nodes []*Node, _ time.Duration) {
 
 // leaveOldCopies copies the nodes' disks, lets the nodes go on for a while, and switches them off.
 func leaveOldCopies(nodes []*Node) {
+	copyDisks(nodes)
+	time.Sleep(8 * time.Second)
+	powerOff(nodes)
+}
+
+func copyDisks(nodes []*Node) {
 	kill(nodes)
 	each(nodes, (*Node).copyDisk)
 	startAfter(nodes, 0)
-	time.Sleep(8 * time.Second)
-	powerOff(nodes)
 }
 
 func (n *Node) copyDisk() {

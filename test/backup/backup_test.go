@@ -177,7 +177,7 @@ func TestBackup(t *testing.T) {
 	for name, scenario := range map[string]func(rig){
 		"moments": moments, "crashes": crashes, "folder": throughAFolder, "bucket": throughABucket,
 		"handovers": handovers, "newcomer": newcomer, "many": manyLostPlaces, "values": everyValue,
-		"redefined": redefined,
+		"redefined": redefined, "orders": ordersAndCharges,
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
@@ -399,6 +399,33 @@ func redefined(r rig) {
 		r.Errorf("records expire by %q, and the warnings are %q", catalog.Tables[0].Expires, restored.Warnings)
 	}
 	r.has("manifest.json", accounts{1: {ID: 1}})
+}
+
+// Each order is acknowledged before its charge is sent, so no moment has a charge without its order.
+func ordersAndCharges(r rig) {
+	ctx, place, names := r.Context(), r.folder(), []string{"orders", "charges"}
+	for _, name := range names {
+		r.check(r.Table(name).Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 3}))
+	}
+	shopping, stop := context.WithCancel(ctx)
+	var shop sync.WaitGroup
+	shop.Go(func() {
+		for n := 0; shopping.Err() == nil; {
+			if _, err := r.Table(names[n%2]).Put(shopping, account{ID: n / 2}); err == nil {
+				n++
+			}
+		}
+	})
+	defer shop.Wait()
+	defer stop()
+	r.check(r.open(place).Cut(ctx))
+	stop()
+	for _, name := range names {
+		r.check(r.restore(place, backup.RestoreOptions{Tables: []string{name}, As: name + "2"}))
+	}
+	if orders, charges := len(r.read("orders2")), len(r.read("charges2")); orders != charges && orders != charges+1 {
+		r.Errorf("the cut has %d orders and %d charges", orders, charges)
+	}
 }
 
 func everyValue(r rig) {

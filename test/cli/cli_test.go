@@ -97,7 +97,7 @@ func messages(s shell) {
 	s.fails("index create messages by_x --partition x --type x=text:many", `not a type such as`)
 	s.fails(`update messages [{"room":1,"n":1},{"n":1,"room":1}] --add likes=1 --upsert`, `nothing was written.*item 2`)
 	s.ok(`put messages [{"room":1,"n":1,"author":"bo"},{"room":1,"n":2,"author":"al"},{"room":2,"n":1}]`, `(Committed.*){3}`)
-	s.ok(`update messages room=1 n=3 --upsert --add likes=2 --append log=a --set meta.os=x --json`, `"meta":\{"os":"x"\},"likes":2,"log":\["a"\]`)
+	s.ok(`update messages room=1 n=3 --upsert --add likes=2 --append log=a --set meta.os=x --json`, `"meta.os":"x","likes":2,"log":\["a"\]`)
 	s.ok(`update messages room=1 n=3 --add likes=1 --if likes<3 --old`, `likes +3.*It was .*"likes":2`)
 	s.ok(`update messages room=1 n=3 --compute entries={"size":"log"}`, `entries +1`)
 	s.fails(`delete messages room=1 n=3 --if {"not":{"field":"log","op":"contains","value":"a"}} --old`, `condition_failed.*"likes":3`)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -75,7 +74,11 @@ func (k *look) mayImprove(view *topology.View) bool {
 
 // census returns the latest one, but with the earlier reports of each shard that has since begun a hand-over.
 func (k *look) census(view *topology.View) census {
-	best := maps.Clone(k.last)
+	best := census{}
+	for node, heard := range k.last {
+		heard.Reports = slices.Clone(heard.Reports) // They are edited below, and k.well may hold the same census.
+		best[node] = heard
+	}
 	for _, s := range view.Shards() {
 		earlier := k.well[s.Id]
 		if earlier == nil || !best.allUp(s) || best.isWell(view, s) {

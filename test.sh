@@ -20,6 +20,7 @@ check_generated() {
 
 check_lint() { # and gofmt
   go tool -modfile=tools/lint/go.mod golangci-lint run
+  go vet -C bench/peers ./... # It is a module of its own, which imports this one.
 }
 
 check_models() {

@@ -1,7 +1,7 @@
 # Resharding an index, and resharding unasked
 
 **The problem.** An index's number of shards was fixed when it was made, and a spread never ended. A new user had to guess the number, and a busy index could only be dropped and built again,
-which for a unique one means a time without its rule. [The design](../docs/design.md#an-index) has the rules. This page has the choices.
+which for a unique one means a time without its rule. [The design](../docs/resharding.md#an-index) has the rules. This page has the choices.
 
 ## A shadow, and not a split
 
@@ -33,7 +33,7 @@ So for doubling, which is what growth asks for, a split would gain little. For o
 
 ## When the cluster does it unasked
 
-`catalog/sizing` is pure, and [operating.md](../docs/operating.md#resharding) has its thresholds. They are reasoned, and not tuned on a real application.
+`catalog/sizing` is pure, and [the guide](../docs/resharding.md) has its thresholds. They are reasoned, and not tuned on a real application.
 
 | Choice | Why |
 |---|---|

@@ -118,10 +118,13 @@ func TestAVerificationAndASessionFollowSplitsAndMerges(t *testing.T) {
 	}
 	join := func(count int) {
 		var all sync.WaitGroup
-		for id := range int64(count) {
+		const writers = 16 // So few are never refused as an overload, however slow the machine.
+		for first := range int64(writers) {
 			all.Go(func() {
-				if _, err := table.Put(ctx, member{id, fmt.Sprint(id, "@example.com"), "chess"}); err != nil {
-					t.Error(err)
+				for id := first; id < int64(count); id += writers {
+					if _, err := table.Put(ctx, member{id, fmt.Sprint(id, "@example.com"), "chess"}); err != nil {
+						t.Error(err)
+					}
 				}
 			})
 		}

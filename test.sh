@@ -96,12 +96,43 @@ install_for() {
   fi
 }
 
-(($#)) || set -- "${all[@]}"
-install_for "$@"
+run() {
+  echo "=== $1"
+  SECONDS=0
+  "check_$1"
+  echo "=== $1 passed in ${SECONDS}s"
+}
+
+# Runs checks side by side, and notes those that fail. The output of all but the first is shown when they have ended.
+run_together() {
+  local names=("$@") pids=() i logs
+  logs=$(mktemp -d)
+  for i in "${!names[@]}"; do
+    if ((i == 0)); then run "${names[i]}" & else run "${names[i]}" >"$logs/$i" 2>&1 & fi
+    pids+=($!)
+  done
+  for i in "${!names[@]}"; do
+    wait "${pids[i]}" || failed+=("${names[i]}")
+    ((i == 0)) || cat "$logs/$i"
+  done
+  rm -r "$logs"
+}
+
+if (($#)); then
+  stages=("$@")
+elif ((cores >= 16)); then
+  # Tests on real clusters have deadlines, so they do not run beside the checks that take every core.
+  stages=(generated "lint models simulation" "fuzz python" tests dynamodb openapi)
+else
+  stages=("${all[@]}")
+fi
 for name; do
   declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]} planted" >&2; exit 2; }
-  echo "=== $name"
-  SECONDS=0
-  "check_$name"
-  echo "=== $name passed in ${SECONDS}s"
 done
+install_for "${stages[@]}"
+failed=()
+for stage in "${stages[@]}"; do
+  read -ra together <<<"$stage"
+  run_together "${together[@]}"
+done
+((${#failed[@]} == 0)) || { echo "=== FAILED: ${failed[*]}" >&2; exit 1; }

@@ -32,10 +32,10 @@ The documents counted all of these as out of reach. A case is that only if the n
 | Backups that were taken under the last release | 96 of 108 | A limit. They look like a cluster that is upgraded while it is off, which must open in place. |
 | Copies on a file system without birth times or lasting inodes | Not tried | A limit. The node warns of it. |
 | Backups from 1.5 s before a crash, put back by `cp -a` | 18 of 43 | A bug. A renewal at each sync would end it, at two more syncs for each commit. |
-| Copies without `log/birthmark` | 68 of 80 | A bug. At data format 4 such a store could count as a copy. But then one damaged file and a power cut would need an operator. A second birthmark would avoid that. |
+| Copies without `log/birthmark` | 68 of 80 | A bug, [since fixed](copied-directories.md#a-birthmark-that-is-lost). At data format 4 such a store counts as a copy, though one damaged file and a power cut then need an operator. |
 | One copy and one snapshot, beside a live catalog | In the simulation the shard went on | A bug. The shard could wait, but so would each reboot beside a copy that is catching up. It does wait while its third replica is down. |
 
-None of the three fixes is both small and safe, so the bugs are among the README's known issues. `TestEveryCopyOfFilesIsNoticed` and `TestACopyMakesNoMajorityWithASnapshot` are expected to fail.
+The other two bugs are among the README's known issues. `TestEveryCopyOfFilesIsNoticed` and `TestACopyMakesNoMajorityWithASnapshot` are expected to fail.
 
 The limit on revocations also covers API keys, and stops of under ten seconds. That stands: keys must work while the catalog is down, the node sees the same in both cases, and the revocation fails and names it.
 

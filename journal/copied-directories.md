@@ -26,9 +26,24 @@ We call it a *birthmark*, since "seal" and "anchor" each had a meaning already.
 | The volume's serial number | On ext4 and btrfs. Others may derive it from the device's number. |
 | Change time | Never. It was meant to stand in for a missing birth time, but a `chown` alters it just as a restore in place does. The handle stands in instead. |
 
-A damaged or missing birthmark says nothing. Otherwise one bad sector and a power cut would need an operator, and so would every upgrade.
-
 `rsync` skips a file whose size and whole second are those of the backup, so no two birthmarks of a node share a second.
+
+## A birthmark that is lost
+
+At first a damaged or missing birthmark said nothing, so that neither a bad sector nor an upgrade would need an operator. [A tester](attack-refusals.md#copies-that-become-the-cluster) then lost 68 of 80 records to copies without one.
+Such a store now counts as a copy. Beside a majority that serves it catches up unaided. If the loss is found after a power cut of all nodes, they wait for `adopt`.
+A second birthmark would spare that wait, and was not built.
+
+Three kinds of store have none, and are given one as their node's own:
+
+| Store | Why |
+|---|---|
+| Of data format 3 | 07279f2b may have written it. |
+| Blank | It saves a view of format 4 before it has any other file, and may have crashed then. |
+| Without any segment of its log | Its replicas count as damaged, and a lone node must still go on by `--accept-data-loss`. But its saved view is believed, though it could be a copy's. |
+
+The birthmark used to be made after the log was opened, and a failure was only logged. A crash or a full disk could then have left a new log without one.
+So it is now made first, and a node that cannot make its first one does not start.
 
 ## What a copy may not do
 

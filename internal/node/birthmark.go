@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
@@ -13,12 +11,13 @@ import (
 // renewInterval bounds what a restore in place can take back unnoticed after a crash. Each renewal costs two syncs.
 const renewInterval = 5 * time.Second
 
-// openBirthmark judges the directory, and renews its birthmark before any replica writes to the log.
-func (n *node) openBirthmark() (err error) {
-	n.birthmark, err = birthmark.Open(n.dataDir.LogDir())
-	if errors.Is(err, birthmark.ErrDamaged) {
-		n.dataDir.Damage = append(n.dataDir.Damage, err)
-	} else if err != nil {
+// openBirthmark judges the directory, and renews its birthmark before the log is made, repaired or written to.
+func (n *node) openBirthmark() error {
+	err := n.withRoom(func() (err error) {
+		n.birthmark, err = n.dataDir.OpenBirthmark()
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	n.renewBirthmark()
@@ -34,7 +33,7 @@ func (n *node) openBirthmark() (err error) {
 // renewBirthmark does not stop the node if it fails, as it may on a full disk. The former birthmark still says the same.
 func (n *node) renewBirthmark() (renewed bool) {
 	err := n.birthmark.Renew()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A test may keep the log on another file system.
+	if err != nil {
 		n.Log.Warn("cannot renew the birthmark, so a recent backup could be restored in place unnoticed", "error", err)
 	}
 	return err == nil

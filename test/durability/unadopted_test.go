@@ -178,5 +178,52 @@ func TestEveryCopyOfFilesIsNoticed(t *testing.T) {
 	must(t, local.RestoreAsNewFiles(dir, backup))
 	must(t, unnoticed())
 	must(t, os.Remove(birthmarkIn(dir)))
-	xfail.Known(t, "a copy has lost its birthmark", unnoticed())
+	must(t, unnoticed())
+}
+
+func TestCopiesWithoutSoundBirthmarksWaitToBeAdopted(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.write(10)
+	old := l.copyAll()
+	l.cutPower()
+	for node, n := range l.Nodes() {
+		must(t, local.RestoreAsNewFiles(n.Dir, old[node]))
+		must(t, os.Remove(birthmarkIn(n.Dir)))
+	}
+	must(t, os.WriteFile(birthmarkIn(l.Nodes()[c].Dir), []byte("rot"), 0o600))
+	for range 2 { // The first start must not make them pass for the nodes' own.
+		l.restart(a, b, c)
+		l.awaitStatus(asksToAdopt("3 nodes"))
+	}
+	l.cutPower()
+	for _, n := range l.Nodes() {
+		_, err := datadir.Adopt(n.Dir)
+		must(t, err)
+	}
+	l.restart(a, b, c)
+	l.recovers(a)
+}
+
+func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
+	l := newLab(t, 3, 100)
+	dir := l.Nodes()[a].Dir
+	for _, stop := range []func(int){l.Kill, l.PowerOff} {
+		l.awaitStatus(healthy)
+		stop(a)
+		must(t, os.WriteFile(birthmarkIn(dir), []byte("rot"), 0o600))
+		if !datadir.IsCopy(dir) {
+			t.Fatal("the directory passes for the node's own")
+		}
+		l.write(10)
+		l.restart(a)
+		eventually(t, func() error {
+			if datadir.IsCopy(dir) {
+				return errors.New("the directory has not caught up")
+			}
+			return nil
+		})
+	}
+	l.cutPower()
+	l.restart(a, b, c)
+	l.recovers(a)
 }

@@ -39,9 +39,8 @@ const (
 	Copied
 )
 
-// ErrDamaged is returned with a usable File. The store then counts as its node's own, like one that has no birthmark.
-// Otherwise one bad sector would keep a cluster from recovering after a power cut.
-var ErrDamaged = errors.New("it is damaged, and is made again")
+// ErrLost is returned with a usable File. The store then counts as Copied, since nothing shows that it is not.
+var ErrLost = errors.New("it is missing or damaged, so the directory is taken for a copy")
 
 // identity is what a file keeps through a reboot, a rename or a change of owner, and loses when it is copied.
 // A field is 0 where the file system cannot promise that. The change time is no part of it, since chown alters that.
@@ -77,19 +76,20 @@ type File struct {
 	origin Origin
 }
 
-// Open judges the birthmark in a directory, and writes nothing. A directory that has none counts as Own,
-// since it is new or was written by an earlier release.
-func Open(dir string) (*File, error) {
+// Open judges the birthmark in a directory, and writes nothing. Unless one is required, a directory that has none
+// counts as Own, since it is new or was written by an earlier release.
+func Open(dir string, required bool) (*File, error) {
 	f := &File{path: filepath.Join(dir, Name)}
 	data, err := os.ReadFile(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if missing := errors.Is(err, fs.ErrNotExist); missing && !required {
 		return f, nil
-	} else if err != nil {
+	} else if err != nil && !missing {
 		return nil, err
 	}
 	stored, ok := decode(data)
 	if !ok {
-		return f, fmt.Errorf("%s: %w", f.path, ErrDamaged)
+		f.origin = Copied
+		return f, fmt.Errorf("%s: %w", f.path, ErrLost)
 	}
 	actual, err := identify(f.path)
 	if err != nil {

@@ -28,7 +28,7 @@ func marked(t *testing.T) (dir string, f *File, backup []byte) {
 
 func demand(t *testing.T, dir string, want Origin) *File {
 	t.Helper()
-	f, err := Open(dir)
+	f, err := Open(dir, false)
 	if must(t, err); f.Origin() != want {
 		t.Fatalf("the origin is %d, not %d", f.Origin(), want)
 	}
@@ -98,14 +98,14 @@ func TestACrashDuringARenewalMakesNoCopy(t *testing.T) {
 	}
 }
 
-func TestDamageMakesNoCopy(t *testing.T) {
+func TestADamagedBirthmarkMakesACopy(t *testing.T) {
 	dir, f, sound := marked(t)
 	for at := range sound {
 		flipped := append([]byte(nil), sound...)
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, sound[:at]} {
 			must(t, os.WriteFile(f.path, damaged, 0o600))
-			if found, err := Open(dir); !errors.Is(err, ErrDamaged) || found.Origin() != Own {
+			if found, err := Open(dir, false); !errors.Is(err, ErrLost) || found.Origin() != Copied {
 				t.Fatalf("damage at byte %d gives %v and %v", at, found, err)
 			}
 		}

@@ -150,3 +150,6 @@ func (f directory) markFirst(number uint32) error {
 	}
 	return f.sync()
 }
+
+// IsSegment reports whether a file in a log's directory is named like one of its segments.
+func IsSegment(name string) bool { return strings.HasSuffix(name, segmentSuffix) }

@@ -1,0 +1,63 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+)
+
+// IsCopy reports whether a directory is taken for a copy that has neither been adopted nor caught up.
+// It takes no lock, and writes nothing.
+func IsCopy(dir string) bool {
+	f := &Dir{dir: dir}
+	for _, name := range []string{identityFile, identityFile + copySuffix} {
+		text, _ := os.ReadFile(f.path(name)) // No node starts on a directory in which neither is sound.
+		if json.Unmarshal(text, &f.Identity) == nil && f.Checksum == f.sum() {
+			break
+		}
+	}
+	mark, _ := birthmark.Open(f.LogDir(), f.needsBirthmark())
+	return mark != nil && mark.Origin() != birthmark.Own
+}
+
+// OpenBirthmark judges whether the store is a copy, and durably gives it a birthmark if it has none.
+// A node calls it before it makes a log, joins or serves, so that no crash leaves a store without one that it needs.
+func (f *Dir) OpenBirthmark() (*birthmark.File, error) {
+	mark, lost := birthmark.Open(f.LogDir(), f.needsBirthmark())
+	if lost != nil && !errors.Is(lost, birthmark.ErrLost) {
+		return nil, lost
+	}
+	if !exists(filepath.Join(f.LogDir(), birthmark.Name)) {
+		if err := os.MkdirAll(f.LogDir(), 0o750); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(mark.Renew(), syncDir(f.dir)); err != nil {
+			return nil, err
+		}
+	}
+	if lost != nil {
+		f.Damage = append(f.Damage, lost)
+	}
+	return mark, nil
+}
+
+// needsBirthmark reports whether the store must have been given a birthmark. Before format 4 it may have been written
+// by a release that makes none. A store that has lost its whole log is not asked for the birthmark that lay beside it:
+// it counts as damaged, so its replicas already vouch for nothing.
+func (f *Dir) needsBirthmark() bool {
+	if f.Blank() || f.Format < version.Format4 {
+		return false
+	}
+	entries, err := os.ReadDir(f.LogDir())
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return raftlog.IsSegment(e.Name()) })
+}

@@ -659,6 +659,44 @@ And at the end of the round, with runs of 10 s on a third of the data. At 50,000
 
 After a power cut of three nodes, 24 puts to a table of six shards had all succeeded in 0.26 s (0.26–0.27) at `9fffcf1`, and in 2.55 s (2.50–2.66) at `f930ebfd`. That is the canvass.
 
+## The features of data format 4, from outside
+
+Whoever ran these wrote none of the store. No run showed a lost write or a wrong answer of the store's. They found two things.
+
+**A status could panic the catalog's leader.** It happened three times, at loads of 200 to 480 on 32 cores. `look.census` deleted from a slice of reports that an earlier census shared, and then read that census.
+By the code, that takes a change of the catalog between the roll call and the answer. `6b9860a0` mends it, with a test, and it has not been seen since.
+
+**Ten seconds of very quick restarts count as a long absence.** The reproduction `flapping_leader_rebuilds_index` restarts a shard's leader 270 times while the catalog is down, and could no longer be staged.
+The first guess was the machine's load, and it was wrong: side by side, `07279f2b` made 270 elections in 59 s, and `1377f13e` made 89 in 150 s. Each process lives about 0.7 s, and a life of under a second
+[could fall between two probes of a give-up](../internal/replication/absence/absence.go). So all three nodes ask the catalog, and their shard waits for it. That is meant, but the manual did not say so.
+A copy of the script that only adds `--long-absence 10m` passed at `1377f13e`, with 270 elections in 61 s.
+
+### The saved check and the reproductions
+
+| Commit | Run | Result |
+|---|---|---|
+| `34dc89b7` | 127 reproductions | 125 passed, and none failed. Two **could not be staged**: the one above, and `late_snapshot_answer_crashes_the_follower`, as ever since its fix. |
+| `dffb5ad6` | Seed 270901, 33 plans, 1,318,455 calls | 30 held, and 3 **broke**, at a load of 230 to 480. `fork` and `stand-in` met the panic. In `restore-uneven` three pages reported just over 2 s of lag before any fault. The nodes were then taking detours around sound links, which points to the load. |
+| `1377f13e` | Seed 270901, those 3 plans | held, with the panic mended and at a load of under 100 |
+
+### The new check
+
+[test/outside](../test/outside/README.md) holds [the promises](../test/outside/promises.md) that the saved check does not know. A run has 20,000 to 70,000 calls, each with all its tries or pages.
+Seeds marked L ran with `--losses`, and those marked U began on `07279f2b`. Cuts and flurries of faults came with `dffb5ad6`.
+
+| Commit | Held | Failed |
+|---|---|---|
+| `dd41032e` | | 6, by the check's errors. It sent refused first tries again, and took the refusal for final, which the API promises only of a retry. It also let no row of a local index move between pages, and misread `backup verify`. |
+| `9ef4cfb4` | 8, 101, 103 | 12 U and 100 U: the check took a delete for a claim of an email. Both hold when judged again. 7: a paused node died of a SIGHUP when the runner's shell ended. A first run of 8 was stopped, and 7 and 12 were helped on by hand, since the check kept repeating a restore that had finished. |
+| `1338bfe7` | 42 L, 104, 105, 107 | 44 L: the same SIGHUP, to two nodes. The run then ended with writes in doubt. |
+| `0a7fbc32` | 108, 109, 111, 226 L to 228 L | 225 L: one write got `index_not_ready` during a rebuild after a give-up. The manual allows that, and now so does the check. |
+| `dffb5ad6` | 113, 115, 119, 229 L, 230 L | 112 and 116 were not judged: the check took another run's port. |
+| `95081d96` | 117, 121, 231 L to 234 L | **123 met the panic.** 120 U was not judged, for that port. |
+| `339f7b23` | 124, 125, 127, 235 L, 236 L | |
+
+To try the check itself, five of the simulation's planted bugs were built into real nodes, for one run of `--for 30s` each. It caught `feed-child-lacks-changes`, `child-lacks-results`,
+`child-lacks-local-entries` and, with `--losses`, `feed-ignores-timelines`. It **missed** `expiry-without-condition`, so it says little about a renewal that races with its expiry.
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

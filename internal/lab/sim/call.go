@@ -205,7 +205,7 @@ func (k *call) note(t *try, reply *wire.Reply, err error) {
 	op := k.record(span, t.request, reply, err)
 	k.ops = append(k.ops, op)
 	if !t.withdrawn {
-		k.client.lastTry = op
+		k.client.lastTry, k.client.lastShard = op, k.Shard
 	}
 }
 

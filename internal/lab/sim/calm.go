@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -58,11 +57,9 @@ func (l *workload) writeThroughout(length time.Duration) {
 	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
 		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
 		req.IfAbsent = false
-		table := l.view.TableNamed(orders)
-		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.write(req, func(reply *api.WriteReply) {
 			try := c.lastTry
-			leader := leadership{home, l.truths[home].term}
+			leader := leadership{c.lastShard, l.truths[c.lastShard].term}
 			slow := try.Done-try.Sent > time.Second
 			if reply == nil || slow && heldUp[leader] {
 				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)

@@ -37,6 +37,8 @@ type client struct {
 	first api.NodeID
 	// lastTry is the try that was last answered, or else the failure of the last call.
 	lastTry *history.Op
+	// lastShard is where that try went. A call that began at a parent may end at its child.
+	lastShard api.ShardID
 	// firstRetry holds when each write was first sent as a retry, whatever became of that try.
 	firstRetry map[writeID]time.Duration
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -101,9 +102,10 @@ func (l *workload) mustServe(end time.Duration, while string) {
 		asked := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
 		switch l.rand.IntN(4) {
 		case 0:
-			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })
+			put := l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)})
+			c.writePaced(put, l.now+leasesOver, done)
 		case 1:
-			c.write(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), func(*api.WriteReply) { done() })
+			c.writePaced(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), l.now+leasesOver, done)
 		default:
 			c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), 1, done)
 		}
@@ -117,6 +119,31 @@ func (l *workload) mustServe(end time.Duration, while string) {
 			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)
 		}
 	}
+}
+
+// tinyChunks makes a snapshot so slow that a few writes a second outrun it.
+const tinyChunks = 256
+
+// writePaced repeats a write that is refused for the sake of a snapshot which this schedule has made slow.
+// It repeats after no other refusal, and all its tries together get only the time of one.
+func (c *client) writePaced(req *api.WriteRequest, deadline time.Duration, done func()) {
+	c.write(req, func(*api.WriteReply) {
+		outrun := func(r *wire.Report) bool { return r.Shard == c.lastShard && len(r.CopiedTooSlowly) > 0 }
+		paced := c.snapshotChunkBytes == tinyChunks && strings.Contains(c.lastTry.Message, "can be copied") &&
+			slices.ContainsFunc(c.reports(), outrun)
+		if !paced || c.now > deadline {
+			done()
+			return
+		}
+		c.after(pollInterval, func() {
+			c.writePaced(req, deadline, func() {
+				if c.now > deadline {
+					c.fail("a snapshot has held a write up for too long")
+				}
+				done()
+			})
+		})
+	})
 }
 
 // metRebuild reports whether a call was refused for an index that had fallen off a short change log, which may not outlast

@@ -279,7 +279,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		postponing:         oneOf(s, 0, 50, 85),
 		retainBytes:        oneOf[int64](s, 24<<10, 64<<10, 1<<20),
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
-		snapshotChunkBytes: oneOf(s, 256, 4<<10),
+		snapshotChunkBytes: oneOf(s, tinyChunks, 4<<10),
 		patchBytes:         []int{0, 1, 70}[seed%3],
 		commitInterval:     map[uint64]time.Duration{3: 100 * time.Millisecond}[seed%7],
 		chunkRows:          oneOf(s, 1, 3, 100),

@@ -106,6 +106,7 @@ func TestABackupFindsAnOriginalThatHasMovedOrHasItsAddress(t *testing.T) {
 	dir, node := t.TempDir(), l.Nodes()[a]
 	l.Terminate(a)
 	must(t, os.CopyFS(dir, os.DirFS(node.Dir)))
+	adopt(t, dir)
 	addresses, release, err := local.FreeAddresses(4)
 	must(t, err)
 	defer release()

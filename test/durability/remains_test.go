@@ -38,16 +38,16 @@ func (l *lab) extractsAllBut(spoiled int, notes []string) {
 	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/accounts-*.jsonl > all"))
 	lines, err := os.ReadFile(filepath.Join(dir, "all"))
 	must(t, err)
-	count := 0
+	extracted := map[int]bool{} // An account may be in several files.
 	for line := range bytes.Lines(lines) {
 		var found account
 		if must(t, json.Unmarshal(line, &found)); found.Note != notes[found.ID] {
 			t.Fatalf("account %d has changed", found.ID)
 		}
-		count++
+		extracted[found.ID] = true
 	}
 	// A block's range of keys may hide those of older tables too.
-	if count == written || count < written-spoiled-1 {
+	if count := len(extracted); count == written || count < written-spoiled-1 {
 		t.Fatalf("%d of %d accounts are left", count, written)
 	}
 }

@@ -38,6 +38,7 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 	s.PowerOff(2)
 	must(t, os.RemoveAll(dir))
 	must(t, os.CopyFS(dir, os.DirFS(backup)))
+	run(t, localtest.Binary(t), "adopt", dir).succeeds(t) // It then passes for a block-exact snapshot.
 	// The second start finds a marker, which says nothing about the keys.
 	for range 2 {
 		s.Kill(2)
@@ -110,6 +111,7 @@ func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
 			s.Kill(1)
 			s.PowerOff(restored)
 			must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
+			run(t, localtest.Binary(t), "adopt", dir).succeeds(t) // It then passes for a block-exact snapshot.
 			restart(t, s.Cluster, restored)
 			comeBack(lost)
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {

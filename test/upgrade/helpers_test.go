@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -135,14 +136,17 @@ func (g gateway) send(method, path, body string, header ...string) (r reply) {
 	return r
 }
 
+var recordWrite = regexp.MustCompile(`^POST [^/]+/(put|update|delete|batch_write)$`)
+
 // try sends a call such as "POST orders/get" to the tables.
 // Like any caller, it asks again while the node is overloaded, or a change to the catalog has yet to finish.
 func (g gateway) try(call, body string) (r reply) {
 	g.t.Helper()
 	method, path, _ := strings.Cut(call, " ")
+	writesRecords := recordWrite.MatchString(call)
 	eventually(g.t, "an answer to "+call, func() bool {
 		r = g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
-		return r.Status != http.StatusTooManyRequests && r.Status != http.StatusGatewayTimeout
+		return r.Status != http.StatusTooManyRequests && (writesRecords || r.Status != http.StatusGatewayTimeout)
 	})
 	return r
 }

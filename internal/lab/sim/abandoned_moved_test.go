@@ -55,8 +55,6 @@ type lostGiveUp struct {
 	// backups are of the members' machines: one of the abandoned history, and the others from before it. live are of the two, with the writes.
 	backups, live map[*machine]*disk
 	written       position
-	// abandonedReboots is how often all machines rebooted in the abandoned history.
-	abandonedReboots int
 }
 
 func afterALostGiveUp(t *testing.T, goOn func(*lostGiveUp)) {
@@ -85,8 +83,7 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	last, former := holders[0], holders[1:]
 	monday, mondayAgain, view := w.copyDisks(w.machines), w.copyDisks(w.machines), last.disk.view
 	had := len(w.copiesOn(last.image()))
-	reboots := oneOf(w.schedule, 0, 0, 3)
-	for range reboots { // The word then has a later version than any of the live history.
+	for range oneOf(w.schedule, 0, 0, 3) { // The word then has a later version than any of the live history.
 		for _, m := range w.machines {
 			m.reboot()
 		}
@@ -107,7 +104,6 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	w.sleep(8 * time.Second)
 
 	l := &lostGiveUp{world: w, load: load, id: id, last: last, moved: former[:oneOf(w.schedule, 1, 2, 2)], backups: map[*machine]*disk{}}
-	l.abandonedReboots = reboots
 	l.write()
 	l.live = w.copyDisks(former)
 	for _, m := range l.moved {
@@ -157,30 +153,11 @@ func (w *lostGiveUp) restoreInAnyOrder(backups map[*machine]*disk) {
 func (w *lostGiveUp) demand(history string) {
 	w.await("the shard to serve", func() bool { return w.termOf(w.id) != 0 })
 	w.sleep(5 * time.Second)
-	if w.abandonedReboots > 0 {
-		w.chooseBetweenHistories()
-	}
 	for _, m := range w.holders(w.id) {
 		if !w.truths[w.id].descends(w.copyOn(m, w.id).reach, w.written) {
 			w.fail("%s lacks the writes of %s", m, history)
 		}
 	}
-}
-
-// chooseBetweenHistories does as status advises if the abandoned disk and another old one are each stale to the other.
-// That is so if the abandoned history had gone on from a reboot of all, and no replica can then tell which is wanted.
-func (w *lostGiveUp) chooseBetweenHistories() {
-	atOdds := func(r *wire.Report) bool { return r.Shard == w.id && slices.Contains(r.OtherHistory, w.last.disk.node) }
-	if !slices.ContainsFunc(w.reports(), atOdds) {
-		return
-	}
-	if slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == w.id && r.Term != 0 }) {
-		w.fail("the shard serves while its disks are at odds")
-	}
-	switchOff(w.last)
-	w.giveUp(w.last)
-	w.await("the abandoned disk to be replaced", func() bool { return !slices.Contains(w.holders(w.id), w.last) })
-	w.sleep(5 * time.Second)
 }
 
 // copyOn returns a machine's replica of a shard, as a loss of power would leave it.

@@ -55,10 +55,13 @@ type resharding struct {
 // tinyPulls is so few rows that a thousand take a minute of round trips.
 const tinyPulls = 2
 
-// copiesSlowly reports whether a copy is advancing, and is slow only because this schedule has made its pulls tiny.
-func (w *world) copiesSlowly() bool {
+// copiesSlowly reports whether a problem is only a table's resharding, whose copy is advancing, and is slow
+// because this schedule has made its pulls tiny. A shard that is amiss is reported first, and so gets no more time.
+func (w *world) copiesSlowly(problem string) bool {
 	r := w.resharding
-	return r != nil && r.pullRows == tinyPulls && w.now-r.scannedAt < time.Second
+	isTheProblem := func(t *api.Table) bool { return len(t.Steps) > 0 && w.reshardProblem(t) == problem }
+	return r != nil && r.pullRows == tinyPulls && w.now-r.scannedAt < time.Second &&
+		slices.ContainsFunc(w.view.Tables(), isTheProblem)
 }
 
 // souvenir is a write that was acknowledged by a shard.

@@ -24,6 +24,8 @@ func (l *workload) drawReshardDisaster() func(*contest) {
 	l.dropExtraIndexes()
 	var strike func(*contest)
 	switch n := l.rand.IntN(100); {
+	case l.forgetting != nil: // The seed names its disaster, and a search for that kind relies on it.
+		return nil
 	case n < 30 && len(l.machines) > 3:
 		strike = oneOf(l.schedule, (*contest).forgetCutover, (*contest).forgetCopiedWrites, (*contest).forgetStart,
 			(*contest).forgetFence)

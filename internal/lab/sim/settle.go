@@ -33,7 +33,7 @@ func (w *world) settle(when string) bool {
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}
-		if w.now > deadline && !extended && w.copiesSlowly() {
+		if w.now > deadline && !extended && w.copiesSlowly(problem) {
 			deadline, extended = deadline+settleTimeout, true
 		}
 		if w.now > deadline {

@@ -57,6 +57,7 @@ func TestAllRemainsAreReadWhateverHasBecomeOfTheirReplica(t *testing.T) {
 		"given up":             {former: true, own: 1, remains: []uint64{50}},
 		"refilled in part":     {own: 20, remains: []uint64{50}},
 		"refilled":             {own: 50, remains: []uint64{50}},
+		"never lost":           {own: 50, remains: []uint64{0}},
 
 		"the position is lost, and it is refilled in part": {own: 20, remains: []uint64{0}},
 		"renamed":                    {renamed: true, own: 1, remains: []uint64{50}},

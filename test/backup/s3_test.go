@@ -129,10 +129,10 @@ func checkStore(r rig, place string) {
 	r.check(errors.Join(s.Delete(ctx, "t/b"), s.Delete(ctx, "t/b")))
 
 	var old []byte
-	for round := range 2 {
+	for round := range 3 {
 		var rivals sync.WaitGroup
 		var winners atomic.Int32
-		for rival := range 3 {
+		for rival := range 8 {
 			rivals.Go(func() {
 				if err := s.Swap(ctx, "manifest.json", old, fmt.Append(nil, round, rival)); err == nil {
 					winners.Add(1)

@@ -1877,8 +1877,12 @@ type RejoinAnswer struct {
 	// Its disk may be an old copy, but has forgotten nothing that a log which ends here lacks.
 	Target *LogEnd `protobuf:"bytes,14,opt,name=target,proto3" json:"target,omitempty"`
 	// Where the log ends of a replica that is no voter, and so cannot bring others up to it by leading.
-	Unled         *LogEnd  `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
-	Lineage       *Lineage `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Unled   *LogEnd  `protobuf:"bytes,15,opt,name=unled,proto3" json:"unled,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Its node's directory is a copy that has neither been adopted nor caught up.
+	Copied bool `protobuf:"varint,105,opt,name=copied,proto3" json:"copied,omitempty"`
+	// It went on from doubt by presuming a power cut, and no leader has added to its log since.
+	Presumed      bool `protobuf:"varint,106,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2037,6 +2041,20 @@ func (x *RejoinAnswer) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *RejoinAnswer) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+func (x *RejoinAnswer) GetPresumed() bool {
+	if x != nil {
+		return x.Presumed
+	}
+	return false
 }
 
 type SnapshotChunk struct {
@@ -2618,7 +2636,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x124\n" +
 	"\tterm_ends\x18\f \x03(\v2\x17.ledgerline.wire.LogEndR\btermEnds\x122\n" +
 	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
-	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xe2\x05\n" +
+	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\x96\x06\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2640,7 +2658,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04plan\x18\r \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\x12/\n" +
 	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12-\n" +
 	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\x122\n" +
-	"\alineage\x18\x10 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xad\x02\n" +
+	"\alineage\x18\x10 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12\x16\n" +
+	"\x06copied\x18i \x01(\bR\x06copied\x12\x1a\n" +
+	"\bpresumed\x18j \x01(\bR\bpresumed\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +

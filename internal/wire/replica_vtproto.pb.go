@@ -663,6 +663,8 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Target = m.Target.CloneVT()
 	r.Unled = m.Unled.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
+	r.Copied = m.Copied
+	r.Presumed = m.Presumed
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1915,6 +1917,12 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if this.Holds != that.Holds {
+		return false
+	}
+	if this.Copied != that.Copied {
+		return false
+	}
+	if this.Presumed != that.Presumed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3957,6 +3965,30 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Presumed {
+		i--
+		if m.Presumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Copied {
+		i--
+		if m.Copied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Holds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Holds))
 		i--
@@ -5324,6 +5356,12 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 	}
 	if m.Holds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holds))
+	}
+	if m.Copied {
+		n += 3
+	}
+	if m.Presumed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10536,6 +10574,46 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 105:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Copied = bool(v != 0)
+		case 106:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Presumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Presumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,12 +3,12 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -76,21 +76,48 @@ func TestCopiesDecideNothingBesideALiveCatalog(t *testing.T) {
 	w.serves("on the own disks")
 }
 
-// The pair's own disks could have writes that the third lacks. No client writes here, so that only the verdict fails.
+// The pair's own disks could have writes that the third lacks.
 func TestACopyMakesNoMajorityWithASnapshot(t *testing.T) {
 	t.Parallel()
-	w, _, id := idleAndApartFromTheCatalog(t)
+	w, id := apartFromTheCatalog(t)
 	holders := w.holders(id)
 	disks := map[*machine]*disk{holders[0]: holders[0].copyFiles(), holders[1]: holders[1].copyDisk()}
 	w.sleep(time.Second)
-	w.runOn(disks)
-	w.sleep(time.Second) // A former leader notices that it has lost its majority.
-	var wentOn error
-	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
-	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
-		wentOn = fmt.Errorf("shard %d has gone on", id)
+	undo := w.runOn(disks)
+	w.staysDown(id)
+	undo()
+	w.serves("on the own disks")
+}
+
+// To the nodes this looks the same as a copy beside a snapshot.
+func TestACopyBesideARebootWaitsToBeAdopted(t *testing.T) {
+	t.Parallel()
+	w, _, id := idleAndApartFromTheCatalog(t)
+	moved, rebooted := w.holders(id)[0], w.holders(id)[1]
+	w.runOn(filesOf(moved))
+	rebooted.reboot()
+	w.staysDown(id)
+	if said := w.problems(); !strings.Contains(said, "ledgerline adopt") || strings.Contains(said, "ledgerline give-up") {
+		w.fail("status does not advise to adopt the copy, and only that:\n%s", said)
 	}
-	xfail.Known(t, "a copy makes a majority with a snapshot", wentOn)
+	moved.crash(false)
+	moved.disk.origin = birthmark.Own
+	moved.boot()
+	w.serves("once the copy is adopted")
+}
+
+// The power fails before the copy's replicas have heard from anyone. The two others go on one after the other.
+func TestTwoRebootedDisksGoOnBesideACopy(t *testing.T) {
+	t.Parallel()
+	for copied := range 3 {
+		w, id := apartFromTheCatalog(t)
+		holders := w.holders(id)
+		w.runOn(filesOf(holders[copied]))
+		for _, m := range holders {
+			m.reboot()
+		}
+		w.serves("after the power cut")
+	}
 }
 
 // The pair's disks are their own, and only the third machine's own disk knows that they were given up.

@@ -18,15 +18,20 @@ func (s *State) inDoubt(f Facts) bool {
 	if s.phase != Recovering {
 		return s.phase == CatchingUp && s.recovery.doubted
 	}
-	group, dropped := s.NewestGroup(f), s.unlistedVoters(f)
-	doubtful := func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
+	group, doubtful := s.NewestGroup(f), s.doubtful(f)
 	return group.IsMajority(group.Voting(), doubtful) || len(group.Voting()) == 0 || f.Plan.GetId() != api.CatalogShard && len(s.disputed(f.Plan)) > 0
+}
+
+// doubtful returns a test of whether a voter may be an old copy, or is no longer there to say.
+func (s *State) doubtful(f Facts) func(api.ReplicaID) bool {
+	dropped := s.unlistedVoters(f)
+	return func(id api.ReplicaID) bool { return s.mayBeOld(id, f) || s.IsGivenUp(id) || contains(dropped, id) }
 }
 
 // MayDecide reports whether a replica that is in doubt may act on its answers. It needs the latest plan for that.
 // It also takes its disk to be the one that its node stopped with, which a copy that has yet to catch up must not do.
 func (s *State) MayDecide(f Facts) bool {
-	return !f.PlanMayBeOld && (!f.Copied || s.recovery != nil && s.recovery.Current)
+	return !f.PlanMayBeOld && (!f.Copied || s.recovery != nil && s.recovery.Current) && !s.leansOnCopy(f)
 }
 
 // LacksOnlyPlan reports whether a replica is in doubt and has its answers. It goes on once it may decide.

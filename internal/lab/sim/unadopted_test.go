@@ -93,7 +93,8 @@ func TestACopyMakesNoMajorityWithASnapshot(t *testing.T) {
 func TestACopyBesideARebootWaitsToBeAdopted(t *testing.T) {
 	t.Parallel()
 	w, _, id := idleAndApartFromTheCatalog(t)
-	moved, rebooted := w.holders(id)[0], w.holders(id)[1]
+	holders := w.holders(id)
+	moved, rebooted := holders[0], holders[1]
 	w.runOn(filesOf(moved))
 	rebooted.reboot()
 	w.staysDown(id)

@@ -33,9 +33,9 @@ The documents counted all of these as out of reach. A case is that only if the n
 | Copies on a file system without birth times or lasting inodes | Not tried | A limit. The node warns of it. |
 | Backups from 1.5 s before a crash, put back by `cp -a` | 18 of 43 | A bug. A renewal at each sync would end it, at two more syncs for each commit. |
 | Copies without `log/birthmark` | 68 of 80 | A bug, [since fixed](copied-directories.md#a-birthmark-that-is-lost). At data format 4 such a store counts as a copy, though one damaged file and a power cut then need an operator. |
-| One copy and one snapshot, beside a live catalog | In the simulation the shard went on | A bug. The shard could wait, but so would each reboot beside a copy that is catching up. It does wait while its third replica is down. |
+| One copy and one snapshot, beside a live catalog | In the simulation the shard went on | A bug, [since fixed](copied-directories.md#a-copy-beside-a-snapshot) unless the third machine reboots too. |
 
-The other two bugs are among the README's known issues. `TestEveryCopyOfFilesIsNoticed` and `TestACopyMakesNoMajorityWithASnapshot` are expected to fail.
+What remains is among the README's known issues. `TestEveryCopyOfFilesIsNoticed` and `TestACopyAndASnapshotWaitBesideAThirdThatReboots` are expected to fail.
 
 The limit on revocations also covers API keys, and stops of under ten seconds. That stands: keys must work while the catalog is down, the node sees the same in both cases, and the revocation fails and names it.
 

@@ -59,15 +59,28 @@ To keep that short, the birthmark has a middle state, which a copy enters as soo
 
 The model's first form did not break without the rule that such a copy still decides nothing. Its catalog was the shard itself, so no two copies could be in that state. It now has a catalog elsewhere.
 
+## A copy beside a snapshot
+
+A copy did not go on from doubt, but its answer let a snapshot do so, which takes itself for a rebooted disk. The copy then caught up from that and the third replica.
+A write that only the two originals held was lost. `model/copy_and_snapshot.pml` was written before the fix, and shows this with `NO_LEAVING_OUT_COPIES`.
+
+| Option | Verdict |
+|---|---|
+| No replica in doubt counts a copy's answer | Not built. It alone closes the whole hole, but a power cut while a copy catches up would need an operator, which `TestOneCopyCatchesUpThroughAPowerCut` forbids. |
+| The rebooted disks must be a majority without the copies | It can stall after a power cut. The first of two rebooted disks goes on and is current, which leaves the second alone with the copy (`NO_PRESUMING`). |
+| **The same, and one that went on from doubt counts as rebooted until a leader adds to its log** | Chosen. It takes two flags in an answer, which are sent from data format 4 on. |
+
+The price is that a real reboot, just as a copy starts, makes their shards wait for `adopt`. The second flag is not stored, so a restart of that process at the wrong instant can have the same effect.
+
 ## What is left
 
+- **A copy, a snapshot and a reboot of the third machine** look like a power cut while a copy catches up, so the shard goes on. See the first option above.
 - **The window.** A running node renews its birthmark every 5 s. A backup that was taken after the last renewal before a crash, and is restored over the same inodes, passes for the node's own disk.
   A majority of those loses the writes of those seconds. A renewal at every sync would close that, at two more syncs each. A disk too full for a renewal widens it, and the node logs that.
 - **A directory that was moved** leaves its original behind, whose birthmark still fits.
 - **Block-exact snapshots.** We checked the argument, and it stands. Three nodes lose power at time T. In one history they then start. In the other their volumes were copied at T, they ran on, and the copies start.
   Every byte that they can read is the same, so the second goes on if the first does, and waiting brings no news. A clock does not help, since an outage can be as long.
   A counter in a TPM or a cloud's volume id would catch some cases, but would refuse a disk that moves to another machine, and miss a virtual machine that is rolled back whole.
-  One snapshot beside one unadopted copy can also carry a shard whose catalog is elsewhere. It looks like a reboot while a copy catches up. Waiting would help there, but then every such reboot would need an operator.
   What holds is that an own disk which returns keeps its writes, and reports them: `TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake`.
 
 ## Checks

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -87,6 +88,23 @@ func TestACopyMakesNoMajorityWithASnapshot(t *testing.T) {
 	w.staysDown(id)
 	undo()
 	w.serves("on the own disks")
+}
+
+// This looks like a power cut while a copy catches up. No client writes here, so that only the verdict fails.
+func TestACopyAndASnapshotWaitBesideAThirdThatReboots(t *testing.T) {
+	t.Parallel()
+	w, _, id := idleAndApartFromTheCatalog(t)
+	holders := w.holders(id)
+	disks := map[*machine]*disk{holders[0]: holders[0].copyFiles(), holders[1]: holders[1].copyDisk()}
+	w.sleep(time.Second)
+	w.runOn(disks)
+	holders[2].reboot()
+	var wentOn error
+	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
+	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
+		wentOn = fmt.Errorf("shard %d has gone on", id)
+	}
+	xfail.Known(t, "a copy and a snapshot go on if the third machine reboots too", wentOn)
 }
 
 // To the nodes this looks the same as a copy beside a snapshot.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
@@ -13,7 +14,12 @@ const inspectRows = 512
 // inspect gives package verify the entries as they are stored, with no check against their records.
 func (l *leader) inspect(req *shard.Request, ask *wire.Inspect) {
 	if err := l.state.Refusal(l.term.View()); err != nil {
-		req.Fail(err)
+		// If this shard's own part is complete, the caller may have heard that the index is ready, and this node soon will.
+		if err.Code == api.Error_INDEX_NOT_READY && l.state.Validated() && !l.state.Incomplete(l.term.View()) && !req.Answered() {
+			l.term.After(shard.TickInterval, func() { l.inspect(req, ask) })
+		} else {
+			req.Fail(err)
+		}
 		return
 	}
 	l.ingest.AwaitLSN(req, ask.Source, ask.Lsn, func() { // A scan names no LSN.

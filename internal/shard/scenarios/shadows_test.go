@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The old build grants every claim, since the shadow has taken its place. That is then retired in its turn, and gets a
@@ -53,4 +54,13 @@ func TestReshardingAnIndexMakesNoWriteTooLarge(t *testing.T) {
 
 	s.ready(openOrders())
 	put("cat").gets(api.Error_INVALID)
+}
+
+func TestAVerificationWaitsUntilTheShardHasHeardThatItsIndexIsReady(t *testing.T) {
+	s := begin(t)
+	x := s.startBuild(openOrders())
+	s.RunUntil(x.covered)
+	inspection := s.submit(x.shard(), &wire.Request{Op: &wire.Request_Inspect{Inspect: &wire.Inspect{}}}).waits(tick)
+	x.becomes(api.Index_READY)
+	inspection.succeeds()
 }

@@ -3,6 +3,7 @@
 **The problem.** A test that is changed after it fails may hide the bug that it found. So somebody who wrote none of
 these changes judged them. The authors' own list was one source. The other was the diff from `07279f2b` of the tests,
 the simulation, the checker and chaos. Most verdicts come from reading, and each run is named.
+A test that no longer exists is named without its prefix.
 
 ## Looser without need, and restored
 
@@ -21,11 +22,11 @@ No restored test failed, so none became an expected failure.
 
 ## Still looser
 
-- **A stall has lost its test.** The two seeds of `TestRestoresThatStallSettleWithoutAnOperator` shifted. One stall now
+- **A stall has lost its test.** The two seeds of `RestoresThatStallSettleWithoutAnOperator` shifted. One stall now
   has a test without a seed, which is better. [The other has none](bug-stalls-after-uneven-restores.md).
 - **The older disasters that are drawn are played less often.** A third of the schedules reshard, and four in five of
   those get a disaster for resharding instead. By that arithmetic, about 700 schedules play as many as 500 did.
-- **`disowns` has only unit tests.** `TestAGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` cannot be staged,
+- **`disowns` has only unit tests.** `AGiveUpUnderARevokedCertificateDoesNotOutrankTheMajority` cannot be staged,
   since such a give-up is now refused, as its successor demands. A node of the last release would still take one.
 - **Three planted bugs are caught only by unit tests,** where a simulated cluster used to show the harm:
   `abandoned-give-up-holds`, `removal-passes-for-a-give-up` and `removal-is-not-marked-again`. They were hunted again
@@ -37,8 +38,9 @@ No restored test failed, so none became an expected failure.
 |---|---|
 | A node that was long absent asks first. | The catalog's tests wait `ReplaceAfter`. `TestATablesMajorityThatWasGivenUpServesNobody` waits as the command does, and demands what used to be expected to fail. The host's tests end their first absence, and hold their uptime still. Local clusters and chaos shorten the watch, and tests of their own keep the real one. |
 | The same. | Tests of processes that mean a brief stop pass `--long-absence 1h`. They no longer show that a quick restart counts as brief under the default. Two schedules in three keep the default. |
-| A torn copy is shelved. | `TestAGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `TestAGiveUpFromBeyondTheViewIsWithheldUntilTheViewHasIt` and three planted bugs went with their rules. The test of a dispute among five demands the doubt. `keepCopies` passes over unadopted disks. |
-| A damaged birthmark makes a copy. | `TestDamageMakesNoCopy` became its opposite. |
+| A torn copy is shelved. | `AGiveUpThatTheShardGoesOnByHoldsAgainstReplicasThatHadMoved`, `AGiveUpFromBeyondTheViewIsWithheldUntilTheViewHasIt` and three planted bugs went with their rules. The test of a dispute among five demands the doubt. `keepCopies` passes over unadopted disks. |
+| A damaged birthmark makes a copy. | `DamageMakesNoCopy` became its opposite. Two expected failures about copies became demands. |
+| Resharding takes an eighth of the time unless its lane is overloaded. | The scheduler's test expects both shares exactly. |
 | An I/O error is never damage. | Three tests of a patience that ends were replaced. `TestNodesOutwaitTheirDisksAndAreDownMeanwhile` covers whole nodes. |
 | A table that lost a whole shard retires its name. | One test replaces three. |
 | A node in doubt takes only a certificate for a rescue. | Tests ask for the status with one. Two expected failures became demands. |
@@ -66,6 +68,10 @@ No restored test failed, so none became an expected failure.
 - The test of signatures has a fresh client for each case, and that of a revoked key first waits for the key to work.
 - The last write of `TestAGiveUpIsRefusedUntilACopyIsAdopted` waits out the rebuild of its index.
 - The check from outside allows `index_not_ready` only after a loss, and lets no delete claim an email.
+- `TestAVerificationAndASessionFollowSplitsAndMerges` fills its table by 16 writers, not 1,500. That came of a wrong
+  guess at a failure, whose real cause was then fixed. Nothing that the test checks overlaps with those writes.
+- The copy of the reproduction `flapping_leader_rebuilds_index` only adds `--long-absence 10m`, and demands the same of
+  the same 270 elections. [The wait that stops the original](checks.md) is a real cost of the rule for absences.
 - The Python tests mock another method, with the same assertions.
 - `reshardsOften` moved to a remainder that no aim, plot or named disaster has.
 

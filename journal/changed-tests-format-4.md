@@ -55,6 +55,8 @@ No restored test failed, so none became an expected failure.
 | The tries of a stamped write differ in time. | `mayBeUntimely` allows for the spread. Ordinary ids are judged as before. |
 | A feed drops changes beyond its bound in bytes. | A reader that begins after that is `Late`. It must still get every later write. |
 | Shards split and merge. | `mustServe` repeats refused tries only while a table is being resharded, and excuses a query only if its index has just been. Tests of the catalog expect fewer shards by default. |
+| A leader paces writes that outrun a snapshot. | `mustServe` repeats that one refusal, only under chunks of 256 bytes and while the shard reports it, within the same 4 s. It is looser by that much, and the rule is the README's. |
+| Two voters that were long absent wait for the catalog. | The simulated operator does not call that wait needless. It gives neither up, and the deadline is the same. |
 | Forms of accents are equal in new indexes. | Only rich random tables draw both forms of one letter. |
 
 ## As strict, or stricter
@@ -62,6 +64,7 @@ No restored test failed, so none became an expected failure.
 - Tests that now adopt their copies, which are then the block-exact snapshots that they used to be.
 - The search for the end of a bad block: 50 repeated reads, where about 75 were allowed.
 - `listing` goes by the token's shard, and also forbids one order a version twice.
+- `writeThroughout` charges a wait to the shard that answered. Each leader still gets one.
 - `checkAligned` reads the present state only of a copy that this start has shelved.
 - `checkShelved` excuses a deleted replica only if every member's disk descends from it, so nothing was lost.
 - The simulation's client neither keeps nor repeats a write without an id, and takes a write's key once.

@@ -38,7 +38,7 @@ check_fuzz() {
 
 # Every test of the simulation. The race detector has nothing to find in one goroutine, and would slow it tenfold.
 check_simulation() {
-  go test ./internal/lab/sim -timeout 0 -v -schedules "${SCHEDULES:-500}" | grep -vE '^(=== RUN|=== PAUSE|=== CONT| +--- PASS)'
+  go test ./internal/lab/sim -timeout 0 -v -schedules "${SCHEDULES:-700}" | grep -vE '^(=== RUN|=== PAUSE|=== CONT| +--- PASS)'
 }
 
 # Only when named, since it takes many minutes: shows that the simulation catches each planted bug.

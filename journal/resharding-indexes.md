@@ -60,7 +60,7 @@ A shard's size is that of its files. So a table whose records are deleted merges
 
 ## What lookups feel
 
-[On nine nodes](../bench/results/reshard.md), in the first run at 36,000 operations a second, no request failed and every match was visible within 125 ms. The lookups' p99 was 1.6 to 2.03 times the calm one for an index, and 2.6 times for a table.
+[On nine nodes](resharding-runs.md), in the first run at 36,000 operations a second, no request failed and every match was visible within 125 ms. The lookups' p99 was 1.6 to 2.03 times the calm one for an index, and 2.6 times for a table.
 **The limit is 2, so it was missed.** Resharding took up to five cores beside the clients' seven.
 
 The other figures here are single runs on three nodes that shared six CPUs with the generator, on a busy machine, mostly with a third of the shards. No request failed in those that ended.

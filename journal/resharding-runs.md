@@ -1,5 +1,19 @@
 # Resharding under load
 
+## After the merge
+
+[The guide](../docs/resharding.md#what-clients-feel) has three runs of b082022f, with the command. One split of the table reached 2.14 times the calm p99. While the unique index was resharded, the slowest write's p99 was 64 to 94 ms; that was not traced.
+
+The same command ran three times each, in turn, on the plain merge (69d34de8) and on 70bd108b, which has [the slower pace](resharding-pace.md) among its other changes. Only the end of each output was kept.
+
+| | 69d34de8 | 70bd108b |
+|---|--:|--:|
+| The slower lookup's p99 while `orders` splits, ms | 7.13, 4.61, 4.09 | not kept, 3.13, 2.91 |
+| The worst ratio for an index | 0.84, 1.46, 1.29 | 1.83, 1.24, 1.20 |
+| Seconds to halve `open_by_merchant` | 5, 6, 6 | 9, 11, 11 |
+
+## In the work that became 40ab17a
+
 ```
 ledgerline bench reshard --capacity 60000 --duration 10s --audit=false --seconds
 ```
@@ -22,7 +36,7 @@ No request failed, no answer was wrong, and every match was visible within 381 m
 Part of the gain in the ratios is a slower calm: it was 2.33 ms in the earlier run below, on another machine of the same kind, and we did not run the old code beside the new.
 In milliseconds a table's resharding is better in two runs and the same in the first, when the host was busiest. **An index's is no better, and mostly worse.** Against the earlier calm, most cells would miss.
 
-## Before [the causes were mended](../../journal/resharding-indexes.md#what-lookups-feel)
+## Before [the causes were mended](resharding-indexes.md#what-lookups-feel)
 
 **One run**, on a quiet virtual machine with 32 AMD EPYC cores: 9 nodes, 64 clients, 36,000 operations a second, seed 860988748. The capacity was assumed from earlier runs, and not searched for.
 The code was that of the commit "Have a base shard put off a definition that tells only of other shards' steps". Waits are p99s in milliseconds.

@@ -1,6 +1,6 @@
 # Failing seeds after the features of format 4
 
-**The problem.** Batches of simulated schedules left four failures. None was a wrong answer or a lost write. In each,
+**The problem.** Batches of simulated schedules left five failures. None was a wrong answer or a lost write. In each,
 the store did what its design says and the simulation demanded more. Three checks were corrected, and one stays.
 
 A seed holds only for its commit. Seed 10225 first seemed mended on a later commit, but its trace had parted from the
@@ -46,3 +46,10 @@ pull. One ends at 235.8 s. Its child, with 397 KB of kept changes, is then moved
 With three times the deadline, as a trial, the move's snapshot is installed at 259.7 s, the merge ends at 273.1 s, and the
 schedule passes. The deadline was left as it is, since more time for every move would be a weaker check. A check as strict
 would have to derive each copy's time from its bytes and the schedule's sizes. Until then a long batch may show this again.
+
+## 2720907, at 9eb7481d: "keeps 1 intents" (the same cause)
+
+The message misleads: the clients still run, and that intent is 0.1 s old. It was only the first thing amiss at the last
+look. After an outage of 228 s, a merge copies a parent with 1,322 idempotency records in tiny pulls, at 14 to 28 entries a
+second throughout. It takes 108 s, and the doubled deadline is 90 s. With a longer one, as a trial, the cluster settles at
+341.8 s and the schedule passes.

@@ -2,6 +2,7 @@
 
 **The problem.** Batches of simulated schedules left five failures. None was a wrong answer or a lost write. In each,
 the store did what its design says and the simulation demanded more. Three checks were corrected, and one stays.
+A sixth, at the end, was a panic of the store that had been fixed already.
 
 A seed holds only for its commit. Seed 10225 first seemed mended on a later commit, but its trace had parted from the
 failing one before the fault. So each change below was tried on the commit at which its seed fails.
@@ -53,3 +54,9 @@ The message misleads: the clients still run, and that intent is 0.1 s old. It wa
 look. After an outage of 228 s, a merge copies a parent with 1,322 idempotency records in tiny pulls, at 14 to 28 entries a
 second throughout. It takes 108 s, and the doubled deadline is 90 s. With a longer one, as a trial, the cluster settles at
 341.8 s and the schedule passes.
+
+## 710404, at 89c22769: a nil writer in `raftlog`
+
+A compaction evacuates a log that has just been deleted. That is the bug in [the wait for heirs](eras-through-splits.md)
+which 736d2fe7 fixed. With that commit alone added, the trace is the same until 3 ms before the panic, and the schedule
+passes. Only the simulation holds that fix, and no test without a seed.

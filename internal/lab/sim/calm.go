@@ -2,11 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -58,11 +58,9 @@ func (l *workload) writeThroughout(length time.Duration) {
 	for end := l.now + length; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second)) {
 		req, done := l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), false
 		req.IfAbsent = false
-		table := l.view.TableNamed(orders)
-		home := schema.RecordShard(table, must(schema.WriteKey(table, req)))
 		c.write(req, func(reply *api.WriteReply) {
 			try := c.lastTry
-			leader := leadership{home, l.truths[home].term}
+			leader := leadership{c.lastShard, l.truths[c.lastShard].term}
 			slow := try.Done-try.Sent > time.Second
 			if reply == nil || slow && heldUp[leader] {
 				l.fail("a write failed or was held up again while shard %d was down, and needs no claim there", l.silenced)
@@ -104,9 +102,10 @@ func (l *workload) mustServe(end time.Duration, while string) {
 		asked := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
 		switch l.rand.IntN(4) {
 		case 0:
-			c.write(l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)}), func(*api.WriteReply) { done() })
+			put := l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)})
+			c.writePaced(put, l.now+leasesOver, done)
 		case 1:
-			c.write(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), func(*api.WriteReply) { done() })
+			c.writePaced(l.newWrite(api.WriteRequest_PUT, orders, l.key(orders), l.anyOrder()), l.now+leasesOver, done)
 		default:
 			c.walk(l.search(x, fields{x.Partition[0]: l.anyValue(x)}), 1, done)
 		}
@@ -120,6 +119,31 @@ func (l *workload) mustServe(end time.Duration, while string) {
 			l.fail("a %s failed while %s: %s", last.Kind, while, last.Message)
 		}
 	}
+}
+
+// tinyChunks makes a snapshot so slow that a few writes a second outrun it.
+const tinyChunks = 256
+
+// writePaced repeats a write that is refused for the sake of a snapshot which this schedule has made slow.
+// It repeats after no other refusal, and all its tries together get only the time of one.
+func (c *client) writePaced(req *api.WriteRequest, deadline time.Duration, done func()) {
+	c.write(req, func(*api.WriteReply) {
+		outrun := func(r *wire.Report) bool { return r.Shard == c.lastShard && len(r.CopiedTooSlowly) > 0 }
+		paced := c.snapshotChunkBytes == tinyChunks && strings.Contains(c.lastTry.Message, "can be copied") &&
+			slices.ContainsFunc(c.reports(), outrun)
+		if !paced || c.now > deadline {
+			done()
+			return
+		}
+		c.after(pollInterval, func() {
+			c.writePaced(req, deadline, func() {
+				if c.now > deadline {
+					c.fail("a snapshot has held a write up for too long")
+				}
+				done()
+			})
+		})
+	})
 }
 
 // metRebuild reports whether a call was refused for an index that had fallen off a short change log, which may not outlast

@@ -81,8 +81,9 @@ func keyOf(hash, sort string) []types.KeySchemaElement {
 	return slices.DeleteFunc(key, func(e types.KeySchemaElement) bool { return *e.AttributeName == "" })
 }
 
-func TestTheGoSDK(t *testing.T) {
-	r := &rig{Cluster: localtest.Start(t, local.Config{TLS: true})}
+// newRig starts a cluster that has the shop's table, and returns the credentials with which its client signs.
+func newRig(t *testing.T, binary string) (*rig, aws.Credentials) {
+	r := &rig{Cluster: localtest.Start(t, local.Config{TLS: true, Binary: binary})}
 	trust := r.TLS()
 	trust.Certificates = nil
 	r.web = &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
@@ -107,7 +108,12 @@ func TestTheGoSDK(t *testing.T) {
 	if table := must(r.CreateTable(t.Context(), create)).TableDescription; table.GlobalSecondaryIndexes[1].IndexStatus != types.IndexStatusActive {
 		t.Fatalf("the table came back as %+v", table)
 	}
+	return r, admin
+}
 
+func TestTheGoSDK(t *testing.T) {
+	t.Parallel()
+	r, admin := newRig(t, localtest.Binary(t))
 	t.Run("signatures and rights", func(t *testing.T) { r.signatures(t, admin) })
 	t.Run("a unique email", r.uniqueEmail)
 	t.Run("an increment whose replies are lost", r.lostReplies)
@@ -116,7 +122,6 @@ func TestTheGoSDK(t *testing.T) {
 	t.Run("a late write to a table that is made again", r.lateWrite)
 	t.Run("a revoked key", r.revokedKey)
 	t.Run("tokens and lag", r.tokens)
-	t.Run("the largest items", r.largestItems)
 	t.Run("increments while nodes fail", r.incrementsThroughFaults)
 }
 
@@ -401,7 +406,10 @@ func (r *rig) tokens(t *testing.T) {
 }
 
 // Their keys take twice their size once encoded, and so do their flags.
-func (r *rig) largestItems(t *testing.T) {
+// Under the race detector a node takes seconds over so many values, and may use up a call's time on a busy machine.
+func TestTheLargestItems(t *testing.T) {
+	t.Parallel()
+	r, _ := newRig(t, localtest.PlainBinary(t))
 	flags := &types.AttributeValueMemberL{Value: slices.Repeat([]types.AttributeValue{&types.AttributeValueMemberBOOL{}}, 200_000)}
 	long := s(strings.Repeat("\x00", 2048))
 	var puts []types.WriteRequest

@@ -678,7 +678,7 @@ A copy of the script that only adds `--long-absence 10m` passed at `1377f13e`, w
 | `34dc89b7` | 127 reproductions | 125 passed, and none failed. Two **could not be staged**: the one above, and `late_snapshot_answer_crashes_the_follower`, as ever since its fix. |
 | `dffb5ad6` | Seed 270901, 33 plans, 1,318,455 calls | 30 held, and 3 **broke**, at a load of 230 to 480. `fork` and `stand-in` met the panic. In `restore-uneven` three pages reported just over 2 s of lag before any fault. The nodes were then taking detours around sound links, which points to the load. |
 | `1377f13e` | Seed 270901, those 3 plans | held, with the panic mended and at a load of under 100 |
-| `b082022f` | Seed 270902, 12 plans, 705,695 calls | held. Those 3 were among them. The other 21 were not run, for lack of time. |
+| `7e831c79` | Seed 270902, 12 plans, 705,695 calls | held. Those 3 were among them. The other 21 were not run, for lack of time. |
 
 ### The new check
 
@@ -694,7 +694,7 @@ Seeds marked L ran with `--losses`, and those marked U began on `07279f2b`. Cuts
 | `dffb5ad6` | 113, 115, 119, 229 L, 230 L | 112 and 116 were not judged: the check took another run's port. |
 | `95081d96` | 117, 121, 231 L to 234 L | **123 met the panic.** 120 U was not judged, for that port. |
 | `339f7b23` | 124, 125, 127, 235 L, 236 L | |
-| `b082022f` | 300 U, 301 L, 303 | |
+| `7e831c79` | 300 U, 301 L, 303 | |
 
 To try the check itself, five of the simulation's planted bugs were built into real nodes, for one run of `--for 30s` each. It caught `feed-child-lacks-changes`, `child-lacks-results`,
 `child-lacks-local-entries` and, with `--losses`, `feed-ignores-timelines`. It **missed** `expiry-without-condition`, so it says little about a renewal that races with its expiry.

@@ -2,7 +2,7 @@
 
 ## After the merge
 
-[The guide](../docs/resharding.md#what-clients-feel) has three runs of b082022f, with the command. One split of the table reached 2.14 times the calm p99. While the unique index was resharded, the slowest write's p99 was 64 to 94 ms; that was not traced.
+[The guide](../docs/resharding.md#what-clients-feel) has three runs of 7e831c79, with the command. One split of the table reached 2.14 times the calm p99. While the unique index was resharded, the slowest write's p99 was 64 to 94 ms; that was not traced.
 
 The same command ran three times each, in turn, on the plain merge (69d34de8) and on 70bd108b, which has [the slower pace](resharding-pace.md) among its other changes. Only the end of each output was kept.
 

@@ -48,7 +48,7 @@ With three times the deadline, as a trial, the move's snapshot is installed at 2
 schedule passes. The deadline was left as it is, since more time for every move would be a weaker check. A check as strict
 would have to derive each copy's time from its bytes and the schedule's sizes. Until then a long batch may show this again.
 
-## 2720907, at 9eb7481d: "keeps 1 intents" (the same cause)
+## 2720907, at 036c7409: "keeps 1 intents" (the same cause)
 
 The message misleads: the clients still run, and that intent is 0.1 s old. It was only the first thing amiss at the last
 look. After an outage of 228 s, a merge copies a parent with 1,322 idempotency records in tiny pulls, at 14 to 28 entries a

@@ -699,6 +699,39 @@ Seeds marked L ran with `--losses`, and those marked U began on `07279f2b`. Cuts
 To try the check itself, five of the simulation's planted bugs were built into real nodes, for one run of `--for 30s` each. It caught `feed-child-lacks-changes`, `child-lacks-results`,
 `child-lacks-local-entries` and, with `--losses`, `feed-ignores-timelines`. It **missed** `expiry-without-condition`, so it says little about a renewal that races with its expiry.
 
+### After the last fixes
+
+The product's code did not change after `a450de87`. These runs were made by someone who wrote part of it.
+
+| Commit | Run | Result |
+|---|---|---|
+| `a450de87` | 127 reproductions | 125 passed, and none failed. The same two could not be staged. |
+| `a450de87` | The saved check, seed 270903, 33 plans | 32 held. **`members` broke:** a paused node died of a SIGHUP, 0.3 s after the shell that had started the check ended, as in the new check's seeds 7 and 44. Run again in the foreground, it held. |
+| `1377f13e` | 3,000 schedules from 2,710,000 | One **failed**, by the simulation's error. |
+| `036c7409` | 20,000 schedules from 2,720,000 | [Four **failed**](seeds-of-format-4.md), all in long outages of an index shard, and none by a wrong answer. |
+| `0a7fbc32` | `test.sh`, at a load of up to 290 | **Failed** in 16 tests. Two met the panic, and four were out of date or had broken links. One read the real clock. The rest ran out of time or were refused for overload, and were not traced one by one. |
+| `0b600431` | `.ci/run` with 20 schedules, at a load of up to 160 | **Failed:** links, a planted bug that no longer fitted, and DynamoDB's largest items. |
+| `9a5946da` | `.ci/run`, at a load of about 60, in 15 minutes | Every test passed. Lint **failed**, for the `go.sum` of `bench/peers`. |
+
+Two tests were changed after that, and nobody else has checked them. DynamoDB's largest items now run on nodes without the race detector, with the same items and assertions.
+The planted bug `expiry-covers-all-earlier-times` still fails its test, but with another message, which it now also accepts.
+
+The planted bugs were hunted only in part, each by the owner of its area. `shadow-has-the-name` was not caught before its hunt was stopped, and nor was one of `shadow-keeps-no-claims` and `shadow-ready-too-early`.
+
+### What the features cost
+
+`ledgerline bench sweep --rates 12000,50000 --duration 12s --clients 64` on an idle machine of 32 cores, three runs of each commit in turn. No answer was wrong.
+
+| | `07279f2b` | `d0d91156` |
+|---|--:|--:|
+| The slower lookup's p99 at 12,000 a second, ms | 2.32, 1.61, 1.77 | 1.73, 1.76, 1.64 |
+| At 50,000 | 5.54, 4.96, 4.64 | 4.93, 4.96, 4.54 |
+| The slowest write's p99 at 50,000, ms | 25.9, 21.5, 21.8 | 22.5, 23.7, 20.7 |
+| Server CPU at 12,000, µs an operation | 458, 430, 454 | 435, 441, 425 |
+| At 50,000 | 192, 184, 184 | 184, 185, 182 |
+
+Just after the merge, `2ffeca2c` took 203, 210 and 217 µs at 40,000 a second, against 231, 206 and 200.
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

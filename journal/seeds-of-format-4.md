@@ -60,3 +60,19 @@ second throughout. It takes 108 s, and the doubled deadline is 90 s. With a long
 A compaction evacuates a log that has just been deleted. That is the bug in [the wait for heirs](eras-through-splits.md)
 which 736d2fe7 fixed. With that commit alone added, the trace is the same until 3 ms before the panic, and the schedule
 passes. Only the simulation holds that fix, and no test without a seed.
+
+## 2730607, at 036c7409: "a write failed or was held up again"
+
+An index shard is down, so shard 2 holds a record from about 2.4 s, until its lease runs out. At 4.53 s, just after another
+table's parents were removed, shard 2 gets a new leader. That waits out a lease of its own, until 6.74 s. One write
+waited through both, and its 4 s ran out. With that failure ignored, the rest of the schedule passes.
+
+The first guess, that the split's children had waited again, was wrong: the split was of the other table.
+Neither the store nor the check was changed, so the seed still fails. A leader could put off a voluntary hand-over while
+it waits for a lease; that was not tried.
+`TestAWriteWaitsForOneLeaseThoughItsShardIsHandedOver` is its expected failure.
+
+## 2734107 and 2738507, at 036c7409: "does not settle after the outage"
+
+In both a table is still being resharded at the deadline. Both pass with a tripled deadline, which was only a trial.
+So they look like 2720907, but were not traced further.

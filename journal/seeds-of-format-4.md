@@ -70,7 +70,7 @@ waited through both, and its 4 s ran out. With that failure ignored, the rest of
 The first guess, that the split's children had waited again, was wrong: the split was of the other table.
 Neither the store nor the check was changed, so the seed still fails. A leader could put off a voluntary hand-over while
 it waits for a lease; that was not tried.
-`TestAWriteWaitsForOneLeaseThoughItsShardIsHandedOver` is its expected failure.
+`TestAWriteWaitsForOneLeaseThoughItsShardIsHandedOver` was its expected failure, until [leaders logged their lapses](bug-two-leaders-leases.md).
 
 ## 2734107 and 2738507, at 036c7409: "does not settle after the outage"
 

@@ -76,7 +76,7 @@ func (x Commit_Op) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Commit_Op.Descriptor instead.
 func (Commit_Op) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // BaseCommand is one step in a base shard's log. One field is set, but a table's first definition may bring an era in `vouch`.
@@ -99,9 +99,11 @@ type BaseCommand struct {
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
 	// What a child has pulled from one of its parents.
-	Fill          *Pulled  `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
-	Advance       *Advance `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
-	Load          *Load    `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	Fill    *Pulled  `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
+	Advance *Advance `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load    *Load    `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	// These take the place of all earlier ones.
+	Lapses        *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,67 @@ func (x *BaseCommand) GetLoad() *Load {
 	return nil
 }
 
+func (x *BaseCommand) GetLapses() *Lapses {
+	if x != nil {
+		return x.Lapses
+	}
+	return nil
+}
+
+// Lapses lists the index shards that are granted no source lease for as long as they are listed.
+type Lapses struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []api.ShardID          `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// For each: how long after the list was proposed a leader may commit unmarked.
+	WithinMs      []uint32 `protobuf:"varint,2,rep,packed,name=within_ms,json=withinMs,proto3" json:"within_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapses) Reset() {
+	*x = Lapses{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapses) ProtoMessage() {}
+
+func (x *Lapses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapses.ProtoReflect.Descriptor instead.
+func (*Lapses) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lapses) GetShards() []api.ShardID {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Lapses) GetWithinMs() []uint32 {
+	if x != nil {
+		return x.WithinMs
+	}
+	return nil
+}
+
 // Vouch logs the crash vector under which the shard goes on.
 type Vouch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +298,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +310,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[1]
+	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +323,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Vouch) GetVector() []*Incarnation {
@@ -340,7 +403,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +415,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[2]
+	mi := &file_internal_wire_basestate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +428,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Commit) GetOp() Commit_Op {
@@ -555,7 +618,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +630,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[3]
+	mi := &file_internal_wire_basestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +643,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetUndoBeforeEpoch() uint64 {
@@ -610,7 +673,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +685,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[4]
+	mi := &file_internal_wire_basestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +698,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Undo) GetVersion() api.LSN {
@@ -679,7 +742,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +754,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[5]
+	mi := &file_internal_wire_basestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +767,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stored) GetVersion() api.LSN {
@@ -768,7 +831,7 @@ type Width struct {
 
 func (x *Width) Reset() {
 	*x = Width{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +843,7 @@ func (x *Width) String() string {
 func (*Width) ProtoMessage() {}
 
 func (x *Width) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[6]
+	mi := &file_internal_wire_basestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +856,7 @@ func (x *Width) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Width.ProtoReflect.Descriptor instead.
 func (*Width) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Width) GetBuild() api.BuildID {
@@ -828,7 +891,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +903,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[7]
+	mi := &file_internal_wire_basestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +916,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IdempotencyRecord) GetVersion() api.LSN {
@@ -908,7 +971,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +983,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[8]
+	mi := &file_internal_wire_basestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +996,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeBatch) GetMutations() []*Mutation {
@@ -965,7 +1028,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1040,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[9]
+	mi := &file_internal_wire_basestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1053,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Scan) GetBuild() api.BuildID {
@@ -1064,7 +1127,7 @@ type Timelines struct {
 
 func (x *Timelines) Reset() {
 	*x = Timelines{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1139,7 @@ func (x *Timelines) String() string {
 func (*Timelines) ProtoMessage() {}
 
 func (x *Timelines) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[10]
+	mi := &file_internal_wire_basestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1152,7 @@ func (x *Timelines) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timelines.ProtoReflect.Descriptor instead.
 func (*Timelines) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timelines) GetIds() []uint64 {
@@ -1134,7 +1197,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1209,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[11]
+	mi := &file_internal_wire_basestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1222,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1227,14 +1290,16 @@ type BaseState struct {
 	// How many eras the shard's ancestors had begun, along the line that has the most.
 	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
 	// nil unless changes have ever been captured.
-	Captured      *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	Captured *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	// nil if there are none.
+	Lapses        *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BaseState) Reset() {
 	*x = BaseState{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1311,7 @@ func (x *BaseState) String() string {
 func (*BaseState) ProtoMessage() {}
 
 func (x *BaseState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[12]
+	mi := &file_internal_wire_basestate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1324,7 @@ func (x *BaseState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseState.ProtoReflect.Descriptor instead.
 func (*BaseState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BaseState) GetLsn() api.LSN {
@@ -1409,6 +1474,13 @@ func (x *BaseState) GetCaptured() *Captured {
 	return nil
 }
 
+func (x *BaseState) GetLapses() *Lapses {
+	if x != nil {
+		return x.Lapses
+	}
+	return nil
+}
+
 // DirtyLog has an entry for each commit after its start.
 type DirtyLog struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1422,7 +1494,7 @@ type DirtyLog struct {
 
 func (x *DirtyLog) Reset() {
 	*x = DirtyLog{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1506,7 @@ func (x *DirtyLog) String() string {
 func (*DirtyLog) ProtoMessage() {}
 
 func (x *DirtyLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[13]
+	mi := &file_internal_wire_basestate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1519,7 @@ func (x *DirtyLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirtyLog.ProtoReflect.Descriptor instead.
 func (*DirtyLog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DirtyLog) GetStart() api.LSN {
@@ -1498,7 +1570,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1582,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[14]
+	mi := &file_internal_wire_basestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1595,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Copy) GetParent() api.ShardID {
@@ -1620,7 +1692,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1704,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[15]
+	mi := &file_internal_wire_basestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1717,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Final) GetTable() *api.Table {
@@ -1695,7 +1767,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1779,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[16]
+	mi := &file_internal_wire_basestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1792,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pull) GetFrom() *Copy {
@@ -1754,7 +1826,7 @@ type Pulled struct {
 
 func (x *Pulled) Reset() {
 	*x = Pulled{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1838,7 @@ func (x *Pulled) String() string {
 func (*Pulled) ProtoMessage() {}
 
 func (x *Pulled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[17]
+	mi := &file_internal_wire_basestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1851,7 @@ func (x *Pulled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulled.ProtoReflect.Descriptor instead.
 func (*Pulled) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pulled) GetTo() *Copy {
@@ -1820,7 +1892,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1904,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[18]
+	mi := &file_internal_wire_basestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1917,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1877,7 +1949,7 @@ type Capture struct {
 
 func (x *Capture) Reset() {
 	*x = Capture{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1961,7 @@ func (x *Capture) String() string {
 func (*Capture) ProtoMessage() {}
 
 func (x *Capture) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[19]
+	mi := &file_internal_wire_basestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1974,7 @@ func (x *Capture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capture.ProtoReflect.Descriptor instead.
 func (*Capture) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Capture) GetTimeUs() int64 {
@@ -1940,7 +2012,7 @@ type StoredChange struct {
 
 func (x *StoredChange) Reset() {
 	*x = StoredChange{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2024,7 @@ func (x *StoredChange) String() string {
 func (*StoredChange) ProtoMessage() {}
 
 func (x *StoredChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[20]
+	mi := &file_internal_wire_basestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2037,7 @@ func (x *StoredChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredChange.ProtoReflect.Descriptor instead.
 func (*StoredChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredChange) GetVersion() api.LSN {
@@ -2019,7 +2091,7 @@ type Captured struct {
 
 func (x *Captured) Reset() {
 	*x = Captured{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2103,7 @@ func (x *Captured) String() string {
 func (*Captured) ProtoMessage() {}
 
 func (x *Captured) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[21]
+	mi := &file_internal_wire_basestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2116,7 @@ func (x *Captured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Captured.ProtoReflect.Descriptor instead.
 func (*Captured) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Captured) GetOn() bool {
@@ -2122,7 +2194,7 @@ type EndedTimeline struct {
 
 func (x *EndedTimeline) Reset() {
 	*x = EndedTimeline{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2206,7 @@ func (x *EndedTimeline) String() string {
 func (*EndedTimeline) ProtoMessage() {}
 
 func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[22]
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2219,7 @@ func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTimeline.ProtoReflect.Descriptor instead.
 func (*EndedTimeline) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndedTimeline) GetId() uint64 {
@@ -2187,7 +2259,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2271,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2284,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Advance) GetTimeUs() int64 {
@@ -2264,7 +2336,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	mi := &file_internal_wire_basestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2348,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	mi := &file_internal_wire_basestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2361,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Load) GetTableVersion() uint64 {
@@ -2317,7 +2389,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xe1\x03\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x93\x04\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2332,7 +2404,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"reconciled\x12+\n" +
 	"\x04fill\x18* \x01(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
-	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\"\x8e\x01\n" +
+	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\x120\n" +
+	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"J\n" +
+	"\x06Lapses\x12#\n" +
+	"\x06shards\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\x12\x1b\n" +
+	"\twithin_ms\x18\x02 \x03(\rR\bwithinMs\"\x8e\x01\n" +
 	"\x05Vouch\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
@@ -2421,7 +2497,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xab\x06\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xdd\x06\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2447,7 +2523,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12!\n" +
 	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x125\n" +
-	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"W\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x120\n" +
+	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -2530,96 +2607,99 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
-	(*Vouch)(nil),             // 2: ledgerline.wire.Vouch
-	(*Commit)(nil),            // 3: ledgerline.wire.Commit
-	(*Tombstone)(nil),         // 4: ledgerline.wire.Tombstone
-	(*Undo)(nil),              // 5: ledgerline.wire.Undo
-	(*Stored)(nil),            // 6: ledgerline.wire.Stored
-	(*Width)(nil),             // 7: ledgerline.wire.Width
-	(*IdempotencyRecord)(nil), // 8: ledgerline.wire.IdempotencyRecord
-	(*ChangeBatch)(nil),       // 9: ledgerline.wire.ChangeBatch
-	(*Scan)(nil),              // 10: ledgerline.wire.Scan
-	(*Timelines)(nil),         // 11: ledgerline.wire.Timelines
-	(*Epoch)(nil),             // 12: ledgerline.wire.Epoch
-	(*BaseState)(nil),         // 13: ledgerline.wire.BaseState
-	(*DirtyLog)(nil),          // 14: ledgerline.wire.DirtyLog
-	(*Copy)(nil),              // 15: ledgerline.wire.Copy
-	(*Final)(nil),             // 16: ledgerline.wire.Final
-	(*Pull)(nil),              // 17: ledgerline.wire.Pull
-	(*Pulled)(nil),            // 18: ledgerline.wire.Pulled
-	(*Row)(nil),               // 19: ledgerline.wire.Row
-	(*Capture)(nil),           // 20: ledgerline.wire.Capture
-	(*StoredChange)(nil),      // 21: ledgerline.wire.StoredChange
-	(*Captured)(nil),          // 22: ledgerline.wire.Captured
-	(*EndedTimeline)(nil),     // 23: ledgerline.wire.EndedTimeline
-	(*Advance)(nil),           // 24: ledgerline.wire.Advance
-	(*Load)(nil),              // 25: ledgerline.wire.Load
-	(*api.Table)(nil),         // 26: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 27: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 28: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 29: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 30: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 31: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 32: ledgerline.wire.Era
-	(*Ancestor)(nil),          // 33: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 34: ledgerline.v1.TimeSpan
-	(*Position)(nil),          // 35: ledgerline.wire.Position
+	(*Lapses)(nil),            // 2: ledgerline.wire.Lapses
+	(*Vouch)(nil),             // 3: ledgerline.wire.Vouch
+	(*Commit)(nil),            // 4: ledgerline.wire.Commit
+	(*Tombstone)(nil),         // 5: ledgerline.wire.Tombstone
+	(*Undo)(nil),              // 6: ledgerline.wire.Undo
+	(*Stored)(nil),            // 7: ledgerline.wire.Stored
+	(*Width)(nil),             // 8: ledgerline.wire.Width
+	(*IdempotencyRecord)(nil), // 9: ledgerline.wire.IdempotencyRecord
+	(*ChangeBatch)(nil),       // 10: ledgerline.wire.ChangeBatch
+	(*Scan)(nil),              // 11: ledgerline.wire.Scan
+	(*Timelines)(nil),         // 12: ledgerline.wire.Timelines
+	(*Epoch)(nil),             // 13: ledgerline.wire.Epoch
+	(*BaseState)(nil),         // 14: ledgerline.wire.BaseState
+	(*DirtyLog)(nil),          // 15: ledgerline.wire.DirtyLog
+	(*Copy)(nil),              // 16: ledgerline.wire.Copy
+	(*Final)(nil),             // 17: ledgerline.wire.Final
+	(*Pull)(nil),              // 18: ledgerline.wire.Pull
+	(*Pulled)(nil),            // 19: ledgerline.wire.Pulled
+	(*Row)(nil),               // 20: ledgerline.wire.Row
+	(*Capture)(nil),           // 21: ledgerline.wire.Capture
+	(*StoredChange)(nil),      // 22: ledgerline.wire.StoredChange
+	(*Captured)(nil),          // 23: ledgerline.wire.Captured
+	(*EndedTimeline)(nil),     // 24: ledgerline.wire.EndedTimeline
+	(*Advance)(nil),           // 25: ledgerline.wire.Advance
+	(*Load)(nil),              // 26: ledgerline.wire.Load
+	(*api.Table)(nil),         // 27: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 28: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 29: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 30: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 31: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 32: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 33: ledgerline.wire.Era
+	(*Ancestor)(nil),          // 34: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 35: ledgerline.v1.TimeSpan
+	(*Position)(nil),          // 36: ledgerline.wire.Position
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
-	3,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	26, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
-	10, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	2,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
-	18, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
-	24, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
-	25, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
-	27, // 7: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
-	0,  // 8: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	28, // 9: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	7,  // 10: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	29, // 11: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	30, // 12: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	5,  // 13: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	4,  // 14: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
-	20, // 15: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
-	7,  // 16: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	30, // 17: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	29, // 18: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	31, // 19: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	32, // 20: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	33, // 21: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	34, // 22: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	28, // 23: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	10, // 24: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	12, // 25: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	34, // 26: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	27, // 27: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
-	14, // 28: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	15, // 29: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	22, // 30: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	35, // 31: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	16, // 32: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	34, // 33: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	34, // 34: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	26, // 35: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	33, // 36: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
-	22, // 37: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	15, // 38: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	15, // 39: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	19, // 40: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	19, // 41: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	21, // 42: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	23, // 43: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	19, // 44: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
+	27, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	11, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
+	3,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
+	19, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
+	25, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
+	26, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
+	2,  // 7: ledgerline.wire.BaseCommand.lapses:type_name -> ledgerline.wire.Lapses
+	28, // 8: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	0,  // 9: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	29, // 10: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	8,  // 11: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	30, // 12: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	31, // 13: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	6,  // 14: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	5,  // 15: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
+	21, // 16: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
+	8,  // 17: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	31, // 18: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	30, // 19: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	32, // 20: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	33, // 21: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	34, // 22: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	35, // 23: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	29, // 24: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	11, // 25: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	13, // 26: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	35, // 27: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	28, // 28: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	15, // 29: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	16, // 30: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	23, // 31: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	2,  // 32: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
+	36, // 33: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	17, // 34: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	35, // 35: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	35, // 36: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	27, // 37: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	34, // 38: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	23, // 39: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	16, // 40: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	16, // 41: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	20, // 42: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	20, // 43: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	22, // 44: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	24, // 45: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	20, // 46: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -2635,7 +2715,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,6 +119,7 @@ func (m *machine) beginEra(id, timeline uint64, skipped api.LSN) {
 	m.timelines.Eras = append(m.timelines.Eras, &wire.Era{Id: id, After: m.state.Lsn})
 	m.set([]byte{timelinesPrefix}, &m.timelines)
 	m.state.Lsn += skipped
+	m.state.Lapses = nil // The lost history may have ended them, and granted leases since.
 }
 
 // skipForTerm goes before a commit. A backup may end in commits that the next leader abandoned, and a restore then

@@ -27,6 +27,7 @@ const (
 
 // feed is what the leader knows of one index shard.
 type feed struct {
+	shard       api.ShardID
 	build       api.BuildID
 	subscriber  shard.Address // zero if there is none
 	fetchedAt   time.Duration
@@ -176,7 +177,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 func (l *leader) feedOf(b *build, to api.ShardID) *feed {
 	f := l.feeds[to]
 	if f == nil {
-		f = &feed{build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
+		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
 		l.feeds[to] = f
 	}
 	return f

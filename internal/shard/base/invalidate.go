@@ -78,12 +78,12 @@ func (l *leader) invalidate(h *hidden) {
 	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version, Timeline: l.timelineOf(e.Version), Leader: l.timeline}
 	l.term.Call(e.Shard, &wire.Request{Op: &wire.Request_Intent{Intent: mark}}, markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			f.noGrantUntil = l.term.Now() + noGrantTime
+			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.invalidate(h) })
 			return
 		}
 		failpoint.Hit("mark-placed")
-		f.noGrantUntil = 0
+		l.resumeGranting(f)
 		l.reveal(h)
 	})
 }

@@ -40,6 +40,7 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
+	lapses lapses
 
 	// fullDisk is the fullest of this shard's disks, as of the last tick. After
 	// indexDisksFullUntil, every index shard's report of a full disk has run out.
@@ -99,6 +100,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		l.beginReconciling()
 	}
 	l.vouchIfRebooted()
+	l.inheritLapses()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
@@ -168,6 +170,7 @@ func (l *leader) Tick() {
 	l.sweep()
 	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
+	l.logLapses(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 	l.expireRecords()

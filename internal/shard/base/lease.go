@@ -93,6 +93,9 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 	if b.Replaces != 0 && !l.mayLeaseShadow() {
 		return false
 	}
+	if l.resumeGranting(f); l.hasLapse(f) {
+		return false
+	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
 	return f.holder.marked == f.removals
@@ -128,7 +131,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	holder := f.holder
 	l.term.Call(leave.Shard, l.intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			f.noGrantUntil = l.term.Now() + noGrantTime
+			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
@@ -138,7 +141,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		}
 		f.hearOf(reply.GetMarkedBy())
 		failpoint.Hit("mark-placed")
-		f.noGrantUntil = 0
+		l.resumeGranting(f)
 		w.noteRemoval(f, f.holder)
 		done()
 	})

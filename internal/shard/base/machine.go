@@ -35,6 +35,7 @@
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
+//	lapse.go     telling the next leader how soon those leases run out
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
@@ -236,6 +237,8 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Revealed != 0:
 		m.state.Revealed = max(m.state.Revealed, c.Revealed)
+	case c.Lapses != nil:
+		m.setLapses(c.Lapses)
 	case c.Age:
 		m.ageIdempotencyRecords()
 	case len(c.Purge) > 0:

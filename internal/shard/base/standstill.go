@@ -36,7 +36,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		case c.Commit.GetOp() != wire.Commit_ABORT:
 			s.undecided = append(s.undecided, bytes.Clone(c.Commit.Key))
 		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0,
-			c.Advance != nil:
+			c.Advance != nil, c.Lapses != nil:
 			// These change no answer.
 		default:
 			return nil

@@ -1,0 +1,96 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A new leader does not know when its predecessor last granted a source lease, so it assumes that this was just before
+// its own election. Beside an index shard that is away, every leader would then hold writes up for a whole lease.
+//
+// So a leader whose marks fail logs a lapse, which says how soon that index shard's leases will have run out. The next
+// leader was elected after that was proposed, and need wait only so long. This is safe because no leader grants the index
+// shard anything while the lapse is in the log or on its way there. A shard that may have lost the end of its log may have
+// lost the end of a lapse, and so trusts none. model/lapse.pml checks this.
+
+// lapses is the leader's side of that.
+type lapses struct {
+	// feeds are those of the index shards that should have a lapse in the log.
+	feeds []*feed
+	// proposed is the list that is on its way to the log, or nil.
+	proposed *wire.Lapses
+	dueAt    time.Duration
+}
+
+// inheritLapses must be called at the election, before any change is hidden again.
+func (l *leader) inheritLapses() {
+	logged := l.state.Lapses
+	if logged == nil || l.state.EraDue || l.term.MayHaveForgotten(l.state.Vouched) {
+		return
+	}
+	for i, id := range logged.Shards {
+		for _, b := range l.builds {
+			if topology.Has(b.Ranges, id) {
+				f := l.feedOf(b, id)
+				f.markUntil = l.electedAt + time.Duration(logged.WithinMs[i])*time.Millisecond
+				l.lapses.feeds = append(l.lapses.feeds, f)
+			}
+		}
+	}
+}
+
+// stopGranting is called when a mark has failed, so that the index shard's lease runs out.
+func (l *leader) stopGranting(f *feed) {
+	f.noGrantUntil = l.term.Now() + noGrantTime
+	if !slices.Contains(l.lapses.feeds, f) {
+		l.lapses.feeds = append(l.lapses.feeds, f)
+	}
+}
+
+// resumeGranting is called when an index shard is back. It gets a lease once the end of its lapse has been applied.
+func (l *leader) resumeGranting(f *feed) {
+	f.noGrantUntil = 0
+	if at := slices.Index(l.lapses.feeds, f); at >= 0 {
+		l.lapses.feeds, l.lapses.dueAt = slices.Delete(l.lapses.feeds, at, at+1), 0
+		l.logLapses(l.term.Now())
+	}
+}
+
+// hasLapse reports whether a later leader may find a lapse of an index shard in the log.
+func (l *leader) hasLapse(f *feed) bool {
+	return slices.Contains(l.state.Lapses.GetShards(), f.shard) || slices.Contains(l.lapses.proposed.GetShards(), f.shard)
+}
+
+// logLapses brings the log up to date. One command has all the lapses, and follows the last by as long as a mark
+// takes to fail. So a node that is overloaded, and whose marks fail for that reason, gets little more to do.
+func (l *leader) logLapses(now time.Duration) {
+	s := &l.lapses
+	if len(s.feeds) == 0 && l.state.Lapses == nil {
+		return
+	}
+	if s.proposed != nil || now < s.dueAt || version.Behind(l.term.View().Format) {
+		return
+	}
+	s.dueAt = now + markTimeout
+	s.feeds = slices.DeleteFunc(s.feeds, func(f *feed) bool { return l.build(f.build) == nil })
+	next := &wire.Lapses{}
+	for _, f := range s.feeds {
+		next.Shards = append(next.Shards, f.shard)
+		next.WithinMs = append(next.WithinMs, uint32(max(f.markUntil-now+time.Millisecond, 0).Milliseconds()))
+	}
+	if slices.Equal(next.Shards, l.state.Lapses.GetShards()) && slices.Equal(next.WithinMs, l.state.Lapses.GetWithinMs()) {
+		return
+	}
+	s.proposed = next
+	l.propose(&wire.BaseCommand{Lapses: next}, func(any) { s.proposed = nil })
+}
+
+func (m *machine) setLapses(all *wire.Lapses) {
+	if m.state.Lapses = nil; len(all.Shards) > 0 {
+		m.state.Lapses = all.CloneVT()
+	}
+}

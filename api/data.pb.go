@@ -1658,7 +1658,10 @@ type NativeHello struct {
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	ApiKey  string `protobuf:"bytes,2,opt,name=api_key,json=apiKey,proto3" json:"api_key,omitempty"`
 	// The client is a node's gateway, which passes on others' calls. With TLS it needs a node's certificate.
-	Gateway       bool `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Gateway bool `protobuf:"varint,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// If not 0, the connection is read by the lane that has this shard. Any connection serves any
+	// shard, but a request for another lane's shard has to be handed to another core.
+	Shard         ShardID `protobuf:"varint,150,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1712,6 +1715,13 @@ func (x *NativeHello) GetGateway() bool {
 		return x.Gateway
 	}
 	return false
+}
+
+func (x *NativeHello) GetShard() ShardID {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // NativeRequest holds one operation, or none as a ping. Table and index names
@@ -1871,8 +1881,11 @@ type NativeReply struct {
 	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// If a follower has answered: the node that it takes for the leader, if any.
-	Leader        NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
-	Changes       *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Leader  NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Changes *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	// In the answer to a NativeHello: how many lanes the node has. 0 stands for one.
+	// The lane of a shard is (shard * 0x9E3779B1 mod 2^32) * lanes / 2^32.
+	Lanes         uint32 `protobuf:"varint,150,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1961,6 +1974,13 @@ func (x *NativeReply) GetChanges() *ShardChangesReply {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *NativeReply) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
 }
 
 var File_api_data_proto protoreflect.FileDescriptor
@@ -2131,11 +2151,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05countB\t\n" +
-	"\a_lag_ms\"Z\n" +
+	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\bR\agateway\"\x94\x04\n" +
+	"\agateway\x18\x03 \x01(\bR\agateway\x12\"\n" +
+	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\x94\x04\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -2151,7 +2172,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12<\n" +
 	"\achanges\x182 \x01(\v2\".ledgerline.v1.ShardChangesRequestR\achanges\x12.\n" +
-	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\"\xe4\x02\n" +
+	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\"\xfb\x02\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -2161,7 +2182,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12:\n" +
-	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges2\xac\x04\n" +
+	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x12\x15\n" +
+	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes2\xac\x04\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
 	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12H\n" +

@@ -548,6 +548,7 @@ func (m *NativeHello) CloneVT() *NativeHello {
 	r.Cluster = m.Cluster
 	r.ApiKey = m.ApiKey
 	r.Gateway = m.Gateway
+	r.Shard = m.Shard
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -601,6 +602,7 @@ func (m *NativeReply) CloneVT() *NativeReply {
 	r.Query = m.Query.CloneVT()
 	r.Leader = m.Leader
 	r.Changes = m.Changes.CloneVT()
+	r.Lanes = m.Lanes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1310,6 +1312,9 @@ func (this *NativeHello) EqualVT(that *NativeHello) bool {
 	if this.Gateway != that.Gateway {
 		return false
 	}
+	if this.Shard != that.Shard {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1403,6 +1408,9 @@ func (this *NativeReply) EqualVT(that *NativeReply) bool {
 		return false
 	}
 	if !this.Changes.EqualVT(that.Changes) {
+		return false
+	}
+	if this.Lanes != that.Lanes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2788,6 +2796,13 @@ func (m *NativeHello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Gateway {
 		i--
 		if m.Gateway {
@@ -2980,6 +2995,13 @@ func (m *NativeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lanes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lanes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Changes != nil {
 		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
@@ -3596,6 +3618,9 @@ func (m *NativeHello) SizeVT() (n int) {
 	if m.Gateway {
 		n += 2
 	}
+	if m.Shard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shard))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3690,6 +3715,9 @@ func (m *NativeReply) SizeVT() (n int) {
 	if m.Changes != nil {
 		l = m.Changes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lanes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lanes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7201,6 +7229,25 @@ func (m *NativeHello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Gateway = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			m.Shard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shard |= ShardID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7907,6 +7954,25 @@ func (m *NativeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lanes", wireType)
+			}
+			m.Lanes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lanes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -217,7 +217,12 @@ type Hello struct {
 	Node  api.NodeID `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Store uint64     `protobuf:"fixed64,3,opt,name=store,proto3" json:"store,omitempty"`
 	// The data format that the caller knows its cluster to be at. Those that it can read are in `from`.
-	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	// How many lanes the caller has, or 0 if it knows nothing of side links. It is sent at every data format,
+	// since nothing stores it and a program that does not know it skips it.
+	Lanes uint32 `protobuf:"varint,150,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	// If not 0, this connection is the side link with that number. Only a node that has told its lanes is sent that.
+	Side          uint32 `protobuf:"varint,151,opt,name=side,proto3" json:"side,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +292,20 @@ func (x *Hello) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Hello) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
+	}
+	return 0
+}
+
+func (x *Hello) GetSide() uint32 {
+	if x != nil {
+		return x.Side
+	}
+	return 0
+}
+
 // Welcome answers a Hello. Frames follow only if it is accepted.
 type Welcome struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -294,6 +313,7 @@ type Welcome struct {
 	Accepted bool                   `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// As in Hello.
 	Format        uint32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	Lanes         uint32 `protobuf:"varint,150,opt,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +365,13 @@ func (x *Welcome) GetAccepted() bool {
 func (x *Welcome) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Welcome) GetLanes() uint32 {
+	if x != nil {
+		return x.Lanes
 	}
 	return 0
 }
@@ -451,18 +478,21 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\xca\xf3\x18\x06NodeIDR\x06wanted\"q\n" +
 	"\rDiscoverReply\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12)\n" +
-	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\x98\x01\n" +
+	"\x05found\x18\x02 \x03(\v2\x13.ledgerline.v1.NodeR\x05found\"\xc4\x01\n" +
 	"\x05Hello\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\x12\n" +
 	"\x04name\x18\x0f \x01(\tR\x04name\x12\x1e\n" +
 	"\x04node\x18\x02 \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x06R\x05store\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"t\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\x12\x15\n" +
+	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes\x12\x13\n" +
+	"\x04side\x18\x97\x01 \x01(\rR\x04side\"\x8b\x01\n" +
 	"\aWelcome\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\bR\baccepted\x12\x16\n" +
-	"\x06format\x18\x14 \x01(\rR\x06format\"\xb2\x02\n" +
+	"\x06format\x18\x14 \x01(\rR\x06format\x12\x15\n" +
+	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes\"\xb2\x02\n" +
 	"\n" +
 	"Inspection\x125\n" +
 	"\bidentity\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\bidentity\x12\x1a\n" +

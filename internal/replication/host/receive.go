@@ -206,10 +206,7 @@ func isUrgent(e *wire.Envelope) bool {
 	return e.Urgent || e.GetRequest().Priority() == wire.Urgent || e.GetReadIndex() != nil
 }
 
-// workerOf hashes the id, since placement deals out consecutive ids in rounds.
-func (h *Host) workerOf(id api.ShardID) *worker {
-	return h.workers[uint64(uint32(id)*0x9E3779B1)*uint64(len(h.workers))>>32]
-}
+func (h *Host) workerOf(id api.ShardID) *worker { return h.workers[api.LaneOf(id, len(h.workers))] }
 
 func (h *Host) endpointOf(e *wire.Envelope) *endpoint {
 	if e.ToShard == 0 {

@@ -60,17 +60,19 @@ func (w *write) memory(refusal *api.Error) int {
 // waits. A write that is under way cannot be, so it is charged anew if its caller has left, or if it is hidden with a large record.
 func (l *leader) sweep() {
 	l.early = slices.DeleteFunc(l.early, (*shard.Request).Answered)
-	for _, h := range l.hidden {
-		h.waiting = slices.DeleteFunc(h.waiting, func(a hiddenAnswer) bool { return a.req != nil && a.req.Answered() })
-		if len(h.commit.GetRecord())+len(h.returned)+len(h.returnedOld) >= wire.LargeBytes {
-			l.chargeLingering(h.write)
-		}
-	}
-	for key, queue := range l.latches {
-		l.latches[key] = queue[:1+len(slices.DeleteFunc(queue[1:], func(w *write) bool { return w.req.Answered() }))]
-		if w := queue[0]; w.req != nil && w.req.Answered() {
+	l.locks.Sweep()
+	var ended []*write
+	for g := range l.locks.All() {
+		switch w, isWrite := g.Owner.(*write); {
+		case !isWrite:
+		case w.req.Answered() && !g.Holds():
+			ended = append(ended, w)
+		case w.req.Answered(), g.Hidden() && len(w.commit.GetRecord())+len(w.returned)+len(w.returnedOld) >= wire.LargeBytes:
 			l.chargeLingering(w)
 		}
+	}
+	for _, w := range ended {
+		l.unlatch(w)
 	}
 }
 

@@ -15,8 +15,9 @@ const awaitIntentsPause = 5 * time.Millisecond
 // that have sent it any have been applied. Those of earlier terms were, before this leader began.
 func (l *leader) awaitIntents(req *shard.Request) {
 	open := map[*write]*wire.Attempt{}
-	for _, queue := range l.latches {
-		if w := queue[0]; slices.ContainsFunc(w.intended, func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }) {
+	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }
+	for g := range l.locks.All() {
+		if w, isWrite := g.Owner.(*write); isWrite && slices.ContainsFunc(w.intended, isTheirs) {
 			open[w] = w.commit.Attempt
 		}
 	}
@@ -24,7 +25,7 @@ func (l *leader) awaitIntents(req *shard.Request) {
 }
 
 func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt) {
-	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool { return !l.holdsLatch(w) || w.commit.Attempt != attempt })
+	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool { return !w.guard.Holds() || w.commit.Attempt != attempt })
 	switch {
 	case req.Answered():
 	case len(open) == 0:

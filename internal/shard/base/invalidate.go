@@ -6,7 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -26,14 +26,11 @@ import (
 
 // hidden is a committed change whose invalidation is under way.
 type hidden struct {
-	*write
-	// waiting has the answers that show the change. Open requests bound it.
-	waiting []hiddenAnswer
-}
-
-type hiddenAnswer struct {
-	req  *shard.Request // nil for the write's own
-	send func()
+	// guard holds the latch of the change's key.
+	guard        *locks.Guard
+	invalidation leaving
+	// revealed is called once the change may be seen. Nothing here may be used after that.
+	revealed func()
 }
 
 // preferInvalidation puts an attempt's mark after its commit, if it may be.
@@ -60,10 +57,9 @@ func (l *leader) showsNothingYet(id api.ShardID) bool {
 // mayLeaseShadow reports whether every change from before the present definition has been revealed.
 func (l *leader) mayLeaseShadow() bool { return l.revealed() >= l.definedAt }
 
-// hide takes over a write that holds its latch, and whose change has been applied. It calls answer once that may be seen.
-func (l *leader) hide(w *write, answer func()) {
-	h := &hidden{write: w, waiting: []hiddenAnswer{{send: answer}}}
-	l.hidden = append(l.hidden, h)
+// hide takes a change that has been applied, and keeps it from being seen until its invalidation has ended.
+func (l *leader) hide(h *hidden) {
+	l.locks.Hide(h.guard, h.invalidation.mutation.Version)
 	l.invalidate(h)
 }
 
@@ -89,19 +85,16 @@ func (l *leader) invalidate(h *hidden) {
 }
 
 func (l *leader) reveal(h *hidden) {
-	l.hidden = slices.DeleteFunc(l.hidden, func(other *hidden) bool { return other == h })
 	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
-	for _, answer := range h.waiting {
-		answer.send()
-	}
-	l.unlatch(h.write)
+	l.locks.Reveal(h.guard)
+	h.revealed()
 	l.releasePulls()
 }
 
 // revealed returns the LSN up to which no change is hidden.
 func (l *leader) revealed() api.LSN {
-	if len(l.hidden) > 0 {
-		return l.hidden[0].invalidation.mutation.Version - 1
+	if oldest := l.locks.OldestHidden(); oldest != 0 {
+		return oldest - 1
 	}
 	return l.state.Lsn
 }
@@ -114,29 +107,6 @@ func (l *leader) logRevealed(now time.Duration) {
 	if l.lastRevealed > l.state.Revealed && l.lastRevealed <= l.revealed() && now >= l.revealedAt+idleAfter {
 		l.lastRevealed = 0
 		l.propose(&wire.BaseCommand{Revealed: l.revealed()}, func(any) {})
-	}
-}
-
-// replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
-func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows func(key []byte) bool) {
-	if l.standstill != nil {
-		l.standstill.reply(req, reply, shows)
-		return
-	}
-	left := 1
-	send := func() {
-		if left--; left == 0 {
-			req.Reply(reply)
-		}
-	}
-	for _, h := range l.hidden {
-		if shows(h.key) {
-			left++
-			h.waiting = append(h.waiting, hiddenAnswer{req, send})
-		}
-	}
-	if left == 1 || req.Reserve(l.term.Rand(), reply.SizeVT()) {
-		send()
 	}
 }
 
@@ -154,9 +124,9 @@ func (l *leader) hideInherited() {
 		key := e.Key[e.RecordAt:]
 		for _, b := range l.builds { // The leases of a build that is gone were waited out.
 			if latest[string(key)] == e.Version && slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
-				w := &write{key: key, attempt: attempt{invalidation: leaving{e, l.feedOf(b, e.Shard)}}}
-				l.latches[string(w.key)] = []*write{w}
-				l.hide(w, func() {})
+				g := &locks.Guard{Key: key}
+				l.locks.Restore(g)
+				l.hide(&hidden{guard: g, invalidation: leaving{e, l.feedOf(b, e.Shard)}, revealed: func() { l.locks.Release(g) }})
 			}
 		}
 	}

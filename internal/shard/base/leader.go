@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -20,8 +21,7 @@ type leader struct {
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
 
-	// Each key's writes in order of arrival. The first holds the latch.
-	latches map[string][]*write
+	locks locks.Table
 	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
 	largeBytes int
 	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
@@ -30,8 +30,6 @@ type leader struct {
 	undecided    []*write
 	lastSequence uint64
 	recent       recent
-	// The committed changes that nobody may see yet, in order. Each holds its key's latch.
-	hidden []*hidden
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
 	// No change after definedAt was made under an earlier definition.
@@ -90,7 +88,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
-		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
+		feeds:  map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,

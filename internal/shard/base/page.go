@@ -122,7 +122,7 @@ func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
 		examinedBytes += len(stored.Record)
 		accepted := p.Spans(key)
 		if accepted && l.reconciling != nil {
-			if refusal := l.withheld(o.recordKey(key), stored.Record); refusal != nil {
+			if refusal := l.locks.Withheld(o.recordKey(key), stored.Record); refusal != nil {
 				err = refusal
 				return false
 			}

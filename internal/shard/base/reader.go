@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -79,6 +80,32 @@ func (l *leader) get(req *shard.Request, get *api.GetRequest) {
 		return
 	}
 	l.replyOnceRevealed(req, replyToGet(l.table, l.read(key)), func(changed []byte) bool { return bytes.Equal(changed, key) })
+}
+
+// replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
+// Every answer that shows records leaves through here.
+func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
+	switch {
+	case l.standstill != nil:
+		l.standstill.reply(req, reply, shows)
+	case l.locks.HoldBack(req, reply, shows):
+		req.Reserve(l.term.Rand(), reply.SizeVT()) // If there is no room to keep the answer, this refuses the request.
+	default:
+		req.Reply(reply)
+	}
+}
+
+// withheldAny says why nobody may see or change one of the records that some keys have now, or is nil.
+func (l *leader) withheldAny(keys ...[]byte) *api.Error {
+	if !l.locks.Withholds() {
+		return nil
+	}
+	for _, key := range keys {
+		if err := l.locks.Withheld(key, l.read(key).Record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func replyToGet(table *api.Table, stored *wire.Stored) *wire.Reply {

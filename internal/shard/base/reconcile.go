@@ -33,7 +33,13 @@ type reconciliation struct {
 
 func (l *leader) beginReconciling() {
 	l.reconciling = &reconciliation{asking: map[api.ShardID]bool{}, agreed: map[api.ShardID]bool{}}
+	l.locks.Withhold(l.withheld)
 	l.reconcile()
+}
+
+func (l *leader) endReconciling() {
+	l.reconciling = nil
+	l.locks.Withhold(nil)
 }
 
 // reconcile goes by the view, since a build may be newer than the backup, or be replaced and still answer.
@@ -43,7 +49,7 @@ func (l *leader) reconcile() {
 		return
 	}
 	if l.fenced { // It answers no client again, and its children reconcile in its place.
-		l.reconciling = nil
+		l.endReconciling()
 		l.serveEarly()
 		return
 	}
@@ -69,7 +75,7 @@ func (l *leader) reconcile() {
 		}
 	}
 	if !r.holding && len(r.unique) == 0 {
-		l.reconciling = nil
+		l.endReconciling()
 		l.propose(&wire.BaseCommand{Reconciled: true}, nil)
 	}
 	l.serveEarly()
@@ -115,29 +121,13 @@ func (r *reconciliation) allowsLease(b *build) bool {
 	return r == nil || !r.holding && !b.Definition.Unique
 }
 
-// withheld says why nobody may see or change a record yet, or is nil.
+// withheld is the locks.Rule of a leader that is reconciling.
 func (l *leader) withheld(key, doc []byte) *api.Error {
 	r := l.reconciling
-	if r == nil {
-		return nil
-	}
 	for _, b := range r.unique {
 		if e, has, _ := b.entry(doc, key); has && !r.agreed[b.shardFor(e, 1)] {
 			return api.Errorf(api.Error_UNAVAILABLE, "the machines of shard %d have rebooted, and it waits for shard %d of unique index %q "+
 				"to confirm that the two still agree: see `ledgerline status`", l.id, b.shardFor(e, 1), b.Name)
-		}
-	}
-	return nil
-}
-
-// withheldAny is withheld for the records that some keys have now.
-func (l *leader) withheldAny(keys ...[]byte) *api.Error {
-	if l.reconciling == nil {
-		return nil
-	}
-	for _, key := range keys {
-		if err := l.withheld(key, l.read(key).Record); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -2,10 +2,10 @@ package base
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -15,8 +15,6 @@ import (
 
 type standstill struct {
 	*leader
-	// undecided has the keys of the records that cannot be read.
-	undecided [][]byte
 	// through is an LSN that no undecided command can pass, and so one at which the other records are as they are now.
 	through api.LSN
 }
@@ -30,11 +28,12 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		return nil
 	}
 	s := &standstill{through: m.state.Lsn + termLSNs*api.LSN(term.Number()-m.state.WrittenIn) + api.LSN(len(undecided))}
+	s.leader = &leader{machine: m, term: term, standstill: s}
 	for _, command := range undecided {
 		var c wire.BaseCommand
 		switch wire.MustDecode(&c, command); {
 		case c.Commit.GetOp() != wire.Commit_ABORT:
-			s.undecided = append(s.undecided, bytes.Clone(c.Commit.Key))
+			s.refuseKey(c.Commit.Key)
 		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0,
 			c.Advance != nil:
 			// These change no answer.
@@ -44,11 +43,17 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 	}
 	m.scanChanges(max(m.state.Revealed, m.state.Trimmed), func(e *wire.Mutation) {
 		if e.Invalidates {
-			s.undecided = append(s.undecided, bytes.Clone(e.Key[e.RecordAt:]))
+			s.refuseKey(e.Key[e.RecordAt:])
 		}
 	})
-	s.leader = &leader{machine: m, term: term, standstill: s}
 	return s
+}
+
+// refuseKey keeps a record from being read for as long as the standstill lasts.
+func (s *standstill) refuseKey(key []byte) {
+	g := &locks.Guard{Key: bytes.Clone(key)}
+	s.locks.Restore(g)
+	s.locks.MarkUndecided(g)
 }
 
 func (s *standstill) Takes(req *shard.Request) bool {
@@ -71,8 +76,8 @@ func (s *standstill) Answer(req *shard.Request) {
 }
 
 // reply sends an answer that was just read, unless it shows an undecided record.
-func (s *standstill) reply(req *shard.Request, reply *wire.Reply, shows func(key []byte) bool) {
-	if slices.ContainsFunc(s.undecided, shows) {
+func (s *standstill) reply(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
+	if len(s.locks.Undecided(shows)) > 0 {
 		req.Fail(s.refusal())
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (l *leader) purgeTombstones(now time.Duration) {
 	}
 	var (
 		purge   wire.BaseCommand
-		holders []*write
+		holders []*locks.Guard
 		next    []byte
 		seen    int
 	)
@@ -69,9 +70,8 @@ func (l *leader) purgeTombstones(now time.Duration) {
 		wire.MustReread(&t, value)
 		// Epochs stand still while no result is kept.
 		needed := l.idempotencyRecords() > 0 && t.UndoBeforeEpoch > l.state.Epochs[0].Number
-		if !needed && l.latches[string(key)] == nil {
-			holder := &write{key: key}
-			l.latches[string(key)], holders = []*write{holder}, append(holders, holder)
+		if holder := (&locks.Guard{Key: key}); !needed && l.locks.TryAcquire(holder) {
+			holders = append(holders, holder)
 			purge.Purge = append(purge.Purge, key)
 		}
 		return true
@@ -86,8 +86,8 @@ func (l *leader) purgeTombstones(now time.Duration) {
 	l.propose(&purge, func(any) {
 		p.proposed = false
 		for _, holder := range holders {
-			l.removeRows(holder.key, true, l.records.Forget)
-			l.unlatch(holder)
+			l.removeRows(holder.Key, true, l.records.Forget)
+			l.locks.Release(holder)
 		}
 	})
 }

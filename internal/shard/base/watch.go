@@ -167,7 +167,7 @@ func (l *leader) withheldChanges(changes []*api.Change) *api.Error {
 	}
 	for _, c := range changes {
 		if key, err := schema.Key(l.table, c.Record); err == nil { // A delete has no record.
-			if refusal := l.withheld(key, c.Record); refusal != nil {
+			if refusal := l.locks.Withheld(key, c.Record); refusal != nil {
 				return refusal
 			}
 		}

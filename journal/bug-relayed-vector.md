@@ -9,7 +9,7 @@
 **The fix.** A disk that may be old numbers its new incarnation by the time, if that is the higher. So it outbids those that a restore has made everybody forget. Safety needs only that the number rises, and leans on no clock.
 
 That left the case of a clock that was further ahead in the abandoned history than it is at the restore. So an empty replica now names its *informant*: the disk, if it may be old, from which it last heard of a third replica.
-Whoever is current, and finds that disk stale, drops the empty replica's messages as it would the informant's own. The empty one then forgets its vector, and recovers again (`replica/informant.go`).
+Whoever is current, and finds that disk stale, drops the empty replica's messages as it would the informant's own. The empty one then forgets its vector, and recovers again (`rejoin/informant.go`).
 
 **Why that is safe.** Any message may be lost. And a replica forgets only while it holds nothing, counts as an old disk, and has not entered Raft, so that is one more restore of the same disk (`FORGETS` in `model/restart.pml`).
 A true successor of the intact replica is named by disks that are not stale, and supersedes it as before. A give-up of a present member is never forgotten.

@@ -1,5 +1,5 @@
 /*
- * Backups of uneven age, with moves between them (internal/replication/rejoin/doubt.go).
+ * Backups of uneven age, with moves between them (internal/replication/rejoin/unwitnessed.go).
  *
  * Replicas 0 to 2 found a shard on nodes 0 to 2. Move m adds replica 2 + m on the node that has been free for longest, and removes
  * replica OUTm. Move OFF is called off instead, so that its learner is removed. Each node is then set back to any moment, or left as it is.

@@ -1,5 +1,5 @@
 /*
- * A copied directory may catch up, but never decides (internal/storage/birthmark, internal/replication/rejoin/doubt.go).
+ * A copied directory may catch up, but never decides (internal/storage/birthmark, internal/replication/rejoin/unwitnessed.go).
  *
  * Three nodes hold one shard. A disk is reduced to the writes that it has, which are bits, to whether its view has
  * the give-up, and to its birthmark. Each node has one backup, which is taken at any time and restored any number

@@ -1,5 +1,5 @@
 /*
- * A give-up that the catalog has lost (internal/replication/rejoin/doubt.go, replica/rejoin.go).
+ * A give-up that the catalog has lost (internal/replication/rejoin/unwitnessed.go and giveup.go).
  *
  * The survivor is a disk of an abandoned history, in which the former was given up. The former took writes in the live history, which may
  * have moved it away since. The successor is empty, and passes on any vector. All three have rebooted.

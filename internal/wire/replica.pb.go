@@ -655,7 +655,7 @@ type Lineage struct {
 	// The nonces of the incarnations that this disk has lived through.
 	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The disk is known to be no old copy, or holds nothing.
-	Harmless bool `protobuf:"varint,3,opt,name=harmless,proto3" json:"harmless,omitempty"`
+	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The replica knows that it has been given up.
 	GivenUp bool `protobuf:"varint,60,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// Of one that holds nothing: the disk from which it has its crash vector, and the restarts by which it judges others.
@@ -709,9 +709,9 @@ func (x *Lineage) GetNonces() []uint64 {
 	return nil
 }
 
-func (x *Lineage) GetHarmless() bool {
+func (x *Lineage) GetTrusted() bool {
 	if x != nil {
-		return x.Harmless
+		return x.Trusted
 	}
 	return false
 }
@@ -2528,11 +2528,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
-	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\xfc\x01\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\xfa\x01\n" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
-	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x1a\n" +
-	"\bharmless\x18\x03 \x01(\bR\bharmless\x12\x19\n" +
+	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x18\n" +
+	"\atrusted\x18\x03 \x01(\bR\atrusted\x12\x19\n" +
 	"\bgiven_up\x18< \x01(\bR\agivenUp\x128\n" +
 	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12,\n" +
 	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04toldJ\x04\bH\x10I\"h\n" +

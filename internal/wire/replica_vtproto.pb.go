@@ -243,7 +243,7 @@ func (m *Lineage) CloneVT() *Lineage {
 		return (*Lineage)(nil)
 	}
 	r := new(Lineage)
-	r.Harmless = m.Harmless
+	r.Trusted = m.Trusted
 	r.GivenUp = m.GivenUp
 	r.Informant = m.Informant.CloneVT()
 	if rhs := m.Restarts; rhs != nil {
@@ -1201,7 +1201,7 @@ func (this *Lineage) EqualVT(that *Lineage) bool {
 			return false
 		}
 	}
-	if this.Harmless != that.Harmless {
+	if this.Trusted != that.Trusted {
 		return false
 	}
 	if this.GivenUp != that.GivenUp {
@@ -2777,9 +2777,9 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Harmless {
+	if m.Trusted {
 		i--
-		if m.Harmless {
+		if m.Trusted {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4809,7 +4809,7 @@ func (m *Lineage) SizeVT() (n int) {
 	if len(m.Nonces) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Nonces)*8)) + len(m.Nonces)*8
 	}
-	if m.Harmless {
+	if m.Trusted {
 		n += 2
 	}
 	if m.GivenUp {
@@ -7063,7 +7063,7 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Harmless", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Trusted", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7080,7 +7080,7 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Harmless = bool(v != 0)
+			m.Trusted = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)

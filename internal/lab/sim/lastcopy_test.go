@@ -94,7 +94,7 @@ func TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp(t *testing.T) {
 		last.disk, last.replaying = tuesday, true
 		last.boot()
 		w.sleep(5 * time.Second)
-		if w.settle("beside the later backup") && shard.Era(last.process.host.View().Version) != 0 {
+		if w.settle("beside the later backup") && shard.GiveUpCount(last.process.host.View().Version) != 0 {
 			w.fail("the catalog has gone on by the word of an abandoned history")
 		}
 	}

@@ -288,7 +288,7 @@ func TestAnOwnDiskKeepsItsWritesBesideSnapshotsThatWereStartedByMistake(t *testi
 }
 
 // Nobody waits for a machine that the backups have drained. If it was refilled since, it must do no harm when it returns.
-func TestADrainedMachineOfALostHistoryReturnsHarmlessly(t *testing.T) {
+func TestADrainedMachineOfALostHistoryReturnsTrustedly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		w, load := worldWithTables(t, seed, 4)

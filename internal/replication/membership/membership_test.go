@@ -102,7 +102,8 @@ func TestAGroupRemembersTheLastThatItRemoved(t *testing.T) {
 	}
 }
 
-// A follower that has logged the demotion and not applied it can still win an election with the demoted voter, which is asked until the seal.
+// A follower that has logged the demotion and not applied it can still win an election with the demoted voter, which is
+// asked until the seal.
 func TestADemotionIsSealed(t *testing.T) {
 	voters := []*api.Member{{Replica: 1}, {Replica: 2}, {Replica: 3}}
 	group := After(&wire.Group{Voters: voters}, logged(Demote, voters[2], 1), 5)

@@ -25,31 +25,31 @@ func TestWhichDisksAreStale(t *testing.T) {
 		"one that has gone far beyond it":              {&wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, false},
 		"that disk, once it has forgotten the restart": {&wire.Lineage{Restarts: longAfter, Nonces: []uint64{7, 8}}, false},
 		"another copy that has had many restarts":      {&wire.Lineage{Restarts: longAfter, Nonces: []uint64{6}}, true},
-		"one that is current, or empty":                {&wire.Lineage{Harmless: true}, false},
+		"one that is current, or empty":                {&wire.Lineage{Trusted: true}, false},
 		"another copy":                                 {&wire.Lineage{Nonces: []uint64{6}}, true},
 		"another copy with a later restart of its own": {&wire.Lineage{Nonces: []uint64{6}, Restarts: restartOn(nil, 6, 150)}, true},
 	} {
-		if Stale(1, c.disk, &wire.Lineage{Restarts: live}) != c.stale {
+		if stale(1, c.disk, &wire.Lineage{Restarts: live}) != c.stale {
 			t.Errorf("%s: stale is not %v", name, c.stale)
 		}
 	}
-	if !Stale(2, &wire.Lineage{Restarts: restartOn(nil, 6, 150)}, &wire.Lineage{Restarts: live}) {
+	if !stale(2, &wire.Lineage{Restarts: restartOn(nil, 6, 150)}, &wire.Lineage{Restarts: live}) {
 		t.Error("a replica that only an abandoned history has had is not stale")
 	}
-	if Stale(2, &wire.Lineage{Restarts: longAfter}, &wire.Lineage{Restarts: live}) {
+	if stale(2, &wire.Lineage{Restarts: longAfter}, &wire.Lineage{Restarts: live}) {
 		t.Error("a replica that joined after a restart, and has gone far beyond it, is stale")
 	}
-	if Stale(2, &wire.Lineage{Restarts: live}, &wire.Lineage{Restarts: restartOn(live, 8, 150)}) {
+	if stale(2, &wire.Lineage{Restarts: live}, &wire.Lineage{Restarts: restartOn(live, 8, 150)}) {
 		t.Error("a replica that has never rebooted, and is only behind, is stale")
 	}
-	if !Stale(1, &wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, &wire.Lineage{Restarts: restartOn(nil, 7, 1000)}) {
+	if !stale(1, &wire.Lineage{Restarts: longAfter, Nonces: make([]uint64, maxNonces)}, &wire.Lineage{Restarts: restartOn(nil, 7, 1000)}) {
 		t.Error("another copy that has forgotten much, but not so late a restart, is not stale")
 	}
 	withoutIt := WithRestart(nil, &wire.Restart{Id: 7, Vector: []*wire.Incarnation{{Replica: 1, Number: givenUp}}}, 100)
-	if Stale(1, &wire.Lineage{Nonces: []uint64{6}}, &wire.Lineage{Restarts: withoutIt}) {
+	if stale(1, &wire.Lineage{Nonces: []uint64{6}}, &wire.Lineage{Restarts: withoutIt}) {
 		t.Error("a replica that was given up is stale, and so would never be told")
 	}
-	if Stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
+	if stale(2, &wire.Lineage{}, &wire.Lineage{Restarts: live}) {
 		t.Error("a copy of a disk that had never rebooted is stale")
 	}
 }
@@ -70,7 +70,7 @@ func TestWhichLogsHavePassedARestart(t *testing.T) {
 		"one of a later term":                   {nil, Position{4, 98}, Position{6, 99}, true},
 		"one that has used the term":            {nil, Position{4, 98}, Position{5, 100}, true},
 	} {
-		if Passed(c.logged, c.commit, c.last, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != c.passed {
+		if passed(c.logged, c.commit, c.last, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != c.passed {
 			t.Errorf("%s: passed is not %v", name, c.passed)
 		}
 	}
@@ -79,12 +79,12 @@ func TestWhichLogsHavePassedARestart(t *testing.T) {
 func TestARestartThatNamesAnotherCopyIsNoticed(t *testing.T) {
 	other := &wire.Lineage{Restarts: []*wire.Restart{{Vector: []*wire.Incarnation{{Replica: 1, Number: 1, Nonce: 7}}}}}
 	names := func(replica api.ReplicaID, nonce uint64) bool {
-		return NamesAnotherCopy(replica, &wire.Lineage{Nonces: []uint64{nonce}, Harmless: true}, other)
+		return namesAnotherCopy(replica, &wire.Lineage{Nonces: []uint64{nonce}, Trusted: true}, other)
 	}
 	if !names(1, 8) || names(1, 7) || names(2, 8) {
 		t.Error("it names the wrong disks")
 	}
-	if NamesAnotherCopy(1, &wire.Lineage{Nonces: []uint64{8}, Restarts: other.Restarts, Harmless: true}, other) {
+	if namesAnotherCopy(1, &wire.Lineage{Nonces: []uint64{8}, Restarts: other.Restarts, Trusted: true}, other) {
 		t.Error("a replica that was restored and rebuilt takes its own history for another")
 	}
 }
@@ -102,7 +102,7 @@ func TestWhichDisksMayMendEachOther(t *testing.T) {
 		"beside a log that has lost its vector": {1, 7, false, true, false},
 		"one that is current":                   {1, 8, true, true, true},
 	} {
-		if MayMend(c.replica, Disk{Current: c.current}, []uint64{c.nonce}, &wire.Mend{LoggedUnder: under, Unsure: c.unsure}) != c.may {
+		if mayMend(c.replica, Disk{Current: c.current}, []uint64{c.nonce}, &wire.Mend{LoggedUnder: under, Unsure: c.unsure}) != c.may {
 			t.Errorf("%s: it is not %v", name, c.may)
 		}
 	}

@@ -9,9 +9,9 @@ import (
 
 // The node of a promoted replica may keep its unlisted forerunner, and answers in its place only if it is invited to.
 func TestAFirstGroupInvitesAnAnswerForAReplicaWhosePromotionIsLogged(t *testing.T) {
-	s, promoted := Resume(1, nil), &api.Member{Replica: 4, Node: 4}
-	s.Recover(Start{Changes: Changes{Promoted: []*wire.GroupChange{{Member: promoted}}}})
-	if s.ListedBy(Facts{Group: &wire.Group{Voters: []*api.Member{{Replica: 1, Node: 1}}, Index: 1}}, promoted.Replica) == 0 {
+	s, promoted := resume(1, nil), &api.Member{Replica: 4, Node: 4}
+	s.recover(Start{Changes: Changes{Promoted: []*wire.GroupChange{{Member: promoted}}}})
+	if s.listedBy(Facts{Group: &wire.Group{Voters: []*api.Member{{Replica: 1, Node: 1}}, Index: 1}}, promoted.Replica) == 0 {
 		t.Error("it would wait for good")
 	}
 }

@@ -84,7 +84,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		var lines []string
 		for _, name := range words {
 			p := s.process(name)
-			lines = append(lines, p.advance()+list("; asks ", p.ToAsk(p.Facts)))
+			lines = append(lines, p.advance()+list("; asks ", p.toAsk(p.Facts)))
 		}
 		return strings.Join(lines, "\n")
 	}
@@ -103,7 +103,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		}
 		start := p.start
 		start.TargetHolds = d.HasArg("target-holds")
-		p.Recover(start)
+		p.recover(start)
 	case "ask":
 		other := s.process(words[1])
 		p.late, p.asked[other.self] = append(p.late, other.answer(p)), other
@@ -115,27 +115,27 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 		p.deliver(0)
 	case "ask-node":
 		absent := replica(words[1])
-		if number(values["view"]) >= p.ListedBy(p.Facts, absent) {
+		if number(values["view"]) >= p.listedBy(p.Facts, absent) {
 			return "no answer"
 		}
-		p.Answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true}, p.Facts)
+		p.answered(&wire.RejoinAnswer{From: absent, Vector: p.Vector(), Absent: true}, p.Facts)
 	case "tell":
 		other := s.process(words[1])
-		other.Merge(p.self, p.Vector())
+		other.merge(p.self, p.Vector())
 		return other.advance()
 	case "give-up":
-		p.GiveUp(replica(words[1]), number(values["version"]))
-		if p.InRaft() && p.MustRecover(p.Facts, p.start.Changes) {
-			p.Recover(p.start)
+		p.markGivenUp(replica(words[1]), number(values["version"]))
+		if p.InRaft() && p.mustRecover(p.Facts, p.start.Changes) {
+			p.recover(p.start)
 		}
 	case "awaited-nodes":
 		var nodes []api.NodeID
-		for _, m := range p.WaitingFor(p.Facts) {
+		for _, m := range p.waitingFor(p.Facts) {
 			nodes = append(nodes, m.Node)
 		}
 		return fmt.Sprint(nodes)
 	case "deleted":
-		return list("", p.Deleted(p.Facts))
+		return list("", p.deletedVoters(p.Facts))
 	case "vote":
 		return fmt.Sprint(p.MayVoteFor(position(values["last"])))
 	case "heeds":
@@ -150,7 +150,7 @@ func (s *scenario) step(t *testing.T, d *datadriven.TestData) string {
 // process returns the one of a name. A new one has the disk that a founder starts with.
 func (s *scenario) process(name string) *process {
 	if s.processes[name] == nil {
-		s.processes[name] = &process{name: name, asked: map[api.ReplicaID]*process{}, heard: map[api.ReplicaID]*wire.RejoinAnswer{}, term: 1, start: Start{Disk: Disk{Current: true}}, State: Resume(replica(name), nil), Facts: Facts{
+		s.processes[name] = &process{name: name, asked: map[api.ReplicaID]*process{}, heard: map[api.ReplicaID]*wire.RejoinAnswer{}, term: 1, start: Start{Disk: Disk{Current: true}}, State: resume(replica(name), nil), Facts: Facts{
 			Node: api.NodeID(replica(name)), Group: &wire.Group{Voters: s.founders, Index: 1}, Last: Position{1, 1}, Plan: &api.Shard{Members: s.founders, Version: 1},
 			Lost: func(api.NodeID) bool { return false },
 			Down: func(node api.NodeID) bool { return strings.Contains(s.down, letter(api.ReplicaID(node))) },
@@ -211,10 +211,10 @@ func (p *process) set(t *testing.T, facts map[string]string) {
 }
 
 func (p *process) answer(asker *process) *wire.RejoinAnswer {
-	p.Merge(asker.self, asker.Vector())
-	p.Met(&api.Member{Replica: asker.self, Node: asker.Node})
+	p.merge(asker.self, asker.Vector())
+	p.noteMet(&api.Member{Replica: asker.self, Node: asker.Node})
 	a := &wire.RejoinAnswer{
-		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.FormerEnd(p.start.Disk),
+		From: p.self, Vector: p.Vector(), Term: p.term, Group: p.Group, Current: p.start.Current, Damaged: p.start.Damaged, FormerEnd: p.formerEnd(p.start.Disk),
 		Promoted: p.start.Changes.Promoted, Removed: p.start.Changes.Removed, Target: p.start.Target,
 	}
 	if contains(p.Group.Voting(), p.self) {
@@ -234,14 +234,14 @@ func (p *process) askAgain() {
 	all, renewed := slices.Sorted(maps.Keys(p.heard)), false
 	for _, from := range all {
 		theirs := vector(p.heard[from].Vector)
-		same := func(id api.ReplicaID) bool { return compare(theirs.of(id), p.Latest(id)) == 0 }
+		same := func(id api.ReplicaID) bool { return compare(theirs.of(id), p.vector.of(id)) == 0 }
 		if p.Phase() == Recovering && theirs.hash() != p.Hash() && same(from) && same(p.self) && !p.Down(p.asked[from].Node) {
 			ask(from)
 			renewed = true
 		}
 	}
 	for _, from := range all {
-		if renewed && p.Discounts(from) {
+		if renewed && p.discounts(from) {
 			ask(from)
 		}
 	}
@@ -251,23 +251,23 @@ func (p *process) deliver(at int) {
 	a := p.late[at]
 	p.late = slices.Delete(p.late, at, at+1)
 	p.heard[a.From] = a
-	p.Merge(a.From, a.Vector)
-	p.Met(&api.Member{Replica: a.From, Node: api.NodeID(a.From)})
-	if p.Answered(a, p.Facts) {
-		p.Recover(p.start)
+	p.merge(a.From, a.Vector)
+	p.noteMet(&api.Member{Replica: a.From, Node: api.NodeID(a.From)})
+	if p.answered(a, p.Facts) {
+		p.recover(p.start)
 	}
 }
 
 // advance returns a line such as "a#2 recovering; waits for bc", where 2 is the replica's latest incarnation.
 func (p *process) advance() string {
-	term := p.Advance(p.Facts)
+	term := p.State.advance(p.Facts)
 	if p.Phase() == Normal {
 		p.start.Disk = Disk{Current: true}
-	} else if target := p.Target(); target != nil {
+	} else if target := p.targetEnd(); target != nil {
 		p.start.Target = target
 	}
 	line := p.name
-	if i := p.Latest(p.self); i != nil && p.Phase() != GivenUp {
+	if i := p.vector.of(p.self); i != nil && p.Phase() != GivenUp {
 		line += fmt.Sprint("#", i.Number)
 	}
 	line += " " + p.Phase().String()
@@ -275,13 +275,13 @@ func (p *process) advance() string {
 		p.term = max(p.term, term)
 		line += fmt.Sprint("; enters term ", term)
 	}
-	if lender := p.ToFetchFrom(p.Facts); lender != 0 {
+	if lender := p.toFetchFrom(p.Facts); lender != 0 {
 		line += "; fetches from " + letter(lender)
 	}
-	if p.PlanMayBeOld && p.LacksOnlyPlan(p.Facts) {
+	if p.PlanMayBeOld && p.lacksOnlyPlan(p.Facts) {
 		line += "; needs the latest plan"
 	}
-	return line + list("; waits for ", p.WaitingFor(p.Facts))
+	return line + list("; waits for ", p.waitingFor(p.Facts))
 }
 
 func list(prefix string, of []*api.Member) string {

@@ -9,7 +9,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The first group hears of a later one, whose only disk is then given up. While that disk may still speak, its group may have the last writes.
+// The first group hears of a later one, whose only disk is then given up. While that disk may still speak, its group
+// may have the last writes.
 func TestTheGroupOfANodeThatIsGivenUpIsForgotten(t *testing.T) {
 	first, later := &wire.Group{Voters: []*api.Member{{Replica: 1, Node: 1}}, Index: 1}, &wire.Group{Voters: []*api.Member{{Replica: 2, Node: 2}}, Index: 9}
 	for name, c := range map[string]struct{ lost, down, planMayBeOld, forgets bool }{
@@ -22,13 +23,13 @@ func TestTheGroupOfANodeThatIsGivenUpIsForgotten(t *testing.T) {
 			Node: 1, Group: first, Plan: &api.Shard{Members: []*api.Member{{Replica: 3, Node: 3}}, Version: 9}, PlanMayBeOld: c.planMayBeOld,
 			Lost: func(node api.NodeID) bool { return c.lost && node == 2 }, Down: func(node api.NodeID) bool { return c.down && node == 2 },
 		}
-		s := Resume(1, nil)
-		s.Recover(Start{})
-		s.Met(later.Voters[0])
-		if s.Answered(&wire.RejoinAnswer{From: 2, Vector: s.Vector(), Group: later}, f); s.NewestGroup(f).Index != later.Index {
+		s := resume(1, nil)
+		s.recover(Start{})
+		s.noteMet(later.Voters[0])
+		if s.answered(&wire.RejoinAnswer{From: 2, Vector: s.Vector(), Group: later}, f); s.newestGroup(f).Index != later.Index {
 			t.Fatalf("it has not heard of the group of a node that %s", name)
 		}
-		if s.ForgetLost(f); (s.NewestGroup(f).Index == first.Index) != c.forgets {
+		if s.forgetLost(f); (s.newestGroup(f).Index == first.Index) != c.forgets {
 			t.Errorf("it forgets the group of a node that %s: %t", name, !c.forgets)
 		}
 	}
@@ -51,9 +52,9 @@ func TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone(t *testing.T) {
 		if c.marked {
 			plan.WrittenOff = []api.ReplicaID{2}
 		}
-		s := Resume(1, nil)
-		if s.Recover(Start{}); c.givenUp {
-			s.GiveUp(2, 0)
+		s := resume(1, nil)
+		if s.recover(Start{}); c.givenUp {
+			s.markGivenUp(2, 0)
 		}
 		if asked := s.maybeHandedTo(Facts{Node: 1, Group: c.group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); (len(asked) > 0) != c.awaited {
 			t.Errorf("for %s it awaits %v", name, asked)
@@ -68,45 +69,47 @@ func TestANodesWordThatItHasNothingElseFollowsItsReplicas(t *testing.T) {
 		Node: 1, Group: &wire.Group{}, Derived: true, Lost: func(api.NodeID) bool { return false }, Down: func(api.NodeID) bool { return false },
 		Plan: &api.Shard{Members: []*api.Member{{Replica: self, Node: 1}}, Removals: []*api.Removal{{Replica: kept, Node: 2, Version: 3}}},
 	}
-	s := Resume(self, nil)
-	s.Recover(Start{})
-	if s.Answered(&wire.RejoinAnswer{From: standIn | kept, Vector: s.Vector(), Absent: true, Holds: kept}, f); s.MayFound(f) {
+	s := resume(self, nil)
+	s.recover(Start{})
+	if s.answered(&wire.RejoinAnswer{From: standIn | kept, Vector: s.Vector(), Absent: true, Holds: kept}, f); s.mayFound(f) {
 		t.Error("the shard begins anew beside a replica")
 	}
-	if s.Answered(&wire.RejoinAnswer{From: standIn | kept, Vector: s.Vector(), Absent: true}, f); !s.MayFound(f) {
+	if s.answered(&wire.RejoinAnswer{From: standIn | kept, Vector: s.Vector(), Absent: true}, f); !s.mayFound(f) {
 		t.Error("the shard does not begin anew")
 	}
 }
 
-// After a restore the catalog has dropped a voter that its group still needs. It reboots, and both other voters are current.
+// After a restore the catalog has dropped a voter that its group still needs. It reboots, and both other voters are
+// current.
 func TestADroppedVoterDoesNotWaitForALearnerThatIsDown(t *testing.T) {
 	voters, learner := []*api.Member{{Replica: 1, Node: 1}, {Replica: 2, Node: 2}, {Replica: 3, Node: 3}}, &api.Member{Replica: 4, Node: 4}
 	f := Facts{
 		Node: 1, Group: &wire.Group{Voters: voters, Index: 1}, Plan: &api.Shard{Members: []*api.Member{voters[1], voters[2], learner}, Version: 9},
 		Lost: func(api.NodeID) bool { return false }, Down: func(node api.NodeID) bool { return node == learner.Node },
 	}
-	s := Resume(1, nil)
-	s.Recover(Start{})
+	s := resume(1, nil)
+	s.recover(Start{})
 	for _, v := range voters[1:] {
-		s.Answered(&wire.RejoinAnswer{From: v.Replica, Vector: s.Vector(), Current: true, Group: f.Group}, f)
+		s.answered(&wire.RejoinAnswer{From: v.Replica, Vector: s.Vector(), Current: true, Group: f.Group}, f)
 	}
 	var waits error
-	if awaited := s.WaitingFor(f); len(awaited) > 0 {
+	if awaited := s.waitingFor(f); len(awaited) > 0 {
 		waits = fmt.Errorf("it waits for %v", awaited)
 	}
 	xfail.Known(t, "a dropped voter that has rebooted waits for a learner", waits)
 }
 
-// The node has been drained twice, so the plan has only the removal of its second replica. The abandoned group may have followed a later version than that.
+// The node has been drained twice, so the plan has only the removal of its second replica. The abandoned group may have
+// followed a later version than that.
 func TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica(t *testing.T) {
 	self := &api.Member{Replica: 1, Node: 1}
 	plan := &api.Shard{Members: []*api.Member{self}, Version: 99, Removals: []*api.Removal{{Replica: 5, Node: 2, Version: 8}}}
-	s := Resume(1, nil)
-	s.Recover(Start{})
-	s.GiveUp(2, 50)
+	s := resume(1, nil)
+	s.recover(Start{})
+	s.markGivenUp(2, 50)
 	group := &wire.Group{Voters: []*api.Member{self}, PlacementVersion: 50}
-	if asked := s.maybeHandedTo(Facts{Node: 1, Group: group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); len(asked) != 1 || !s.IsDisputed(2, plan) {
-		t.Errorf("it asks %v, and the word is disputed: %t", asked, s.IsDisputed(2, plan))
+	if asked := s.maybeHandedTo(Facts{Node: 1, Group: group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); len(asked) != 1 || !s.isDisputed(2, plan) {
+		t.Errorf("it asks %v, and the word is disputed: %t", asked, s.isDisputed(2, plan))
 	}
 }
 
@@ -116,9 +119,9 @@ func TestADisputedGiveUpAmongFiveRaisesADoubt(t *testing.T) {
 	for id := range api.ReplicaID(5) {
 		five = append(five, &api.Member{Replica: id + 1, Node: api.NodeID(id + 1)})
 	}
-	s := Resume(1, nil)
-	s.Recover(Start{})
-	s.GiveUp(2, 50)
+	s := resume(1, nil)
+	s.recover(Start{})
+	s.markGivenUp(2, 50)
 	f := Facts{Node: 1, Group: &wire.Group{Voters: five, Index: 1}, Plan: &api.Shard{Id: 2, Members: five, Version: 99}, Lost: func(api.NodeID) bool { return false }}
 	if len(s.maybeHandedTo(f)) == 0 {
 		t.Error("it does not ask the node that it takes for given up")
@@ -136,17 +139,17 @@ func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
 		Node: 2, Group: &wire.Group{Voters: voters, Index: 1}, Plan: lost, PlanIsHearsay: true, PlanMayBeOld: true,
 		Lost: func(api.NodeID) bool { return false }, Down: func(api.NodeID) bool { return false },
 	}
-	s := Resume(2, nil)
-	s.Recover(Start{})
-	for _, m := range s.ToAsk(f) {
+	s := resume(2, nil)
+	s.recover(Start{})
+	for _, m := range s.toAsk(f) {
 		if m != unknown {
-			s.Answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Group: f.Group, Plan: lost}, f)
-		} else if s.ListedBy(f, m.Replica) > viewVersion {
-			s.Answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Absent: true}, f)
+			s.answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Group: f.Group, Plan: lost}, f)
+		} else if s.listedBy(f, m.Replica) > viewVersion {
+			s.answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Absent: true}, f)
 		}
 	}
 	var waits error
-	for _, m := range s.WaitingFor(f) {
+	for _, m := range s.waitingFor(f) {
 		if waits = fmt.Errorf("it waits for replica %d", m.Replica); m != unknown {
 			t.Fatal(waits)
 		}

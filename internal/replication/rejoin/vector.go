@@ -25,7 +25,9 @@ func compare(a, b *wire.Incarnation) int {
 }
 
 func (v vector) find(replica api.ReplicaID) (int, bool) {
-	return slices.BinarySearchFunc(v, replica, func(i *wire.Incarnation, replica api.ReplicaID) int { return cmp.Compare(i.Replica, replica) })
+	return slices.BinarySearchFunc(v, replica, func(i *wire.Incarnation, replica api.ReplicaID) int {
+		return cmp.Compare(i.Replica, replica)
+	})
 }
 
 func (v vector) of(replica api.ReplicaID) *wire.Incarnation {
@@ -45,9 +47,18 @@ func (v vector) with(i *wire.Incarnation) vector {
 	return slices.Insert(next, at, i)
 }
 
-// WithNewEra returns a vector in which one more replica is given up: one that never was, and stands for a lost part of a disk.
-func WithNewEra(stored []*wire.Incarnation) []*wire.Incarnation {
-	return vector(stored).with(&wire.Incarnation{Replica: math.MaxUint64 - api.ReplicaID(len(stored)), Number: givenUp})
+// withLostPart returns a vector in which one more replica is given up. It never was, and stands for lost entries.
+func (v vector) withLostPart() vector {
+	return v.with(&wire.Incarnation{Replica: math.MaxUint64 - api.ReplicaID(len(v)), Number: givenUp})
+}
+
+func (v vector) countGivenUp() (count uint64) {
+	for _, i := range v {
+		if i.Number == givenUp {
+			count++
+		}
+	}
+	return count
 }
 
 // hash is 0 for an empty vector, which most shards have, so that it takes no room in a message.

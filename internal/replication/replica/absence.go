@@ -127,7 +127,7 @@ func (r *replica) unheardSince(absence uint64) []*api.Member {
 	others = slices.DeleteFunc(others, func(m *api.Member) bool {
 		return plan.GetVersion() >= group.PlacementVersion && membership.Find(plan.GetMembers(), m.Replica) == nil
 	})
-	for _, promotion := range r.changesAfter(r.applied.Index).Promoted {
+	for _, promotion := range r.rejoin.Unapplied().Promoted {
 		others = append(others, promotion.Member)
 	}
 	return slices.DeleteFunc(others, func(m *api.Member) bool {

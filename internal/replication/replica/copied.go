@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 )
 
@@ -18,7 +17,7 @@ func (s *Set) AdvanceOrigin() birthmark.Origin {
 		return s.Origin
 	}
 	s.Origin = birthmark.CatchingUp
-	if s.Rejoining() == 0 && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.unlisted }) {
+	if s.Rejoining() == 0 && !slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.rejoin.Unlisted() }) {
 		s.Origin = birthmark.Own
 	}
 	return s.Origin
@@ -27,33 +26,12 @@ func (s *Set) AdvanceOrigin() birthmark.Origin {
 // hasSavedView reports whether a restart would find the node's present view.
 func (s *Set) hasSavedView() bool { return s.saved != nil && s.saved.Version >= s.View().Version }
 
-// isTorn reports whether a replica's log has a give-up that the view which its node started with lacks.
-//
-// A running node never leaves that behind, since it saves a view before it acts on a give-up. But a directory that is
-// copied file by file can have a later log than view. If a restore has undone the give-up, no view would show the fork,
-// and the intact replicas would take the word and withdraw.
-//
-// Two kinds of replica do not wait for the view. One that is itself given up withdraws at once, so a power cut can
-// tear it too. To shelve it costs nothing. The catalog's replicas have rules of their own.
-func (r *replica) isTorn(view *topology.View) bool {
-	heardEarly := view.Version < r.set.SavedView || r.rejoin.Phase() == rejoin.GivenUp
-	if !heardEarly || r.shard == api.CatalogShard || r.disk().Current {
-		return false
-	}
-	return slices.ContainsFunc(r.rejoin.Unrecorded(view.Shard(r.shard)), func(id api.ReplicaID) bool {
-		return r.rejoin.Latest(id).Nonce > view.Version
-	})
-}
-
-// shelveIfTorn reports whether it has shelved a replica that has just been loaded, and put an empty one in its place.
+// shelveIfTorn reports whether a replica that has just been loaded was copied at another time than its node's view.
 func (s *Set) shelveIfTorn(shard api.ShardID, view *topology.View) bool {
 	r := s.byShard[shard]
-	if r == nil || !r.isTorn(view) {
+	if r == nil || !r.rejoin.ShelveIfTorn(view, s.SavedView) {
 		return false
 	}
-	r.logger.Error("this replica has a give-up that its node's copy of the catalog lacks, as if the directory " +
-		"had been copied while the node ran; it is shelved, and will be rebuilt from the others")
-	r.forgetHistory(nil)
 	s.Logs.Submit(nil)
 	return true
 }

@@ -9,15 +9,18 @@ import (
 )
 
 // A paused follower gets no deletes and takes no snapshot, so its own outdated state can keep its disk full for good.
-// It therefore discards that state and is rebuilt (rebuild.go), but only once it has proof that the shard has everything without it.
+// It therefore discards that state and is rebuilt (rebuild.go), but only once it has proof that the shard has
+// everything without it.
 //
-// It asks its leader, which logs an empty command and answers when that is applied. If the follower's log ends before that entry, it
-// was no part of the majority that committed it. So a majority of others has synced all that the shard has, since the question was asked.
-// From then on the follower counts as damaged, and vouches for nobody beyond what some other log shows (package rejoin).
+// It asks its leader, which logs an empty command and answers when that is applied. If the follower's log ends before
+// that entry, it was no part of the majority that committed it. So a majority of others has synced all that the shard
+// has, since the question was asked. From then on the follower counts as damaged, and its answer to a recovery covers
+// only what some other log shows (package rejoin).
 
 const (
-	// A state that a snapshot must replace anyway goes when the disk has been full for so long. One that the log could still bring up to
-	// date goes later, and only if the shard has shrunk. A lane's discards are as far apart, so that they end once there is room.
+	// A state that a snapshot must replace anyway goes when the disk has been full for so long. One that the log could
+	// still bring up to date goes later, and only if the shard has shrunk. A lane's discards are as far apart, so that
+	// they end once there is room.
 	discardAfter, discardShrunkAfter = 3 * time.Second, 20 * time.Second
 	// A follower asks this often, and an answer that takes longer proves nothing.
 	discardAskInterval = time.Second
@@ -101,6 +104,6 @@ func (r *replica) discard(answer *wire.Discard) {
 	}
 	r = s.byShard[r.shard]
 	r.dropFormerSpace()
-	r.log.SetMeta(wire.Encode(r.meta))
+	r.meta.Store()
 	s.discarding.roomAt = s.Lane.Now()
 }

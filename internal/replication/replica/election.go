@@ -99,7 +99,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		return
 	case raftpb.MsgPreVoteResp:
 		if r.learnOfChange(w); r.leftWithRemoved(w) {
-			r.recoverAgain()
+			r.rejoin.RecoverAgain()
 			return
 		}
 	case raftpb.MsgTimeoutNow:

@@ -29,7 +29,7 @@ func (s *Set) outliveShard(r *replica) {
 		s.remove(r)
 		return
 	}
-	if r.outlived = r.applied.Index < r.raft.BasicStatus().GetCommit() && !r.meta.Damaged; r.outlived {
+	if r.outlived = r.applied.Index < r.raft.BasicStatus().GetCommit() && !r.meta.Damaged(); r.outlived {
 		return
 	}
 	if heirs, _ := parent.Heirs(s.saved); len(heirs) == 0 {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func TestOnlyAReplicaThatWasGivenUpIsShelvedWhenItLeaves(t *testing.T) {
 	for _, givenUp := range []bool{false, true} {
 		r := foundedBy(t, 1, 2, 3)
 		if r.logs(2, nil); givenUp {
-			r.rejoin.GiveUp(r.id, 1)
+			r.rejoin.GiveUp(func(m *api.Member) bool { return m.Replica == r.id })
 		}
 		if r.set.partWith(r.replica); r.meta.Shelved != givenUp {
 			t.Errorf("it was given up: %t, and is shelved: %t", givenUp, r.meta.Shelved)
@@ -28,11 +27,13 @@ func TestDamagedFilesAreKeptForAReplicaThatIsNeverMended(t *testing.T) {
 	for name, end := range map[string]func(r *replica){
 		"leaves its shard": func(r *replica) { r.set.partWith(r) },
 		"is shelved":       func(r *replica) { r.set.shelve(r) },
-		"is found stale":   func(r *replica) { r.startAfresh(nil) },
+		"is found stale":   func(r *replica) { actions{logFacts{r}}.Empty() },
 	} {
 		for _, damaged := range []bool{false, true} {
 			r := foundedBy(t, 1, 2, 3)
-			r.meta.Damaged = damaged
+			if damaged {
+				r.meta.MarkDamaged(nil)
+			}
 			if end(r.replica); r.keptFiles != damaged {
 				t.Errorf("a replica that %s is damaged: %t, and has the files kept: %t", name, damaged, r.keptFiles)
 			}
@@ -42,17 +43,6 @@ func TestDamagedFilesAreKeptForAReplicaThatIsNeverMended(t *testing.T) {
 	alone.set.AcceptLoss = true
 	if alone.goOnAlone(); !alone.keptFiles {
 		t.Error("a shard's only replica goes on by the operator's word, and the files are not kept")
-	}
-}
-
-// After a restore every member's node may keep an unlisted replica, and so have no member to answer.
-func TestAnUnlistedReplicaAsksItsOwnVotersToo(t *testing.T) {
-	r := newRig(t, &api.Shard{Members: members(1, 4, 5), Founders: members(1, 2, 3)})
-	r.tickUnlisted(0)
-	for _, id := range []api.ReplicaID{2, 3, 4, 5} {
-		if !slices.ContainsFunc(r.node.sent, func(e *wire.Envelope) bool { return e.GetRejoinQuery().GetTo() == id }) {
-			t.Errorf("replica %d is not asked", id)
-		}
 	}
 }
 
@@ -101,7 +91,8 @@ func TestAShelvedReplicaIsKeptWhenItsIDIsListedAgain(t *testing.T) {
 	r.logs(2, nil)
 	s, space := r.set, r.meta.Space
 	s.shelve(r.replica)
-	s.create(r.plan(), r.plan().Members[0], 1)
+	plan := s.View().Shard(rigShard)
+	s.create(plan, plan.Members[0], 1)
 	if len(s.shelved) != 1 || s.Counters.Shelved.Load() != 1 || s.byShard[rigShard] == nil {
 		t.Fatalf("%d replicas are shelved, and %d are open", len(s.shelved), len(s.replicas))
 	}

@@ -4,14 +4,13 @@ import (
 	"fmt"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Nobody can give a shard's only replica back what it has lost. It stops the node, until an operator accepts
-// the loss. It then goes on from its state and from its log up to the first hole, in a new era, as a shard
-// does whose majority was given up. So no version or id is used twice, and indexes that knew more are rebuilt.
+// the loss. It then goes on from its state and from its log up to the first hole. Its terms jump, as those of a shard
+// do whose majority was given up. So no version or id is used twice, and indexes that knew more are rebuilt.
 
 func (s *Set) holdsOnlyCopy(shard api.ShardID) bool {
 	return len(s.View().Shard(shard).GetMembers()) == 1
@@ -48,7 +47,6 @@ func (r *replica) goOnAlone() {
 	r.unsaved = true
 	r.save()
 	r.set.Engine.Flush()
-	r.markWhole()
-	r.meta.Vector, r.meta.NormalIn = rejoin.WithNewEra(r.meta.Vector), 0
-	r.log.SetMeta(wire.Encode(r.meta))
+	r.meta.AcceptLoss()
+	r.meta.Store()
 }

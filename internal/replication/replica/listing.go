@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -13,11 +12,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A node makes and removes replicas only by a view that is on its disk. So the view that it shows after a restart accounts for
-// all that it holds, and no replica comes back empty, to answer a recovering one as if it had never held anything.
-//
-// The catalog drops a member once the others have its data. But they may have been set back since, so its word alone deletes
-// nothing that may be the last copy. The replica goes on, unlisted, until a member shows a group without it.
+// A node makes and removes replicas only by a view that is on its disk. So the view that it shows after a restart
+// accounts for all that it holds, and no replica comes back empty, to answer a recovering one as if it had never held
+// anything. rejoin/listing.go decides when a replica that the catalog has dropped may go.
 
 // Follow makes the set agree with a view that has been saved.
 func (s *Set) Follow(saved *topology.View) {
@@ -25,17 +22,18 @@ func (s *Set) Follow(saved *topology.View) {
 	s.reopenListedParents()
 	for _, r := range slices.Clone(s.replicas) {
 		plan := saved.Shard(r.shard)
-		switch r.unlisted, r.outlived = false, false; {
+		r.rejoin.SetUnlisted(false)
+		switch r.outlived = false; {
 		case membership.Find(plan.GetMembers(), r.id) != nil:
 		case saved.Version <= r.meta.BornVersion: // Damage has taken the newer view that created it.
 		case r.applied.Group.Index > 0 && saved.History().Skipped(r.meta.BornVersion):
 			s.shelve(r)
 		case plan == nil:
 			s.outliveShard(r)
-		case r.dispensable():
+		case r.rejoin.Dispensable():
 			s.partWith(r)
 		default:
-			r.unlisted = true
+			r.rejoin.SetUnlisted(true)
 			s.accountFor(r) // Already now, so that no crash comes between its removal and the note.
 		}
 	}
@@ -47,46 +45,32 @@ func (s *Set) mayHaveLost(id api.ReplicaID) bool {
 	return id <= s.MissingThrough && !slices.Contains(s.NotMissing, id)
 }
 
-// accountFor notes that a replica which is about to go has outlived the log's gaps, and has got back whatever those took.
+// accountFor notes that a replica which is about to go has outlived the log's gaps, and has got back whatever those
+// took.
 func (s *Set) accountFor(r *replica) {
-	if s.mayHaveLost(r.id) && !r.meta.Damaged {
+	if s.mayHaveLost(r.id) && !r.meta.Damaged() {
 		s.NotMissing = append(s.NotMissing, r.id)
 		s.StoreNotMissing(r.id)
 	}
 }
 
-// dispensable reports whether a replica holds nothing and has lost nothing, or has been written off. Its own removal is not enough, since the others may have been set back to before that.
-func (r *replica) dispensable() bool {
-	return r.applied.Group.Index == 0 && !r.meta.Damaged || r.rejoin.Phase() == rejoin.GivenUp
-}
-
-// isOutdone reports whether an answer shows a group that does without this replica, and a log that has all of this one's.
-// One that has only just been removed may alone know that this is committed, and the others may yet need its vote.
-// A disk that may be old shows nothing yet. It may turn out to have been given up or abandoned, and the shard then goes on without it.
-func (r *replica) isOutdone(a *wire.RejoinAnswer, last rejoin.Position) bool {
-	g := a.Group
-	return a.Current && g.GetIndex() >= r.applied.Group.Index && !lists(g, r.id) && g.GetRemoved().GetReplica() != r.id && !rejoin.LogEnd(a).Before(last)
-}
-
-func lists(g *wire.Group, id api.ReplicaID) bool {
-	return membership.Find(g.GetVoters(), id) != nil || membership.Find(g.GetLearners(), id) != nil
-}
-
-// partWith deletes a replica, unless it has records and was given up. The rest may have been a minority, or old copies, and so lack some writes.
-// One that has lost or given up its state has lost its group too, and so cannot tell why it goes. Whatever is left of that state is kept.
+// partWith deletes a replica, unless it has records and was given up. The rest may have been a minority, or old copies,
+// and so lack some writes. One that has lost or given up its state has lost its group too, and so cannot tell why it
+// goes. Whatever is left of that state is kept.
 func (s *Set) partWith(r *replica) {
 	s.accountFor(r)
-	if r.meta.Damaged {
+	if r.meta.Damaged() {
 		s.KeepDamagedFiles()
 	}
-	if r.meta.Kind == api.Shard_BASE && (r.rejoin.Phase() == rejoin.GivenUp && !r.blank() || r.meta.FormerSpace != 0) {
+	if r.meta.Kind == api.Shard_BASE && (r.rejoin.Phase() == rejoin.GivenUp && !r.rejoin.Empty() || r.meta.FormerSpace != 0) {
 		s.shelve(r)
 	} else {
 		s.remove(r)
 	}
 }
 
-// shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of some writes, and must take no part in its shard.
+// shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of
+// some writes, and must take no part in its shard.
 func (s *Set) shelve(r *replica) {
 	r.save()
 	s.takeOut(r)
@@ -97,8 +81,8 @@ func (s *Set) shelve(r *replica) {
 func (s *Set) putOnShelf(r *replica) {
 	r.logger.Error("this replica may have writes that its shard has gone on without, so it is closed, and kept on disk")
 	r.meta.Shelved = true
-	r.log.SetMeta(wire.Encode(r.meta))
-	s.noteShelved(r, r.meta.Damaged)
+	r.meta.Store()
+	s.noteShelved(r, r.meta.Damaged())
 }
 
 func (s *Set) noteShelved(r *replica, damaged bool) {
@@ -109,7 +93,8 @@ func (s *Set) noteShelved(r *replica, damaged bool) {
 	s.Counters.Shelved.Add(1)
 }
 
-// FirstCopyID is beyond the ids that the catalog gives out. A shelved copy has one from here on, since its replica goes on under its own.
+// FirstCopyID is beyond the ids that the catalog gives out. A shelved copy has one from here on, since its replica goes
+// on under its own.
 const FirstCopyID = 1 << 62
 
 // shelveCopy gives the state of a closed replica, and the entries that it has yet to apply, to a log of their own.
@@ -132,12 +117,15 @@ func (s *Set) shelveSpace(r *replica, space uint64, applied *wire.Applied) *raft
 	log := s.Logs.Create(FirstCopyID | s.Lane.Rand().Uint64()>>2)
 	log.Reset(applied.Index, uint64(applied.Term))
 	log.SetHardState(uint64(applied.Term), 0, applied.Index)
-	log.SetMeta(wire.Encode(&wire.ReplicaMeta{Shard: r.shard, Kind: r.meta.Kind, Space: space, BornVersion: r.meta.BornVersion, Shelved: true}))
-	s.noteShelved(&replica{log: log}, r.meta.Damaged)
+	rejoin.OpenRecord(log, &wire.ReplicaMeta{
+		Shard: r.shard, Kind: r.meta.Kind, Space: space, BornVersion: r.meta.BornVersion, Shelved: true,
+	}).Store()
+	s.noteShelved(&replica{log: log}, r.meta.Damaged())
 	return log
 }
 
-// vacate moves a shelved replica to an id of its own. A history in which it was never dropped may list it again, and its new log would take the old one's place.
+// vacate moves a shelved replica to an id of its own. A history in which it was never dropped may list it again, and
+// its new log would take the old one's place.
 func (s *Set) vacate(id api.ReplicaID) {
 	at := slices.IndexFunc(s.shelved, func(r *replica) bool { return r.id == id })
 	if at < 0 {
@@ -150,41 +138,6 @@ func (s *Set) vacate(id api.ReplicaID) {
 	r.shelveFormerSpace()
 	r.dropFormerSpace()
 	r.log.Remove()
-}
-
-// tickUnlisted asks the members for their groups. A replica that is rejoining does so anyway.
-func (r *replica) tickUnlisted(now time.Duration) {
-	if r.dispensable() {
-		r.removeSoon()
-	} else if r.normal() && now >= r.askAt {
-		r.askAt = now + askInterval
-		// The members' nodes may all keep unlisted replicas too, so its own voters are asked as well.
-		for _, m := range slices.Concat(r.plan().GetMembers(), r.applied.Group.Voters) {
-			if m.Replica == r.id {
-				continue
-			}
-			r.send(m.Node, &wire.Envelope{Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{Lineage: r.lineage(), Plan: r.planOfGiveUps(), From: r.id, To: m.Replica, Vector: r.rejoin.Vector()}}})
-		}
-	}
-}
-
-// leftBehind removes an unlisted replica if an answer shows that the shard has gone on from it.
-func (r *replica) leftBehind(a *wire.RejoinAnswer) bool {
-	left := r.unlisted && r.isOutdone(a, r.lastEntry())
-	if left {
-		r.merge(a.From, a.Vector, a.Plan, a.Lineage) // It may have been given up.
-		r.removeSoon()
-	}
-	return left
-}
-
-func (r *replica) removeSoon() {
-	r.after(0, func() {
-		if r.unlisted {
-			r.set.partWith(r)
-			r.set.fill() // A new replica of the shard may have waited for this one to go.
-		}
-	})
 }
 
 // fill creates the replicas that the saved view lists, and that the node's view has not dropped since.
@@ -202,7 +155,7 @@ func (s *Set) fill() {
 func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	s.vacate(m.Replica)
 	log := s.Logs.Create(uint64(m.Replica))
-	meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version}
+	meta := rejoin.OpenRecord(log, &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: s.newSpace(), BornVersion: version})
 	if membership.Find(sh.Founders, m.Replica) != nil {
 		// Founders start after entry 1, so whoever joins later needs a snapshot
 		// and learns the group from it.
@@ -212,15 +165,16 @@ func (s *Set) create(sh *api.Shard, m *api.Member, version uint64) {
 	}
 	switch {
 	case s.neverHeld(sh, m):
-		meta.NormalIn = s.Incarnation
+		meta.MarkNew(s.Incarnation)
 	case m.Replica <= s.MissingThrough:
-		meta.Damaged = true
+		meta.MarkDamaged(nil)
 		s.mustBeRepairable(sh.Id)
 	}
-	log.SetMeta(wire.Encode(meta))
+	meta.Store()
 	s.add(log, meta)
 	if r := s.byShard[sh.Id]; r.normal() {
-		// A new table need not wait. Only the node's last run can have made this replica before, promised, and died before a sync.
+		// A new table need not wait. Only the node's last run can have made this replica before, promised, and died
+		// before a sync.
 		r.withPromise(func(p *lease.Promise) {
 			*p = lease.Promise{}
 			p.Presume(0)

@@ -4,25 +4,27 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A replica's log names the space, its keys in the engine, that holds its state. A space that no log names is an orphan.
-// A crash leaves only orphans that nobody needs. But a log that is damaged, or older than the
-// engine, may fail to name what is the shard's last copy. So a replica that has lost its state
-// takes an orphan that lists it as a member: any whole state is one that its shard has committed.
+// A replica's log names the space, its keys in the engine, that holds its state. A space that no log names is an
+// orphan. A crash leaves only orphans that nobody needs. But a log that is damaged, or older than the engine, may fail
+// to name what is the shard's last copy. So a replica that has lost its state takes an orphan that lists it as a
+// member: any whole state is one that its shard has committed.
 
 // Load opens the replicas that the last run left, and deletes the spaces that none of them needs.
 // If it reports a torn copy, the caller must sync the log before it saves another view, which would hide the tear.
 func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID) *Set) (torn bool) {
 	site := setOf(api.CatalogShard)
 	found := findSpaces(site.Engine)
-	metas := make([]*wire.ReplicaMeta, len(logs))
+	metas := make([]*rejoin.Record, len(logs))
 	for i, log := range logs {
-		metas[i] = &wire.ReplicaMeta{}
-		wire.MustDecode(metas[i], log.Meta())
+		stored := &wire.ReplicaMeta{}
+		wire.MustDecode(stored, log.Meta())
+		metas[i] = rejoin.OpenRecord(log, stored)
 		found.keep(metas[i].Space)
 		found.keep(metas[i].FormerSpace)
 	}
@@ -58,11 +60,12 @@ func Load(logs []*raftlog.Log, view *topology.View, setOf func(shard api.ShardID
 	return torn
 }
 
-func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
+func (s *Set) load(log *raftlog.Log, meta *rejoin.Record, found spaces) {
 	s.Logs.Adopt(log)
 	other := s.byShard[meta.Shard]
 	if other != nil {
-		// One was removed before the other was made, and a gap has swallowed that. Ids rise, and logs come in their order.
+		// One was removed before the other was made, and a gap has swallowed that. Ids rise, and logs come in their
+		// order.
 		s.remove(other)
 	}
 	if meta.Space == 0 { // Every record of its meta is lost.
@@ -71,7 +74,7 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		return
 	}
 	named := found.byID(meta.Space)
-	if !named.whole() && !Replayable(log, meta) && log.LastIndex() > 0 {
+	if !named.whole() && !Replayable(log, meta.Founders) && log.LastIndex() > 0 {
 		if named != nil {
 			named.kept = false // It is part of a snapshot.
 			meta.Space = s.newSpace()
@@ -79,7 +82,7 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 		if orphan := found.adopt(api.ReplicaID(log.ID())); orphan != nil {
 			meta.Space, meta.Founders = orphan.id, nil
 		}
-		log.SetMeta(wire.Encode(meta))
+		meta.Store()
 	}
 	s.add(log, meta)
 	// One that has a position passes for a state, and so must not be written to any more.
@@ -90,14 +93,16 @@ func (s *Set) load(log *raftlog.Log, meta *wire.ReplicaMeta, found spaces) {
 }
 
 // Replayable reports whether a log reaches back to its shard's first state, and so needs none from the engine.
-func Replayable(log *raftlog.Log, meta *wire.ReplicaMeta) bool {
-	return meta.Founders != nil && log.FirstIndex() <= 2
+func Replayable(log *raftlog.Log, founders *wire.Group) bool {
+	return founders != nil && log.FirstIndex() <= 2
 }
 
 // loadFromState opens a replica that has lost its whole log, if its state is there.
 func (s *Set) loadFromState(sh *api.Shard, m *api.Member, version uint64, found spaces) {
 	if orphan := found.adopt(m.Replica); orphan != nil {
-		s.add(s.Logs.Create(uint64(m.Replica)), &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version})
+		log := s.Logs.Create(uint64(m.Replica))
+		meta := &wire.ReplicaMeta{Shard: sh.Id, Kind: sh.Kind, Space: orphan.id, BornVersion: version}
+		s.add(log, rejoin.OpenRecord(log, meta))
 	}
 }
 

@@ -4,71 +4,16 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/membership"
-	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
-	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// The others have applied a restart at entry 3, in term 2. It names no incarnation of this replica, which had not rebooted.
-func TestWhoseUncommittedEntriesHavePassedARestart(t *testing.T) {
-	restart := &wire.Restart{Id: 9, Term: 2, Index: 3}
-	for name, c := range map[string]struct {
-		// The term of its entries 2 and 3, and what the latter holds.
-		term            uint64
-		third           *wire.GroupChange
-		current, passed bool
-	}{
-		"a rebooted disk with other entries there": {3, nil, false, true},
-		"a current one, of a deposed leader":       {3, nil, true, false},
-		"a rebooted one that has logged it":        {2, &wire.GroupChange{Kind: uint32(membership.Restart), Restart: restart}, false, false},
-	} {
-		r := foundedBy(t, 1, 2, 3)
-		r.logs(c.term, nil)
-		r.logs(c.term, c.third)
-		if !c.current {
-			r.meta.NormalIn = 0
-		}
-		if shares := r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}, Harmless: true}); shares == c.passed {
-			t.Errorf("%s shares their history: %t", name, shares)
-		}
-	}
-}
 
 // A later give-up may have come by a view or a vector, and its era must not name whoever gave the earlier word.
 func TestAGiveUpWhoseReplicasHaveLeftNamesNobody(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)
 	r.beginTerm()
 	for node, want := range map[api.NodeID]uint64{3: 5, 4: 0} {
-		if r.set.Word = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
-			t.Errorf("after a word on node %d, the era names account %d", node, r.term.GivenUpBy())
-		}
-	}
-}
-
-// The hole may have swallowed the restart by which it would find the other stale.
-func TestADamagedReplicaRefusesADiskThatWentOnFromAnotherCopyOfIt(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	r.logs(2, nil)
-	r.meta.Damaged, r.meta.Nonces = true, []uint64{5}
-	for nonce, want := range map[uint64]bool{5: true, 6: false} {
-		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: nonce}}}
-		if r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}}) != want {
-			t.Errorf("it has lived through incarnation 5, and heeds a disk that names %d: %t", nonce, !want)
-		}
-	}
-}
-
-// The catalog has dropped this replica, and its shard has been restored without it. Its machine has not rebooted, and its view still lists it.
-func TestACurrentReplicaThatHasCommittedPastARestartTakesNothingFromThatHistory(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	r.logs(2, nil)
-	r.logs(2, nil)
-	r.log.SetHardState(2, 0, 3)
-	r.startRaft()
-	for index, want := range map[uint64]bool{3: false, 5: true} {
-		if r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{{Id: 9, Term: 2, Index: index}}, Harmless: true}) != want {
-			t.Errorf("it has committed three entries, and heeds a replica with a restart at %d: %t", index, !want)
+		if r.set.LastGiveUp = (&wire.Lost{Account: 5, Nodes: []api.NodeID{node}}); r.term.GivenUpBy() != want {
+			t.Errorf("after a give-up of node %d, the era names account %d", node, r.term.GivenUpBy())
 		}
 	}
 }
@@ -77,7 +22,7 @@ func TestACurrentReplicaThatHasCommittedPastARestartTakesNothingFromThatHistory(
 func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
 	for _, equal := range []bool{false, true} {
 		r := foundedBy(t, 1, 2, 3)
-		r.recoverAgain()
+		r.rejoin.RecoverAgain()
 		e := &wire.Envelope{Body: &wire.Envelope_Mend{Mend: &wire.Mend{First: 2, Last: 2, Anchor: &wire.LogEnd{Term: 1, Index: 1}, Entries: []*wire.RaftEntry{{Term: 2}}}}}
 		if equal {
 			e.VectorHash = r.rejoin.Hash()
@@ -85,119 +30,5 @@ func TestEntriesAreTakenOnlyUnderAnEqualVector(t *testing.T) {
 		if r.receive(2, e); (r.log.LastIndex() == 2) != equal {
 			t.Errorf("the vectors are equal: %t, and the log ends at %d", equal, r.log.LastIndex())
 		}
-	}
-}
-
-// A later plan may list members that have the shard.
-func TestAShardBeginsAnewOnlyByTheLatestPlan(t *testing.T) {
-	for _, confirmed := range []bool{false, true} {
-		r := newRig(t, &api.Shard{Members: members(1)})
-		r.meta.Kind, r.set.standing.Confirmed = api.Shard_INDEX, confirmed
-		r.recoverAgain()
-		if r.foundAnew(); (r.meta.Founders != nil) != confirmed {
-			t.Errorf("its plan is confirmed: %t, and it has founded %v", confirmed, r.meta.Founders)
-		}
-	}
-}
-
-// Each side of a partition has given the other up. Neither merges the other's vector, so their exchange would never end.
-func TestAVectorOfAReplicaThatWasGivenUpGetsNoAnswer(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	r.rejoin.GiveUp(2, 1)
-	for from, want := range map[api.ReplicaID]int{2: 0, 3: 1} {
-		r.node.sent = nil
-		r.receiveVector(api.NodeID(from), &wire.CrashVector{From: from, To: r.id, Lineage: &wire.Lineage{Harmless: true}}, 0)
-		if len(r.node.sent) != want {
-			t.Errorf("replica %d got %d answers", from, len(r.node.sent))
-		}
-	}
-}
-
-// It was told of a history that has been abandoned since. The present one's voters are no longer listed, so they do not pass for harmless.
-func TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan(t *testing.T) {
-	for name, c := range map[string]struct {
-		behind                    uint64
-		current, confirmed, taken bool
-	}{
-		"a current disk that follows the latest plan": {0, true, true, true},
-		"one that follows an earlier plan":            {1, true, true, false},
-		"a disk that may be old":                      {0, false, true, false},
-		"one that follows a plan that may be old":     {0, true, false, false},
-	} {
-		r := newRig(t, &api.Shard{Members: members(1, 4)})
-		r.set.standing = &shard.Standing{Confirmed: c.confirmed}
-		r.meta.Restarts = []*wire.Restart{{Id: 5, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 77}}}}
-		answer := &wire.RejoinAnswer{
-			From: 2, To: r.id, Current: c.current, Lineage: &wire.Lineage{}, Vector: []*wire.Incarnation{{Replica: 2, Number: 2}},
-			Group: &wire.Group{Voters: members(2), Index: 15, PlacementVersion: r.plan().Version - c.behind},
-		}
-		if r.receive(2, &wire.Envelope{Body: &wire.Envelope_RejoinAnswer{RejoinAnswer: answer}}); (r.rejoin.Latest(2) != nil) != c.taken {
-			t.Errorf("it takes the vector of %s: %t", name, !c.taken)
-		}
-	}
-}
-
-// The view lists no node 2, and nothing watches it.
-func TestAReplicaInDoubtForgetsTheGroupOfALostNodeOnceItsViewIsConfirmed(t *testing.T) {
-	r := newRig(t, &api.Shard{Members: members(1, 3), Founders: members(1)})
-	r.meta.NormalIn = 0
-	r.recoverAgain()
-	r.rejoinAnswered(2, &wire.RejoinAnswer{From: 2, To: r.id, Vector: r.rejoin.Vector(), Group: &wire.Group{Voters: members(2), Index: 9}})
-	for _, confirmed := range []bool{false, true} {
-		r.set.standing = &shard.Standing{Confirmed: confirmed}
-		if r.advanceRejoin(); (r.rejoin.NewestGroup(r.facts()).Index == 9) == confirmed {
-			t.Errorf("its view is confirmed: %t, and it goes by the lost group: %[1]t", confirmed)
-		}
-	}
-}
-
-// Such an answer only repeats the question's vector, which the asker may have found stale and dropped since.
-func TestAnAnswerForAnAbsentReplicaBringsNoVector(t *testing.T) {
-	for _, isAbsent := range []bool{false, true} {
-		r := newRig(t, &api.Shard{Members: members(1, 2, 3)})
-		r.recoverAgain()
-		r.rejoinAnswered(2, &wire.RejoinAnswer{From: 2, To: r.id, Absent: isAbsent, Vector: []*wire.Incarnation{{Replica: 3, Number: 7}}})
-		if (r.rejoin.Latest(3) != nil) == isAbsent {
-			t.Errorf("the answer is for an absent replica: %t, and its vector is taken: %[1]t", isAbsent)
-		}
-	}
-}
-
-// The shard will not go on from that one, so this may be the best copy that is left.
-func TestAReplicaDoesNotEmptyItselfForOneThatWasGivenUp(t *testing.T) {
-	for _, givenUp := range []bool{false, true} {
-		r := foundedBy(t, 1, 2, 3)
-		r.logs(2, nil)
-		r.meta.NormalIn, r.set.standing = 0, &shard.Standing{Confirmed: true}
-		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: 6}}}
-		r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}, Harmless: true, GivenUp: givenUp})
-		if r.set.Lane.Turn(); (r.set.Counters.Rebuilds.Load() == 0) != givenUp {
-			t.Errorf("the other is given up: %t, and it empties itself: %[1]t", givenUp)
-		}
-	}
-}
-
-// The same where that disk may be old, and only the view says that it was given up and dropped.
-func TestAReplicaDoesNotEmptyItselfForAnOldDiskThatIsWrittenOff(t *testing.T) {
-	for writtenOff, empties := range map[api.ReplicaID]bool{2: false, 9: true} {
-		r := newRig(t, &api.Shard{Members: members(1, 3), Founders: members(1, 2, 3), WrittenOff: []api.ReplicaID{writtenOff}})
-		r.logs(2, nil)
-		r.meta.NormalIn, r.set.standing = 0, &shard.Standing{Confirmed: true}
-		restart := &wire.Restart{Id: 9, Term: 3, Index: 9, Vector: []*wire.Incarnation{{Replica: r.id, Number: 1, Nonce: 6}}}
-		r.sharesHistory(2, 2, &wire.Lineage{Restarts: []*wire.Restart{restart}})
-		if r.set.Lane.Turn(); (r.set.Counters.Rebuilds.Load() > 0) != empties {
-			t.Errorf("replica %d is written off, and it empties itself: %t", writtenOff, !empties)
-		}
-	}
-}
-
-// It may seem stale only for what it has lost. The end of a log of another history must not pass for that.
-func TestADamagedReplicaThatStartsAfreshRemembersWhoseEntriesItLost(t *testing.T) {
-	r := foundedBy(t, 1, 2, 3)
-	r.meta.Damaged, r.meta.FormerEnd = true, &wire.LogEnd{Term: 2, Index: 9}
-	r.meta.LoggedUnder = []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 7}}
-	r.startAfresh(nil)
-	if meta := r.set.byShard[r.shard].meta; meta.FormerEnd != nil && rejoin.LivedThrough(2, []uint64{8}, meta.LoggedUnder) {
-		t.Error("another copy of a peer's disk may make up for what it has lost")
 	}
 }

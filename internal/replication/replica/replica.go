@@ -25,7 +25,7 @@ type replica struct {
 	shard  api.ShardID
 	id     api.ReplicaID
 	logger *slog.Logger
-	meta   *wire.ReplicaMeta
+	meta   *rejoin.Record
 	log    *raftlog.Log
 	raft   *raft.RawNode
 
@@ -50,11 +50,10 @@ type replica struct {
 	reader   shard.Reader
 	incoming *snapshot.Receiver
 	hasher   *consistency.Hasher
-	mendAt   time.Duration
 	inquiry  inquiry
 }
 
-func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
+func open(s *Set, log *raftlog.Log, meta *rejoin.Record) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: api.ReplicaID(log.ID()), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots, r.notePartialSpace), consistency.NewHasher(&s.checks)
 	r.openedAt = s.Lane.Now()
@@ -149,10 +148,7 @@ func (r *replica) step(m *raftpb.Message) {
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
-		// Only replicas of one history come to have the same vector. Another history has other entries under the same terms.
-		if len(body.Mend.Entries) == 0 || e.VectorHash == r.rejoin.Hash() {
-			r.receiveMend(from, body.Mend)
-		}
+		r.mender.Receive(from, body.Mend, e.VectorHash)
 	case *wire.Envelope_Raft:
 		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
 			r.receiveRaft(from, body.Raft)
@@ -181,16 +177,11 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.lender.Acked(body.SnapshotAck)
 		}
 	case *wire.Envelope_RejoinQuery:
-		r.answerRejoin(from, body.RejoinQuery)
+		r.rejoin.ReceiveQuery(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
-		r.forgetToldHistory(body.RejoinAnswer)
-		if a := body.RejoinAnswer; a.To == r.id && !r.eitherIsMisinformed(from, a.From, a.Lineage, a.Vector) && r.sharesHistory(from, a.From, a.Lineage) && !r.leftBehind(a) {
-			r.rejoinAnswered(from, body.RejoinAnswer)
-		}
+		r.rejoin.ReceiveAnswer(from, body.RejoinAnswer)
 	case *wire.Envelope_CrashVector:
-		if body.CrashVector.To == r.id {
-			r.receiveVector(from, body.CrashVector, e.VectorHash)
-		}
+		r.rejoin.ReceiveVector(from, body.CrashVector, e.VectorHash)
 	}
 }
 
@@ -199,8 +190,7 @@ func (r *replica) tick() {
 	r.expireRequests(now)
 	r.incoming.Tick(now)
 	r.hasher.Tick(now)
-	r.tickMend(now)
-	r.tickRejoin(now)
+	r.tickRecovery(now)
 	r.log.StoreCommit()
 	if r.term != nil {
 		r.term.tick(now)

@@ -24,7 +24,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
 	ask := func() (refusal *api.Error) {
 		r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
 		return refusal
@@ -48,7 +48,7 @@ func TestAFullShardRefusesRequestsUntilSomeAreAnswered(t *testing.T) {
 func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return false }, Lane: l}), reader: holder{}}
 	hungUp := false
 	fill := func(account uint64) (taken int) {
 		for ; ; taken++ {
@@ -76,7 +76,7 @@ func TestOneAccountCannotTakeAllPlacesAndGivesThemBackByHangingUp(t *testing.T) 
 func TestAFollowerThatIsCutOffTakesNoReadAlthoughItHearsItsLeader(t *testing.T) {
 	l := new(sched.Loop).NewLane(1, nil, nil)
 	l.Clock = stoppedClock{}
-	r := &replica{rejoining: rejoining{rejoin: rejoin.Resume(1, nil)}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return true }, Lane: l}), reader: holder{}}
+	r := &replica{rejoining: rejoining{rejoin: rejoined()}, set: NewSet(Site{Counters: &Counters{}, CutOff: func() bool { return true }, Lane: l}), reader: holder{}}
 	r.leader, r.sender, r.senderNode = 2, 2, 7
 	var refusal *api.Error
 	r.serve(shard.NewRequest(&wire.Request{}, shard.Address{}, time.Hour, func(reply *wire.Reply) { refusal = reply.Error }))
@@ -114,4 +114,9 @@ func TestQueuesForgetRequestsThatHaveEnded(t *testing.T) {
 	if barriers, prefetches := len(r.term.rounds.waiting), len(r.set.prefetcher.waiting); barriers != 1 || prefetches != 1 {
 		t.Errorf("for one open request %d barriers and %d prefetches wait", barriers, prefetches)
 	}
+}
+
+// rejoined returns the restart rule of a replica that is normal, and has no node.
+func rejoined() *rejoin.Machine {
+	return rejoin.New(rejoin.Config{Self: 1, Record: rejoin.OpenRecord(nil, &wire.ReplicaMeta{})})
 }

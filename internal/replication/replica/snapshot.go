@@ -108,7 +108,7 @@ func (r *replica) takeChunk(from api.NodeID, chunk *wire.SnapshotChunk, whole fu
 // notePartialSpace lets the next run go on with a snapshot. Nothing waits for its sync: without it that run starts again.
 func (r *replica) notePartialSpace(space uint64) {
 	r.meta.PartialSpace = space
-	r.log.SetMeta(wire.Encode(r.meta))
+	r.meta.Store()
 }
 
 // install switches to the space that was received. Raft's answer waits for the log's sync.
@@ -117,9 +117,9 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	r.space.Close()
 	r.set.dropAfterSync(r.meta.Space)
 	r.dropFormerSpace()
-	r.meta.Restarts = nil
+	r.meta.DropAdoptedHistory()
 	r.meta.Space, r.meta.PartialSpace, r.meta.Founders = space, 0, nil
-	r.log.SetMeta(wire.Encode(r.meta))
+	r.meta.Store()
 	r.log.Reset(snapshot.Metadata.GetIndex(), snapshot.Metadata.GetTerm())
 	r.unsaved = false
 	r.dismissAll() // Their reader goes with the old state.

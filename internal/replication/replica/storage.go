@@ -29,11 +29,11 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 	}
 	if len(m.Entries) > 0 {
 		invariant.Check(m.Entries[0].GetIndex() > r.applied.Index, "an applied entry is never overwritten")
-		r.noteLoggedUnder()
+		r.rejoin.Logging()
 		r.log.Append(m.Entries)
 	}
 	if r.rejoin.Phase() == rejoin.CatchingUp {
-		r.advanceRejoin()
+		r.rejoin.Advance()
 	}
 	if mustSync || m.Snapshot != nil {
 		r.awaitSync()

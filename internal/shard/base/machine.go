@@ -195,7 +195,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
-	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
+	if shard.GiveUpCount(term) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
 		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}

@@ -41,7 +41,7 @@ func TestWhatALeaderAtAStandstillReads(t *testing.T) {
 		"an undecided era":    {undecided: commands{era}},
 		"an unreconciled era": {applied: commands{era}},
 		"two reboots":         {term: laterTerm{forgotten: true}},
-		"a give-up":           {term: laterTerm{number: shard.FirstTermOfEra(1)}},
+		"a give-up":           {term: laterTerm{number: shard.FirstTermAfter(1)}},
 	} {
 		m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
 		m.Begin(2)

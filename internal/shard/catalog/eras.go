@@ -62,14 +62,14 @@ func (l *leader) outrunLostVersions(reports []*wire.Report) {
 	}
 }
 
-func (l *leader) gaveUp() bool { return shard.Era(l.term.Number()) > shard.Era(l.ahead.Version) }
+func (l *leader) gaveUp() bool { return shard.GiveUpCount(l.term.Number()) > shard.GiveUpCount(l.ahead.Version) }
 
 func (l *leader) beginEra(from *topology.View) { l.beginEraBeyond(from, 0) }
 
 // beginEraBeyond logs a whole catalog as the first of a new era. The jumps are random, so that two restores of the same backups share no number.
 func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 	random, history := l.term.Rand(), from.History()
-	first := max(from.Version, l.ahead.Version, version, uint64(shard.FirstTermOfEra(shard.Era(l.term.Number())))) + uint64(jump(random))
+	first := max(from.Version, l.ahead.Version, version, uint64(shard.FirstTermAfter(shard.GiveUpCount(l.term.Number())))) + uint64(jump(random))
 	era := &api.Era{Id: random.Uint64() | 1, Parent: history.Era(), After: from.Version, First: first}
 	if l.gaveUp() {
 		era.GivenUpBy = l.term.GivenUpBy()

@@ -29,7 +29,7 @@ func TestNoIDIsGivenOutAgainAfterTheLogHasLostChanges(t *testing.T) {
 	w.space = memkv.New().Space(1)
 	w.machine = Open(w.space, nil, Options{}).(*machine)
 	w.machine.Apply(old)
-	w.term = shard.FirstTermOfEra(2)
+	w.term = shard.FirstTermAfter(2)
 	w.failOver()
 	createKey("reports")
 	w.do(w.createTable("users", 2))
@@ -234,7 +234,7 @@ func TestNoTableGetsAnIDThatAnAdoptedEraHasPassedOver(t *testing.T) {
 	w := newWorld(t, 3)
 	old := wire.Encode(&wire.CatalogChange{Delta: w.view().Whole(), Last: w.machine.last})
 	for era := range 3 {
-		w.term = shard.FirstTermOfEra(2) * api.Term(era+1)
+		w.term = shard.FirstTermAfter(2) * api.Term(era+1)
 		w.failOver()
 		w.rest()
 	}

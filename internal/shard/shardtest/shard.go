@@ -179,7 +179,7 @@ func (sh *Shard) FailOver() {
 
 // GiveUpOne has the shard go on in the terms that follow the first give-up of a replica.
 func (sh *Shard) GiveUpOne() {
-	sh.terms = shard.FirstTermOfEra(1)
+	sh.terms = shard.FirstTermAfter(1)
 	sh.FailOver()
 }
 

@@ -1,34 +1,3 @@
-// Package rejoin is the restart rule: how a replica whose disk may be an old copy gets back
-// into its Raft group, and how its earlier incarnations are kept out.
-//
-// Raft assumes that a disk remembers. A restored disk has forgotten votes and entries, and looks
-// perfectly valid. So a replica that cannot prove its disk current goes through three phases.
-//
-//  1. Recovering. It takes no part in Raft. It numbers a new incarnation of itself, and asks the
-//     other voters to record that and to say where they stand. It needs so many answers that every
-//     majority which it was ever part of has a member among them: both of two, or three of four.
-//     Three are enough only if none of those may be an old copy too.
-//     A voter that the others have demoted for its absence is in no majority, and need not answer,
-//     unless a majority may be old copies, which may have forgotten its promotion.
-//     Such a majority also needs the latest catalog, and an answer from every member there (doubt.go).
-//     Entries that only a replica without a vote has are fetched from it.
-//  2. Catching up. It enters the highest term reported, as if it had voted in it. It takes
-//     entries, but does not campaign or serve, and votes only for a log that reaches the recovery
-//     target: the latest entry reported.
-//  3. Normal. Its own log has reached the target.
-//
-// Each replica keeps a crash vector, which has the latest incarnation of every replica. Two replicas
-// heed each other only while their vectors are equal, and otherwise merge them. So once a replica has
-// answered, it is in no majority with an earlier incarnation of the asker: neither with its delayed
-// messages, nor with a process that was only hung. That process learns that it is superseded.
-//
-// Nothing but an operator's word stands in for a missing answer. A store that seems lost may only
-// be unmounted, or may have left the group long ago and handed everything on. An operator gives a
-// replica up by entering an incarnation of it that can never be superseded.
-//
-// The package does no I/O and reads no clock. Its caller must store the vector before it sends
-// anything that depends on it. model/restart.pml and model/moves.pml check the rule. The method is
-// from Michael, Ports, Sharma and Szekeres, "Recovering Shared Objects Without Stable Storage", 2017.
 package rejoin
 
 import (
@@ -70,15 +39,17 @@ type State struct {
 	self   api.ReplicaID
 	phase  Phase
 	vector vector
-	hash   uint64
+	// hash and givenUps follow from the vector.
+	hash, givenUps uint64
 	// recovery is nil unless the phase is Recovering or CatchingUp.
 	recovery *recovery
-	// presumedAt is the end of the furthest log when this process last went on from doubt, or nil if it never did.
+	// presumedAt is the end of the furthest log when this process last went on from an unwitnessed recovery, or nil if
+	// it never did.
 	presumedAt *Position
 }
 
-// Resume returns the state of a replica that is known to have forgotten nothing.
-func Resume(self api.ReplicaID, stored []*wire.Incarnation) *State {
+// resume returns the state of a replica that is known to have forgotten nothing.
+func resume(self api.ReplicaID, stored []*wire.Incarnation) *State {
 	s := &State{self: self, phase: Normal}
 	s.setVector(stored)
 	if s.IsGivenUp(self) {
@@ -95,7 +66,8 @@ type Disk struct {
 	Damaged bool
 	// FormerEnd is where its log ended then, if it is sure of that and of its vote.
 	FormerEnd *wire.LogEnd
-	// Target is a recovery target that it has had, if the disk has not gone back since. It covers all that an old copy has forgotten.
+	// Target is a recovery target that it has had, if the disk has not gone back since. It covers all that an old copy
+	// has forgotten.
 	Target *wire.LogEnd
 }
 
@@ -108,20 +80,22 @@ type Start struct {
 	// Address is where this process listens.
 	Address string
 	Disk
-	// TargetHolds says that the disk's target covers its damage too, and that the last recovery ended only with its process.
+	// TargetHolds says that the disk's target covers its damage too, and that the last recovery ended only with its
+	// process.
 	TargetHolds bool
 	// Changes are those of the group that its log holds, and that it will not apply by itself.
 	Changes Changes
 }
 
-// Recover begins a new incarnation.
-func (s *State) Recover(start Start) {
+// recover begins a new incarnation.
+func (s *State) recover(start Start) {
 	if s.phase == GivenUp {
 		return
 	}
 	s.phase = Recovering
 	s.recovery = &recovery{
-		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{}, discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},
+		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
+		discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},
 	}
 	// A disk that may be old has forgotten later incarnations, and so may all the others. Were one of those to
 	// turn up again with a higher number, it would supersede this one. A disk that is current is to notice any such.
@@ -151,23 +125,13 @@ func (s *State) Vector() []*wire.Incarnation { return s.vector }
 // Hash stands for the vector in messages.
 func (s *State) Hash() uint64 { return s.hash }
 
-// Latest returns the latest incarnation of a replica, or nil if it has had only one.
-func (s *State) Latest(replica api.ReplicaID) *wire.Incarnation { return s.vector.of(replica) }
-
 // IsGivenUp reports whether an operator has declared a replica lost.
 func (s *State) IsGivenUp(replica api.ReplicaID) bool {
 	return s.vector.of(replica).GetNumber() == givenUp
 }
 
 // CountGivenUp returns how many of the shard's replicas have ever been given up.
-func (s *State) CountGivenUp() (count uint64) {
-	for _, i := range s.vector {
-		if i.Number == givenUp {
-			count++
-		}
-	}
-	return count
-}
+func (s *State) CountGivenUp() uint64 { return s.givenUps }
 
 // MayHaveForgotten reports whether more replicas have begun a new incarnation since an earlier vector than the
 // rule makes up for. One old disk is caught up by the others. Two may have been all that held an entry.
@@ -181,9 +145,9 @@ func (s *State) MayHaveForgotten(since []*wire.Incarnation, group *wire.Group) b
 	return renewed >= min(2, len(group.GetVoters()))
 }
 
-// Merge takes in another replica's vector, and returns the replicas of which it had a later incarnation.
+// merge takes in another replica's vector, and returns the replicas of which it had a later incarnation.
 // The caller must forget what their earlier incarnations have said, unless that has already counted.
-func (s *State) Merge(from api.ReplicaID, theirs []*wire.Incarnation) (fenced []api.ReplicaID) {
+func (s *State) merge(from api.ReplicaID, theirs []*wire.Incarnation) (fenced []api.ReplicaID) {
 	if s.IsGivenUp(from) {
 		return nil // Two sides of a partition that were each given up would otherwise end each other.
 	}
@@ -195,20 +159,21 @@ func (s *State) Merge(from api.ReplicaID, theirs []*wire.Incarnation) (fenced []
 	return fenced
 }
 
-// GiveUp carries out an operator's word that a replica is lost, and reports whether that is news. The version
+// markGivenUp enters a give-up in the vector, and reports whether that is news. The version
 // is that of the shard in the catalog. Whoever goes without the replica's answer must know at least that one.
-func (s *State) GiveUp(replica api.ReplicaID, placementVersion uint64) bool {
+func (s *State) markGivenUp(replica api.ReplicaID, placementVersion uint64) bool {
 	return !s.IsGivenUp(replica) && s.learn(&wire.Incarnation{Replica: replica, Number: givenUp, Nonce: placementVersion})
 }
 
-// MustRecover reports whether a replica has to recover because voters were given up. The rest then make up the group,
+// mustRecover reports whether a replica has to recover because voters were given up. The rest then make up the group,
 // which is a change that no log has decided. That is harmless only if a majority is as large as before.
 // One that is catching up may have a target that nobody can bring it up to any more.
 // And the rest may be too few, if some of them were deleted in a history that a restore has undone.
-func (s *State) MustRecover(f Facts, unapplied Changes) bool {
+func (s *State) mustRecover(f Facts, unapplied Changes) bool {
 	voters := f.Group.Voting()
 	left := len(voters) - s.givenUpAmong(voters)
-	return s.phase == CatchingUp || left/2 < len(voters)/2 || len(unapplied.Promoted)+len(unapplied.Removed)+len(s.unlistedVoters(f)) > 0
+	return s.phase == CatchingUp || left/2 < len(voters)/2 ||
+		len(unapplied.Promoted)+len(unapplied.Removed)+len(s.unlistedVoters(f)) > 0
 }
 
 func (s *State) givenUpAmong(members []*api.Member) (count int) {
@@ -239,10 +204,10 @@ func (s *State) learn(i *wire.Incarnation) (news bool) {
 	return true
 }
 
-// forgetAnswers drops the answer of an incarnation that has been fenced. It may have come from a hung process that knew nothing
-// of recent times. The others go too, since their senders may have gone on with that incarnation since they answered.
-// The newest group goes with them, since no log that is left may reach it.
-// Once the answers have been acted on they stay, as the recovery target.
+// forgetAnswers drops the answer of an incarnation that has been fenced. It may have come from a hung process that knew
+// nothing of recent times. The others go too, since their senders may have gone on with that incarnation since they
+// answered. The newest group goes with them, since no log that is left may reach it. Once the answers have been acted
+// on they stay, as the recovery target.
 func (s *State) forgetAnswers() {
 	if s.phase == Recovering {
 		clear(s.recovery.answers)
@@ -250,4 +215,4 @@ func (s *State) forgetAnswers() {
 	}
 }
 
-func (s *State) setVector(v vector) { s.vector, s.hash = v, v.hash() }
+func (s *State) setVector(v vector) { s.vector, s.hash, s.givenUps = v, v.hash(), v.countGivenUp() }

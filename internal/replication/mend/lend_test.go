@@ -1,4 +1,4 @@
-package replica
+package mend
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
-// Only an anchor just where the logs part is sure to be in the asker's log, and to be followed by something that it lacks.
+// Only an anchor just where the logs part is sure to be in the asker's log, and to be followed by something that it
+// lacks.
 func TestALenderFindsWhereTwoLogsPart(t *testing.T) {
 	store, err := raftlog.Open(raftlog.Config{FS: vfs.NewMem(), Dir: "/log"})
 	if err != nil {

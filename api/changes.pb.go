@@ -332,7 +332,9 @@ type Change struct {
 	Old     []byte `protobuf:"bytes,3,opt,name=old,proto3" json:"old,omitempty"`
 	Version LSN    `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The commit time, in microseconds since 1970. It is 0 for a record of a snapshot.
-	TimeUs        int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The request id of the transaction that made the change, if any. All its changes have the same commit time.
+	Transaction   string `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *Change) GetTimeUs() int64 {
 		return x.TimeUs
 	}
 	return 0
+}
+
+func (x *Change) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
 }
 
 // FeedPosition is how far a reader has come with the keys of one span of hashes. It holds for any shard that has them.
@@ -875,13 +884,14 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x1f\n" +
 	"\vin_snapshot\x18\x05 \x01(\bR\n" +
 	"inSnapshot\x12\x15\n" +
-	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\"\x80\x01\n" +
+	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\"\xa3\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x03 \x01(\fR\x03old\x12!\n" +
 	"\aversion\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x17\n" +
-	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\"\xaa\x01\n" +
+	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12!\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xaa\x01\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x17\n" +

@@ -98,6 +98,7 @@ func (m *Change) CloneVT() *Change {
 	r := new(Change)
 	r.Version = m.Version
 	r.TimeUs = m.TimeUs
+	r.Transaction = m.Transaction
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -393,6 +394,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		return false
 	}
 	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if this.Transaction != that.Transaction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -837,6 +841,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Transaction) > 0 {
+		i -= len(m.Transaction)
+		copy(dAtA[i:], m.Transaction)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Transaction)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -1354,6 +1367,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	l = len(m.Transaction)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2228,6 +2245,42 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transaction", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Transaction = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -131,23 +131,29 @@ const (
 	Error_OTHER_SEGMENT Error_Reason = 20
 	// With INVALID: the request uses a feature that the cluster gets once all its nodes have been upgraded.
 	Error_NEEDS_UPGRADE Error_Reason = 21
+	// With INVALID, from a transaction: an earlier part has the same key.
+	Error_KEY_TWICE Error_Reason = 195
+	// With INVALID, from a transaction: its request id has been used for something else.
+	Error_ID_REUSED Error_Reason = 196
 )
 
 // Enum value maps for Error_Reason.
 var (
 	Error_Reason_name = map[int32]string{
-		0:  "OTHER",
-		1:  "NO_TABLE",
-		2:  "NO_INDEX",
-		3:  "ABSENT_OPERAND",
-		4:  "WRONG_KIND",
-		5:  "BAD_PATH",
-		6:  "OVERLAP",
-		7:  "CHANGES_KEY",
-		8:  "NUMBER_OUT_OF_RANGE",
-		9:  "RECORD_TOO_LARGE",
-		20: "OTHER_SEGMENT",
-		21: "NEEDS_UPGRADE",
+		0:   "OTHER",
+		1:   "NO_TABLE",
+		2:   "NO_INDEX",
+		3:   "ABSENT_OPERAND",
+		4:   "WRONG_KIND",
+		5:   "BAD_PATH",
+		6:   "OVERLAP",
+		7:   "CHANGES_KEY",
+		8:   "NUMBER_OUT_OF_RANGE",
+		9:   "RECORD_TOO_LARGE",
+		20:  "OTHER_SEGMENT",
+		21:  "NEEDS_UPGRADE",
+		195: "KEY_TWICE",
+		196: "ID_REUSED",
 	}
 	Error_Reason_value = map[string]int32{
 		"OTHER":               0,
@@ -162,6 +168,8 @@ var (
 		"RECORD_TOO_LARGE":    9,
 		"OTHER_SEGMENT":       20,
 		"NEEDS_UPGRADE":       21,
+		"KEY_TWICE":           195,
+		"ID_REUSED":           196,
 	}
 )
 
@@ -198,6 +206,8 @@ const (
 	WriteRequest_PUT    WriteRequest_Op = 0
 	WriteRequest_UPDATE WriteRequest_Op = 1
 	WriteRequest_DELETE WriteRequest_Op = 2
+	// Only in a transaction: the conditions must hold, and the record stays as it is.
+	WriteRequest_CHECK WriteRequest_Op = 3
 )
 
 // Enum value maps for WriteRequest_Op.
@@ -206,11 +216,13 @@ var (
 		0: "PUT",
 		1: "UPDATE",
 		2: "DELETE",
+		3: "CHECK",
 	}
 	WriteRequest_Op_value = map[string]int32{
 		"PUT":    0,
 		"UPDATE": 1,
 		"DELETE": 2,
+		"CHECK":  3,
 	}
 )
 
@@ -262,6 +274,10 @@ type Error struct {
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// From a transaction: the part that caused the refusal, counted from 0.
+	Item *uint32 `protobuf:"varint,195,opt,name=item,proto3,oneof" json:"item,omitempty"`
+	// The refusals of later parts, as far as they were found.
+	Others        []*Error `protobuf:"bytes,196,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +387,20 @@ func (x *Error) GetClusterTimeMs() int64 {
 		return x.ClusterTimeMs
 	}
 	return 0
+}
+
+func (x *Error) GetItem() uint32 {
+	if x != nil && x.Item != nil {
+		return *x.Item
+	}
+	return 0
+}
+
+func (x *Error) GetOthers() []*Error {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 type WriteRequest struct {
@@ -1028,6 +1058,239 @@ func (x *WriteResult) GetCut() bool {
 	return false
 }
 
+// TransactRequest makes all of its writes at one instant, or none.
+type TransactRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 100, to distinct keys of any tables. They have no request ids of their own.
+	Writes []*WriteRequest `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// These three are as in WriteRequest.
+	RequestId     []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Retry         bool   `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
+	Stamped       bool   `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactRequest) Reset() {
+	*x = TransactRequest{}
+	mi := &file_api_data_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactRequest) ProtoMessage() {}
+
+func (x *TransactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
+func (*TransactRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TransactRequest) GetWrites() []*WriteRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *TransactRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *TransactRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
+func (x *TransactRequest) GetStamped() bool {
+	if x != nil {
+		return x.Stamped
+	}
+	return false
+}
+
+type TransactReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request. That of a check is empty.
+	Results []*WriteReply `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// By table: a token that stands for all of the transaction's writes to it. The native protocol leaves them out.
+	Tokens map[string]string `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// For clients that route by themselves. Unless `ahead` is 0, so many others were in line for the key of this part.
+	// Later transactions with that key had better go to its shard, where they hold it for the shortest time.
+	Busiest       uint32 `protobuf:"varint,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	Ahead         uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactReply) Reset() {
+	*x = TransactReply{}
+	mi := &file_api_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactReply) ProtoMessage() {}
+
+func (x *TransactReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactReply.ProtoReflect.Descriptor instead.
+func (*TransactReply) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TransactReply) GetResults() []*WriteReply {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *TransactReply) GetTokens() map[string]string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *TransactReply) GetBusiest() uint32 {
+	if x != nil {
+		return x.Busiest
+	}
+	return 0
+}
+
+func (x *TransactReply) GetAhead() uint32 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+type TransactGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 100, of distinct keys of any tables.
+	Gets          []*GetRequest `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactGetRequest) Reset() {
+	*x = TransactGetRequest{}
+	mi := &file_api_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactGetRequest) ProtoMessage() {}
+
+func (x *TransactGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactGetRequest.ProtoReflect.Descriptor instead.
+func (*TransactGetRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TransactGetRequest) GetGets() []*GetRequest {
+	if x != nil {
+		return x.Gets
+	}
+	return nil
+}
+
+type TransactGetReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request. A record that is absent is NOT_FOUND.
+	Results       []*GetResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactGetReply) Reset() {
+	*x = TransactGetReply{}
+	mi := &file_api_data_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactGetReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactGetReply) ProtoMessage() {}
+
+func (x *TransactGetReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactGetReply.ProtoReflect.Descriptor instead.
+func (*TransactGetReply) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TransactGetReply) GetResults() []*GetResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 // ScanRequest pages through a table, or through one of its indexes.
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1054,7 +1317,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1329,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1342,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{11}
+	return file_api_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -1184,7 +1447,7 @@ type HashSpan struct {
 
 func (x *HashSpan) Reset() {
 	*x = HashSpan{}
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1459,7 @@ func (x *HashSpan) String() string {
 func (*HashSpan) ProtoMessage() {}
 
 func (x *HashSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1472,7 @@ func (x *HashSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashSpan.ProtoReflect.Descriptor instead.
 func (*HashSpan) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{12}
+	return file_api_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HashSpan) GetFirst() uint64 {
@@ -1246,7 +1509,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1521,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1534,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
+	return file_api_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanReply) GetRecords() [][]byte {
@@ -1357,7 +1620,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1632,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1645,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{14}
+	return file_api_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *QueryRequest) GetTable() string {
@@ -1509,7 +1772,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1784,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1797,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{15}
+	return file_api_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bound) GetFields() []byte {
@@ -1573,7 +1836,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_api_data_proto_msgTypes[16]
+	mi := &file_api_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1848,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[16]
+	mi := &file_api_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1861,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{16}
+	return file_api_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *QueryReply) GetRecords() [][]byte {
@@ -1668,7 +1931,7 @@ type NativeHello struct {
 
 func (x *NativeHello) Reset() {
 	*x = NativeHello{}
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1943,7 @@ func (x *NativeHello) String() string {
 func (*NativeHello) ProtoMessage() {}
 
 func (x *NativeHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1956,7 @@ func (x *NativeHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
 func (*NativeHello) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{17}
+	return file_api_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NativeHello) GetCluster() uint64 {
@@ -1744,16 +2007,19 @@ type NativeRequest struct {
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// From a gateway: the account that the request is charged to.
-	Account       uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
-	Changes       *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
-	Load          *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	Account uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	Changes *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Load    *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	// These two go to the shard of any one of their parts. The other parts are found by their tables' names.
+	Transact      *TransactRequest    `protobuf:"bytes,195,opt,name=transact,proto3" json:"transact,omitempty"`
+	TransactGet   *TransactGetRequest `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3" json:"transact_get,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +2031,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +2044,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{18}
+	return file_api_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -1872,6 +2138,20 @@ func (x *NativeRequest) GetLoad() *LoadRequest {
 	return nil
 }
 
+func (x *NativeRequest) GetTransact() *TransactRequest {
+	if x != nil {
+		return x.Transact
+	}
+	return nil
+}
+
+func (x *NativeRequest) GetTransactGet() *TransactGetRequest {
+	if x != nil {
+		return x.TransactGet
+	}
+	return nil
+}
+
 type NativeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1881,8 +2161,10 @@ type NativeReply struct {
 	Scan  *ScanReply             `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	Query *QueryReply            `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	// If a follower has answered: the node that it takes for the leader, if any.
-	Leader  NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
-	Changes *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Leader      NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Changes     *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Transact    *TransactReply     `protobuf:"bytes,195,opt,name=transact,proto3" json:"transact,omitempty"`
+	TransactGet *TransactGetReply  `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3" json:"transact_get,omitempty"`
 	// In the answer to a NativeHello: how many lanes the node has. 0 stands for one.
 	// The lane of a shard is (shard * 0x9E3779B1 mod 2^32) * lanes / 2^32.
 	Lanes         uint32 `protobuf:"varint,150,opt,name=lanes,proto3" json:"lanes,omitempty"`
@@ -1892,7 +2174,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2186,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2199,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{19}
+	return file_api_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -1976,6 +2258,20 @@ func (x *NativeReply) GetChanges() *ShardChangesReply {
 	return nil
 }
 
+func (x *NativeReply) GetTransact() *TransactReply {
+	if x != nil {
+		return x.Transact
+	}
+	return nil
+}
+
+func (x *NativeReply) GetTransactGet() *TransactGetReply {
+	if x != nil {
+		return x.TransactGet
+	}
+	return nil
+}
+
 func (x *NativeReply) GetLanes() uint32 {
 	if x != nil {
 		return x.Lanes
@@ -1987,7 +2283,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xed\x06\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xdf\a\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2001,7 +2297,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06record\x18\t \x01(\fR\x06record\x12!\n" +
 	"\aversion\x18\n" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12&\n" +
-	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\"\x8c\x02\n" +
+	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
+	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
+	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\"\x8c\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +
@@ -2021,7 +2319,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\xd4\x01\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xf4\x01\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2035,8 +2333,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\x13NUMBER_OUT_OF_RANGE\x10\b\x12\x14\n" +
 	"\x10RECORD_TOO_LARGE\x10\t\x12\x11\n" +
 	"\rOTHER_SEGMENT\x10\x14\x12\x11\n" +
-	"\rNEEDS_UPGRADE\x10\x15B\t\n" +
-	"\a_lag_ms\"\xd6\x04\n" +
+	"\rNEEDS_UPGRADE\x10\x15\x12\x0e\n" +
+	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
+	"\tID_REUSED\x10\xc4\x01B\t\n" +
+	"\a_lag_msB\a\n" +
+	"\x05_item\"\xe1\x04\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -2057,13 +2358,14 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"return_old\x18\x0e \x01(\bR\treturnOld\x12*\n" +
 	"\x11return_on_failure\x18\x0f \x01(\bR\x0freturnOnFailure\x12\x18\n" +
-	"\astamped\x18\x1e \x01(\bR\astamped\"%\n" +
+	"\astamped\x18\x1e \x01(\bR\astamped\"0\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
 	"\x06UPDATE\x10\x01\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x02B\r\n" +
+	"\x06DELETE\x10\x02\x12\t\n" +
+	"\x05CHECK\x10\x03B\r\n" +
 	"\v_if_version\"o\n" +
 	"\n" +
 	"WriteReply\x12!\n" +
@@ -2092,7 +2394,25 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xf3\x02\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\x95\x01\n" +
+	"\x0fTransactRequest\x123\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
+	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
+	"\astamped\x18\x04 \x01(\bR\astamped\"\xf1\x01\n" +
+	"\rTransactReply\x123\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
+	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x18\n" +
+	"\abusiest\x18\x03 \x01(\rR\abusiest\x12\x14\n" +
+	"\x05ahead\x18\x04 \x01(\rR\x05ahead\x1a9\n" +
+	"\vTokensEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
+	"\x12TransactGetRequest\x12-\n" +
+	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
+	"\x10TransactGetReply\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xf3\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2156,7 +2476,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\bR\agateway\x12\"\n" +
-	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\x94\x04\n" +
+	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\x98\x05\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -2172,7 +2492,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12<\n" +
 	"\achanges\x182 \x01(\v2\".ledgerline.v1.ShardChangesRequestR\achanges\x12.\n" +
-	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\"\xfb\x02\n" +
+	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\x12;\n" +
+	"\btransact\x18\xc3\x01 \x01(\v2\x1e.ledgerline.v1.TransactRequestR\btransact\x12E\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestR\vtransactGet\"\xfb\x03\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -2182,14 +2504,18 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12:\n" +
-	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x12\x15\n" +
-	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes2\xac\x04\n" +
+	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x129\n" +
+	"\btransact\x18\xc3\x01 \x01(\v2\x1c.ledgerline.v1.TransactReplyR\btransact\x12C\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyR\vtransactGet\x12\x15\n" +
+	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes2\xc9\x05\n" +
 	"\aRecords\x12?\n" +
 	"\x05Write\x12\x1b.ledgerline.v1.WriteRequest\x1a\x19.ledgerline.v1.WriteReply\x129\n" +
 	"\x03Get\x12\x19.ledgerline.v1.GetRequest\x1a\x17.ledgerline.v1.GetReply\x12H\n" +
 	"\bBatchGet\x12\x1e.ledgerline.v1.BatchGetRequest\x1a\x1c.ledgerline.v1.BatchGetReply\x12N\n" +
 	"\n" +
-	"BatchWrite\x12 .ledgerline.v1.BatchWriteRequest\x1a\x1e.ledgerline.v1.BatchWriteReply\x12<\n" +
+	"BatchWrite\x12 .ledgerline.v1.BatchWriteRequest\x1a\x1e.ledgerline.v1.BatchWriteReply\x12H\n" +
+	"\bTransact\x12\x1e.ledgerline.v1.TransactRequest\x1a\x1c.ledgerline.v1.TransactReply\x12Q\n" +
+	"\vTransactGet\x12!.ledgerline.v1.TransactGetRequest\x1a\x1f.ledgerline.v1.TransactGetReply\x12<\n" +
 	"\x04Scan\x12\x1a.ledgerline.v1.ScanRequest\x1a\x18.ledgerline.v1.ScanReply\x12?\n" +
 	"\x05Query\x12\x1b.ledgerline.v1.QueryRequest\x1a\x19.ledgerline.v1.QueryReply\x12E\n" +
 	"\aChanges\x12\x1d.ledgerline.v1.ChangesRequest\x1a\x1b.ledgerline.v1.ChangesReply\x12E\n" +
@@ -2208,7 +2534,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
 	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
@@ -2224,75 +2550,94 @@ var file_api_data_proto_goTypes = []any{
 	(*BatchWriteRequest)(nil),   // 11: ledgerline.v1.BatchWriteRequest
 	(*BatchWriteReply)(nil),     // 12: ledgerline.v1.BatchWriteReply
 	(*WriteResult)(nil),         // 13: ledgerline.v1.WriteResult
-	(*ScanRequest)(nil),         // 14: ledgerline.v1.ScanRequest
-	(*HashSpan)(nil),            // 15: ledgerline.v1.HashSpan
-	(*ScanReply)(nil),           // 16: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),        // 17: ledgerline.v1.QueryRequest
-	(*Bound)(nil),               // 18: ledgerline.v1.Bound
-	(*QueryReply)(nil),          // 19: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),         // 20: ledgerline.v1.NativeHello
-	(*NativeRequest)(nil),       // 21: ledgerline.v1.NativeRequest
-	(*NativeReply)(nil),         // 22: ledgerline.v1.NativeReply
-	(*Condition)(nil),           // 23: ledgerline.v1.Condition
-	(*Action)(nil),              // 24: ledgerline.v1.Action
-	(*ShardChangesRequest)(nil), // 25: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 26: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 27: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 28: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 29: ledgerline.v1.ChangesReply
+	(*TransactRequest)(nil),     // 14: ledgerline.v1.TransactRequest
+	(*TransactReply)(nil),       // 15: ledgerline.v1.TransactReply
+	(*TransactGetRequest)(nil),  // 16: ledgerline.v1.TransactGetRequest
+	(*TransactGetReply)(nil),    // 17: ledgerline.v1.TransactGetReply
+	(*ScanRequest)(nil),         // 18: ledgerline.v1.ScanRequest
+	(*HashSpan)(nil),            // 19: ledgerline.v1.HashSpan
+	(*ScanReply)(nil),           // 20: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),        // 21: ledgerline.v1.QueryRequest
+	(*Bound)(nil),               // 22: ledgerline.v1.Bound
+	(*QueryReply)(nil),          // 23: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),         // 24: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil),       // 25: ledgerline.v1.NativeRequest
+	(*NativeReply)(nil),         // 26: ledgerline.v1.NativeReply
+	nil,                         // 27: ledgerline.v1.TransactReply.TokensEntry
+	(*Condition)(nil),           // 28: ledgerline.v1.Condition
+	(*Action)(nil),              // 29: ledgerline.v1.Action
+	(*ShardChangesRequest)(nil), // 30: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 31: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 32: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 33: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 34: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
 	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
-	2,  // 2: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	23, // 3: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
-	24, // 4: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
-	6,  // 5: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
-	10, // 6: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
-	7,  // 7: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
-	3,  // 8: ledgerline.v1.GetResult.error:type_name -> ledgerline.v1.Error
-	4,  // 9: ledgerline.v1.BatchWriteRequest.writes:type_name -> ledgerline.v1.WriteRequest
-	13, // 10: ledgerline.v1.BatchWriteReply.results:type_name -> ledgerline.v1.WriteResult
-	5,  // 11: ledgerline.v1.WriteResult.reply:type_name -> ledgerline.v1.WriteReply
-	3,  // 12: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
-	23, // 13: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
-	15, // 14: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	18, // 15: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	18, // 16: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	23, // 17: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 18: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 19: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	14, // 20: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	17, // 21: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	25, // 22: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	26, // 23: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	3,  // 24: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 25: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 26: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	16, // 27: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	19, // 28: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	27, // 29: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	4,  // 30: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 31: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 32: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 33: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	14, // 34: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	17, // 35: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	28, // 36: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	28, // 37: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 38: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 39: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 40: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 41: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	16, // 42: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	19, // 43: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	29, // 44: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	29, // 45: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	38, // [38:46] is the sub-list for method output_type
-	30, // [30:38] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 2: ledgerline.v1.Error.others:type_name -> ledgerline.v1.Error
+	2,  // 3: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
+	28, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	29, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	6,  // 6: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
+	10, // 7: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
+	7,  // 8: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
+	3,  // 9: ledgerline.v1.GetResult.error:type_name -> ledgerline.v1.Error
+	4,  // 10: ledgerline.v1.BatchWriteRequest.writes:type_name -> ledgerline.v1.WriteRequest
+	13, // 11: ledgerline.v1.BatchWriteReply.results:type_name -> ledgerline.v1.WriteResult
+	5,  // 12: ledgerline.v1.WriteResult.reply:type_name -> ledgerline.v1.WriteReply
+	3,  // 13: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
+	4,  // 14: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
+	5,  // 15: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
+	27, // 16: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
+	6,  // 17: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
+	10, // 18: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
+	28, // 19: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	19, // 20: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
+	22, // 21: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	22, // 22: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	28, // 23: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 24: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 25: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	18, // 26: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	21, // 27: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	30, // 28: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	31, // 29: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	14, // 30: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	16, // 31: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	3,  // 32: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 33: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 34: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	20, // 35: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	23, // 36: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	32, // 37: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	15, // 38: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	17, // 39: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 40: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 41: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 42: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 43: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	14, // 44: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	16, // 45: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	18, // 46: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	21, // 47: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	33, // 48: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	33, // 49: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 50: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 51: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 52: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 53: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	15, // 54: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	17, // 55: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	20, // 56: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	23, // 57: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	34, // 58: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	34, // 59: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	50, // [50:60] is the sub-list for method output_type
+	40, // [40:50] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -2305,15 +2650,15 @@ func file_api_data_proto_init() {
 	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,14 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Records_Write_FullMethodName      = "/ledgerline.v1.Records/Write"
-	Records_Get_FullMethodName        = "/ledgerline.v1.Records/Get"
-	Records_BatchGet_FullMethodName   = "/ledgerline.v1.Records/BatchGet"
-	Records_BatchWrite_FullMethodName = "/ledgerline.v1.Records/BatchWrite"
-	Records_Scan_FullMethodName       = "/ledgerline.v1.Records/Scan"
-	Records_Query_FullMethodName      = "/ledgerline.v1.Records/Query"
-	Records_Changes_FullMethodName    = "/ledgerline.v1.Records/Changes"
-	Records_Watch_FullMethodName      = "/ledgerline.v1.Records/Watch"
+	Records_Write_FullMethodName       = "/ledgerline.v1.Records/Write"
+	Records_Get_FullMethodName         = "/ledgerline.v1.Records/Get"
+	Records_BatchGet_FullMethodName    = "/ledgerline.v1.Records/BatchGet"
+	Records_BatchWrite_FullMethodName  = "/ledgerline.v1.Records/BatchWrite"
+	Records_Transact_FullMethodName    = "/ledgerline.v1.Records/Transact"
+	Records_TransactGet_FullMethodName = "/ledgerline.v1.Records/TransactGet"
+	Records_Scan_FullMethodName        = "/ledgerline.v1.Records/Scan"
+	Records_Query_FullMethodName       = "/ledgerline.v1.Records/Query"
+	Records_Changes_FullMethodName     = "/ledgerline.v1.Records/Changes"
+	Records_Watch_FullMethodName       = "/ledgerline.v1.Records/Watch"
 )
 
 // RecordsClient is the client API for Records service.
@@ -41,6 +43,9 @@ type RecordsClient interface {
 	// A batch is no transaction, and has no order. Each of its gets or writes has a result of its own.
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetReply, error)
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteReply, error)
+	// Transact makes all of some writes or none, and TransactGet reads some records at one instant.
+	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactReply, error)
+	TransactGet(ctx context.Context, in *TransactGetRequest, opts ...grpc.CallOption) (*TransactGetReply, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error)
 	Query(ctx context.Context, in *QueryRequest, opts ...grpc.CallOption) (*QueryReply, error)
 	Changes(ctx context.Context, in *ChangesRequest, opts ...grpc.CallOption) (*ChangesReply, error)
@@ -90,6 +95,26 @@ func (c *recordsClient) BatchWrite(ctx context.Context, in *BatchWriteRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BatchWriteReply)
 	err := c.cc.Invoke(ctx, Records_BatchWrite_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recordsClient) Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*TransactReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransactReply)
+	err := c.cc.Invoke(ctx, Records_Transact_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *recordsClient) TransactGet(ctx context.Context, in *TransactGetRequest, opts ...grpc.CallOption) (*TransactGetReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransactGetReply)
+	err := c.cc.Invoke(ctx, Records_TransactGet_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +182,9 @@ type RecordsServer interface {
 	// A batch is no transaction, and has no order. Each of its gets or writes has a result of its own.
 	BatchGet(context.Context, *BatchGetRequest) (*BatchGetReply, error)
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteReply, error)
+	// Transact makes all of some writes or none, and TransactGet reads some records at one instant.
+	Transact(context.Context, *TransactRequest) (*TransactReply, error)
+	TransactGet(context.Context, *TransactGetRequest) (*TransactGetReply, error)
 	Scan(context.Context, *ScanRequest) (*ScanReply, error)
 	Query(context.Context, *QueryRequest) (*QueryReply, error)
 	Changes(context.Context, *ChangesRequest) (*ChangesReply, error)
@@ -183,6 +211,12 @@ func (UnimplementedRecordsServer) BatchGet(context.Context, *BatchGetRequest) (*
 }
 func (UnimplementedRecordsServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
+}
+func (UnimplementedRecordsServer) Transact(context.Context, *TransactRequest) (*TransactReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
+}
+func (UnimplementedRecordsServer) TransactGet(context.Context, *TransactGetRequest) (*TransactGetReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method TransactGet not implemented")
 }
 func (UnimplementedRecordsServer) Scan(context.Context, *ScanRequest) (*ScanReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -289,6 +323,42 @@ func _Records_BatchWrite_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Records_Transact_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransactRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).Transact(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_Transact_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).Transact(ctx, req.(*TransactRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Records_TransactGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TransactGetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecordsServer).TransactGet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Records_TransactGet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecordsServer).TransactGet(ctx, req.(*TransactGetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Records_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -376,6 +446,14 @@ var Records_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BatchWrite",
 			Handler:    _Records_BatchWrite_Handler,
+		},
+		{
+			MethodName: "Transact",
+			Handler:    _Records_Transact_Handler,
+		},
+		{
+			MethodName: "TransactGet",
+			Handler:    _Records_TransactGet_Handler,
 		},
 		{
 			MethodName: "Scan",

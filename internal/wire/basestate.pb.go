@@ -99,9 +99,10 @@ type BaseCommand struct {
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
 	// What a child has pulled from one of its parents.
-	Fill    *Pulled  `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
-	Advance *Advance `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
-	Load    *Load    `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	Fill    *Pulled     `protobuf:"bytes,42,opt,name=fill,proto3" json:"fill,omitempty"`
+	Advance *Advance    `protobuf:"bytes,50,opt,name=advance,proto3" json:"advance,omitempty"`
+	Load    *Load       `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	Txn     *TxnCommand `protobuf:"bytes,195,opt,name=txn,proto3" json:"txn,omitempty"`
 	// These take the place of all earlier ones.
 	Lapses        *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -218,6 +219,13 @@ func (x *BaseCommand) GetAdvance() *Advance {
 func (x *BaseCommand) GetLoad() *Load {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *BaseCommand) GetTxn() *TxnCommand {
+	if x != nil {
+		return x.Txn
 	}
 	return nil
 }
@@ -2004,8 +2012,10 @@ type StoredChange struct {
 	Version api.LSN                `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Record  []byte                 `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	// The old record, or with `patched` the patch from the new one to that.
-	Old           []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
-	Patched       bool   `protobuf:"varint,5,opt,name=patched,proto3" json:"patched,omitempty"`
+	Old     []byte `protobuf:"bytes,4,opt,name=old,proto3" json:"old,omitempty"`
+	Patched bool   `protobuf:"varint,5,opt,name=patched,proto3" json:"patched,omitempty"`
+	// The request id of its transaction, if any.
+	Transaction   []byte `protobuf:"bytes,195,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2066,6 +2076,13 @@ func (x *StoredChange) GetPatched() bool {
 		return x.Patched
 	}
 	return false
+}
+
+func (x *StoredChange) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
 }
 
 // Captured describes the changes that a shard keeps.
@@ -2385,11 +2402,181 @@ func (x *Load) GetRecords() []*Row {
 	return nil
 }
 
+// TxnCommand is what a transaction logs at a base shard. At most one of the first three fields is set.
+type TxnCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A participant's branch, which is kept until it is resolved.
+	Prepare *TxnBranch     `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	Resolve *TxnResolution `protobuf:"bytes,2,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	// The home's branch, which is applied at once. With it comes a decision, unless there are no other participants.
+	Commit   *TxnBranch   `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Decision *TxnDecision `protobuf:"bytes,4,opt,name=decision,proto3" json:"decision,omitempty"`
+	// Decisions that every participant has applied.
+	Forget []*TxnID `protobuf:"bytes,5,rep,name=forget,proto3" json:"forget,omitempty"`
+	// The leader's timeline.
+	Timeline      uint64 `protobuf:"fixed64,6,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnCommand) Reset() {
+	*x = TxnCommand{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnCommand) ProtoMessage() {}
+
+func (x *TxnCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnCommand.ProtoReflect.Descriptor instead.
+func (*TxnCommand) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TxnCommand) GetPrepare() *TxnBranch {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+func (x *TxnCommand) GetResolve() *TxnResolution {
+	if x != nil {
+		return x.Resolve
+	}
+	return nil
+}
+
+func (x *TxnCommand) GetCommit() *TxnBranch {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *TxnCommand) GetDecision() *TxnDecision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *TxnCommand) GetForget() []*TxnID {
+	if x != nil {
+		return x.Forget
+	}
+	return nil
+}
+
+func (x *TxnCommand) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+// TxnBranch is all that a transaction does at one shard. It takes one LSN.
+type TxnBranch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *TxnID                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A version of the catalog that lists the home.
+	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	// The transaction's commit time is this or later. It is 0 unless changes are captured.
+	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The attempt, and the mutations of all the parts. It has no record.
+	Change *Commit `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	// One for each record, without an attempt or mutations. That of a check has only a result.
+	Parts         []*Commit `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnBranch) Reset() {
+	*x = TxnBranch{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnBranch) ProtoMessage() {}
+
+func (x *TxnBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnBranch.ProtoReflect.Descriptor instead.
+func (*TxnBranch) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TxnBranch) GetId() *TxnID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TxnBranch) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *TxnBranch) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *TxnBranch) GetChange() *Commit {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *TxnBranch) GetParts() []*Commit {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\x93\x04\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xc3\x04\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2404,7 +2591,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"reconciled\x12+\n" +
 	"\x04fill\x18* \x01(\v2\x17.ledgerline.wire.PulledR\x04fill\x122\n" +
 	"\aadvance\x182 \x01(\v2\x18.ledgerline.wire.AdvanceR\aadvance\x12)\n" +
-	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\x120\n" +
+	"\x04load\x183 \x01(\v2\x15.ledgerline.wire.LoadR\x04load\x12.\n" +
+	"\x03txn\x18\xc3\x01 \x01(\v2\x1b.ledgerline.wire.TxnCommandR\x03txn\x120\n" +
 	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"J\n" +
 	"\x06Lapses\x12#\n" +
 	"\x06shards\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\x12\x1b\n" +
@@ -2562,12 +2750,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\aCapture\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x125\n" +
-	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"u\n" +
+	"\x06change\x18\x03 \x01(\v2\x1d.ledgerline.wire.StoredChangeR\x06change\"\x98\x01\n" +
 	"\fStoredChange\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
-	"\apatched\x18\x05 \x01(\bR\apatched\"\x88\x02\n" +
+	"\apatched\x18\x05 \x01(\bR\apatched\x12!\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\"\x88\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
@@ -2592,7 +2781,21 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
-	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecordsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\arecords\x18\x03 \x03(\v2\x14.ledgerline.wire.RowR\arecords\"\xb6\x02\n" +
+	"\n" +
+	"TxnCommand\x124\n" +
+	"\aprepare\x18\x01 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\aprepare\x128\n" +
+	"\aresolve\x18\x02 \x01(\v2\x1e.ledgerline.wire.TxnResolutionR\aresolve\x122\n" +
+	"\x06commit\x18\x03 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\x06commit\x128\n" +
+	"\bdecision\x18\x04 \x01(\v2\x1c.ledgerline.wire.TxnDecisionR\bdecision\x12.\n" +
+	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12\x1a\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xd5\x01\n" +
+	"\tTxnBranch\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12/\n" +
+	"\x06change\x18\x04 \x01(\v2\x17.ledgerline.wire.CommitR\x06change\x12-\n" +
+	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.wire.CommitR\x05partsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -2607,7 +2810,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -2636,70 +2839,84 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*EndedTimeline)(nil),     // 24: ledgerline.wire.EndedTimeline
 	(*Advance)(nil),           // 25: ledgerline.wire.Advance
 	(*Load)(nil),              // 26: ledgerline.wire.Load
-	(*api.Table)(nil),         // 27: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 28: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 29: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 30: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 31: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 32: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 33: ledgerline.wire.Era
-	(*Ancestor)(nil),          // 34: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 35: ledgerline.v1.TimeSpan
-	(*Position)(nil),          // 36: ledgerline.wire.Position
+	(*TxnCommand)(nil),        // 27: ledgerline.wire.TxnCommand
+	(*TxnBranch)(nil),         // 28: ledgerline.wire.TxnBranch
+	(*api.Table)(nil),         // 29: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 30: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 31: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 32: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 33: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 34: ledgerline.v1.Unindexable
+	(*Era)(nil),               // 35: ledgerline.wire.Era
+	(*Ancestor)(nil),          // 36: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 37: ledgerline.v1.TimeSpan
+	(*Position)(nil),          // 38: ledgerline.wire.Position
+	(*TxnResolution)(nil),     // 39: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 40: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 41: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	27, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	29, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	11, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	3,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
 	19, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
 	25, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
 	26, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
-	2,  // 7: ledgerline.wire.BaseCommand.lapses:type_name -> ledgerline.wire.Lapses
-	28, // 8: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
-	0,  // 9: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	29, // 10: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
-	8,  // 11: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	30, // 12: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	31, // 13: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
-	6,  // 14: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
-	5,  // 15: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
-	21, // 16: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
-	8,  // 17: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	31, // 18: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	30, // 19: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	32, // 20: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	33, // 21: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
-	34, // 22: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	35, // 23: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	29, // 24: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
-	11, // 25: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
-	13, // 26: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	35, // 27: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	28, // 28: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
-	15, // 29: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
-	16, // 30: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
-	23, // 31: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
-	2,  // 32: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
-	36, // 33: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
-	17, // 34: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	35, // 35: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	35, // 36: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	27, // 37: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	34, // 38: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
-	23, // 39: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
-	16, // 40: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
-	16, // 41: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
-	20, // 42: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
-	20, // 43: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
-	22, // 44: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	24, // 45: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	20, // 46: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	27, // 7: ledgerline.wire.BaseCommand.txn:type_name -> ledgerline.wire.TxnCommand
+	2,  // 8: ledgerline.wire.BaseCommand.lapses:type_name -> ledgerline.wire.Lapses
+	30, // 9: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	0,  // 10: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
+	31, // 11: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	8,  // 12: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
+	32, // 13: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	33, // 14: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	6,  // 15: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
+	5,  // 16: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
+	21, // 17: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
+	8,  // 18: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
+	33, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	32, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	34, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	35, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	36, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	37, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	31, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	11, // 26: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
+	13, // 27: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
+	37, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	30, // 29: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	15, // 30: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
+	16, // 31: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
+	23, // 32: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
+	2,  // 33: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
+	38, // 34: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	17, // 35: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
+	37, // 36: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	37, // 37: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	29, // 38: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	36, // 39: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	23, // 40: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
+	16, // 41: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
+	16, // 42: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
+	20, // 43: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
+	20, // 44: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
+	22, // 45: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
+	24, // 46: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	20, // 47: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	28, // 48: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	39, // 49: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	28, // 50: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	40, // 51: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	41, // 52: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	41, // 53: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 54: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 55: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -2709,13 +2926,14 @@ func file_internal_wire_basestate_proto_init() {
 	}
 	file_internal_wire_index_proto_init()
 	file_internal_wire_replica_proto_init()
+	file_internal_wire_txn_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -637,6 +637,11 @@ type Request struct {
 	//	*Request_Pull
 	//	*Request_Changes
 	//	*Request_Load
+	//	*Request_Transact
+	//	*Request_TransactGet
+	//	*Request_TxnStep
+	//	*Request_TxnResolution
+	//	*Request_TxnInquiry
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -932,6 +937,51 @@ func (x *Request) GetLoad() *api.LoadRequest {
 	return nil
 }
 
+func (x *Request) GetTransact() *api.TransactRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Transact); ok {
+			return x.Transact
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTransactGet() *api.TransactGetRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TransactGet); ok {
+			return x.TransactGet
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTxnStep() *TxnStep {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TxnStep); ok {
+			return x.TxnStep
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTxnResolution() *TxnResolution {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TxnResolution); ok {
+			return x.TxnResolution
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTxnInquiry() *TxnID {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TxnInquiry); ok {
+			return x.TxnInquiry
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1039,6 +1089,28 @@ type Request_Load struct {
 	Load *api.LoadRequest `protobuf:"bytes,72,opt,name=load,proto3,oneof"`
 }
 
+type Request_Transact struct {
+	Transact *api.TransactRequest `protobuf:"bytes,195,opt,name=transact,proto3,oneof"`
+}
+
+type Request_TransactGet struct {
+	TransactGet *api.TransactGetRequest `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3,oneof"`
+}
+
+type Request_TxnStep struct {
+	// From a transaction's home to a participant.
+	TxnStep *TxnStep `protobuf:"bytes,197,opt,name=txn_step,json=txnStep,proto3,oneof"`
+}
+
+type Request_TxnResolution struct {
+	TxnResolution *TxnResolution `protobuf:"bytes,198,opt,name=txn_resolution,json=txnResolution,proto3,oneof"`
+}
+
+type Request_TxnInquiry struct {
+	// From a participant to the home: has this attempt been aborted?
+	TxnInquiry *TxnID `protobuf:"bytes,199,opt,name=txn_inquiry,json=txnInquiry,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -1088,6 +1160,16 @@ func (*Request_Pull) isRequest_Op() {}
 func (*Request_Changes) isRequest_Op() {}
 
 func (*Request_Load) isRequest_Op() {}
+
+func (*Request_Transact) isRequest_Op() {}
+
+func (*Request_TransactGet) isRequest_Op() {}
+
+func (*Request_TxnStep) isRequest_Op() {}
+
+func (*Request_TxnResolution) isRequest_Op() {}
+
+func (*Request_TxnInquiry) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1171,6 +1253,10 @@ type Reply struct {
 	//	*Reply_Reconcile
 	//	*Reply_Pulled
 	//	*Reply_Changes
+	//	*Reply_Transact
+	//	*Reply_TransactGet
+	//	*Reply_TxnVote
+	//	*Reply_TxnAborted
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1403,6 +1489,42 @@ func (x *Reply) GetChanges() *api.ShardChangesReply {
 	return nil
 }
 
+func (x *Reply) GetTransact() *api.TransactReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Transact); ok {
+			return x.Transact
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetTransactGet() *api.TransactGetReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_TransactGet); ok {
+			return x.TransactGet
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetTxnVote() *TxnVote {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_TxnVote); ok {
+			return x.TxnVote
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetTxnAborted() bool {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_TxnAborted); ok {
+			return x.TxnAborted
+		}
+	}
+	return false
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1480,6 +1602,22 @@ type Reply_Changes struct {
 	Changes *api.ShardChangesReply `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
 }
 
+type Reply_Transact struct {
+	Transact *api.TransactReply `protobuf:"bytes,195,opt,name=transact,proto3,oneof"`
+}
+
+type Reply_TransactGet struct {
+	TransactGet *api.TransactGetReply `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3,oneof"`
+}
+
+type Reply_TxnVote struct {
+	TxnVote *TxnVote `protobuf:"bytes,197,opt,name=txn_vote,json=txnVote,proto3,oneof"`
+}
+
+type Reply_TxnAborted struct {
+	TxnAborted bool `protobuf:"varint,199,opt,name=txn_aborted,json=txnAborted,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1516,11 +1654,19 @@ func (*Reply_Pulled) isReply_Result() {}
 
 func (*Reply_Changes) isReply_Result() {}
 
+func (*Reply_Transact) isReply_Result() {}
+
+func (*Reply_TransactGet) isReply_Result() {}
+
+func (*Reply_TxnVote) isReply_Result() {}
+
+func (*Reply_TxnAborted) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x1ainternal/wire/verify.proto\"\x84\x01\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x84\x01\n" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
@@ -1574,7 +1720,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\x9c\v\n" +
+	"\x06ANSWER\x10\x03\"\xe2\r\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1607,11 +1753,18 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
-	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04loadB\x04\n" +
+	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04load\x12=\n" +
+	"\btransact\x18\xc3\x01 \x01(\v2\x1e.ledgerline.v1.TransactRequestH\x00R\btransact\x12G\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestH\x00R\vtransactGet\x126\n" +
+	"\btxn_step\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnStepH\x00R\atxnStep\x12H\n" +
+	"\x0etxn_resolution\x18\xc6\x01 \x01(\v2\x1e.ledgerline.wire.TxnResolutionH\x00R\rtxnResolution\x12:\n" +
+	"\vtxn_inquiry\x18\xc7\x01 \x01(\v2\x16.ledgerline.wire.TxnIDH\x00R\n" +
+	"txnInquiryB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xff\b\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xdf\n" +
+	"\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1637,7 +1790,12 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x12?\n" +
 	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcile\x121\n" +
 	"\x06pulled\x18> \x01(\v2\x17.ledgerline.wire.PulledH\x00R\x06pulled\x12<\n" +
-	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achangesB\b\n" +
+	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achanges\x12;\n" +
+	"\btransact\x18\xc3\x01 \x01(\v2\x1c.ledgerline.v1.TransactReplyH\x00R\btransact\x12E\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyH\x00R\vtransactGet\x126\n" +
+	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
+	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
+	"txnAbortedB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1695,23 +1853,31 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
 	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
 	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
-	(*api.Error)(nil),                // 40: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 41: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 42: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 43: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 44: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 45: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 46: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 47: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 48: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 49: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 50: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 51: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 53: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 54: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 55: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 56: ledgerline.v1.ShardChangesReply
+	(*api.TransactRequest)(nil),      // 40: ledgerline.v1.TransactRequest
+	(*api.TransactGetRequest)(nil),   // 41: ledgerline.v1.TransactGetRequest
+	(*TxnStep)(nil),                  // 42: ledgerline.wire.TxnStep
+	(*TxnResolution)(nil),            // 43: ledgerline.wire.TxnResolution
+	(*TxnID)(nil),                    // 44: ledgerline.wire.TxnID
+	(*api.Error)(nil),                // 45: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 46: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 47: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 48: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 49: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 50: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 51: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 52: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 53: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 54: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 55: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 56: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 57: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 58: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 59: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 60: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 61: ledgerline.v1.ShardChangesReply
+	(*api.TransactReply)(nil),        // 62: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 63: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 64: ledgerline.wire.TxnVote
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1754,30 +1920,38 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	37, // 37: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
 	38, // 38: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
 	39, // 39: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	22, // 40: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	40, // 41: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	41, // 42: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	42, // 43: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	43, // 44: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	44, // 45: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	45, // 46: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 47: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	46, // 48: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	47, // 49: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	48, // 50: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	49, // 51: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	50, // 52: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	51, // 53: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	52, // 54: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	53, // 55: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	54, // 56: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	55, // 57: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	56, // 58: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	40, // 40: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
+	41, // 41: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	42, // 42: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
+	43, // 43: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
+	44, // 44: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
+	22, // 45: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	45, // 46: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	46, // 47: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	47, // 48: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	48, // 49: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	49, // 50: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	50, // 51: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 52: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	51, // 53: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	52, // 54: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	53, // 55: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	54, // 56: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	55, // 57: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	56, // 58: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	57, // 59: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	58, // 60: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	59, // 61: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	60, // 62: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	61, // 63: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	62, // 64: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	63, // 65: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	64, // 66: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1790,6 +1964,7 @@ func file_internal_wire_envelope_proto_init() {
 	file_internal_wire_consistency_proto_init()
 	file_internal_wire_index_proto_init()
 	file_internal_wire_replica_proto_init()
+	file_internal_wire_txn_proto_init()
 	file_internal_wire_verify_proto_init()
 	file_internal_wire_envelope_proto_msgTypes[1].OneofWrappers = []any{
 		(*Envelope_Raft)(nil),
@@ -1834,6 +2009,11 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Load)(nil),
+		(*Request_Transact)(nil),
+		(*Request_TransactGet)(nil),
+		(*Request_TxnStep)(nil),
+		(*Request_TxnResolution)(nil),
+		(*Request_TxnInquiry)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),
@@ -1854,6 +2034,10 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Reconcile)(nil),
 		(*Reply_Pulled)(nil),
 		(*Reply_Changes)(nil),
+		(*Reply_Transact)(nil),
+		(*Reply_TransactGet)(nil),
+		(*Reply_TxnVote)(nil),
+		(*Reply_TxnAborted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

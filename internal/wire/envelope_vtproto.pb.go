@@ -542,6 +542,65 @@ func (m *Request_Load) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Transact) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Transact)(nil)
+	}
+	r := new(Request_Transact)
+	if rhs := m.Transact; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TransactRequest }); ok {
+			r.Transact = vtpb.CloneVT()
+		} else {
+			r.Transact = proto.Clone(rhs).(*api.TransactRequest)
+		}
+	}
+	return r
+}
+
+func (m *Request_TransactGet) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TransactGet)(nil)
+	}
+	r := new(Request_TransactGet)
+	if rhs := m.TransactGet; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *api.TransactGetRequest
+		}); ok {
+			r.TransactGet = vtpb.CloneVT()
+		} else {
+			r.TransactGet = proto.Clone(rhs).(*api.TransactGetRequest)
+		}
+	}
+	return r
+}
+
+func (m *Request_TxnStep) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TxnStep)(nil)
+	}
+	r := new(Request_TxnStep)
+	r.TxnStep = m.TxnStep.CloneVT()
+	return r
+}
+
+func (m *Request_TxnResolution) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TxnResolution)(nil)
+	}
+	r := new(Request_TxnResolution)
+	r.TxnResolution = m.TxnResolution.CloneVT()
+	return r
+}
+
+func (m *Request_TxnInquiry) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TxnInquiry)(nil)
+	}
+	r := new(Request_TxnInquiry)
+	r.TxnInquiry = m.TxnInquiry.CloneVT()
+	return r
+}
+
 func (m *Relay) CloneVT() *Relay {
 	if m == nil {
 		return (*Relay)(nil)
@@ -792,6 +851,54 @@ func (m *Reply_Changes) CloneVT() isReply_Result {
 			r.Changes = proto.Clone(rhs).(*api.ShardChangesReply)
 		}
 	}
+	return r
+}
+
+func (m *Reply_Transact) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Transact)(nil)
+	}
+	r := new(Reply_Transact)
+	if rhs := m.Transact; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TransactReply }); ok {
+			r.Transact = vtpb.CloneVT()
+		} else {
+			r.Transact = proto.Clone(rhs).(*api.TransactReply)
+		}
+	}
+	return r
+}
+
+func (m *Reply_TransactGet) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_TransactGet)(nil)
+	}
+	r := new(Reply_TransactGet)
+	if rhs := m.TransactGet; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TransactGetReply }); ok {
+			r.TransactGet = vtpb.CloneVT()
+		} else {
+			r.TransactGet = proto.Clone(rhs).(*api.TransactGetReply)
+		}
+	}
+	return r
+}
+
+func (m *Reply_TxnVote) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_TxnVote)(nil)
+	}
+	r := new(Reply_TxnVote)
+	r.TxnVote = m.TxnVote.CloneVT()
+	return r
+}
+
+func (m *Reply_TxnAborted) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_TxnAborted)(nil)
+	}
+	r := new(Reply_TxnAborted)
+	r.TxnAborted = m.TxnAborted
 	return r
 }
 
@@ -1977,6 +2084,143 @@ func (this *Request_Load) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Transact) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Transact)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Transact, that.Transact; p != q {
+		if p == nil {
+			p = &api.TransactRequest{}
+		}
+		if q == nil {
+			q = &api.TransactRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.TransactRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TransactGet) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TransactGet)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TransactGet, that.TransactGet; p != q {
+		if p == nil {
+			p = &api.TransactGetRequest{}
+		}
+		if q == nil {
+			q = &api.TransactGetRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.TransactGetRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TxnStep) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TxnStep)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TxnStep, that.TxnStep; p != q {
+		if p == nil {
+			p = &TxnStep{}
+		}
+		if q == nil {
+			q = &TxnStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TxnResolution) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TxnResolution)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TxnResolution, that.TxnResolution; p != q {
+		if p == nil {
+			p = &TxnResolution{}
+		}
+		if q == nil {
+			q = &TxnResolution{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TxnInquiry) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TxnInquiry)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TxnInquiry, that.TxnInquiry; p != q {
+		if p == nil {
+			p = &TxnID{}
+		}
+		if q == nil {
+			q = &TxnID{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -2511,6 +2755,108 @@ func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Reply_Transact) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Transact)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Transact, that.Transact; p != q {
+		if p == nil {
+			p = &api.TransactReply{}
+		}
+		if q == nil {
+			q = &api.TransactReply{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.TransactReply) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_TransactGet) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_TransactGet)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TransactGet, that.TransactGet; p != q {
+		if p == nil {
+			p = &api.TransactGetReply{}
+		}
+		if q == nil {
+			q = &api.TransactGetReply{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.TransactGetReply) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_TxnVote) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_TxnVote)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TxnVote, that.TxnVote; p != q {
+		if p == nil {
+			p = &TxnVote{}
+		}
+		if q == nil {
+			q = &TxnVote{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_TxnAborted) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_TxnAborted)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.TxnAborted != that.TxnAborted {
+		return false
 	}
 	return true
 }
@@ -3719,6 +4065,135 @@ func (m *Request_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Transact) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Transact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Transact != nil {
+		if vtmsg, ok := interface{}(m.Transact).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Transact)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TransactGet) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TransactGet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TransactGet != nil {
+		if vtmsg, ok := interface{}(m.TransactGet).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.TransactGet)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TxnStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TxnStep != nil {
+		size, err := m.TxnStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TxnResolution) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TxnResolution) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TxnResolution != nil {
+		size, err := m.TxnResolution.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TxnInquiry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TxnInquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TxnInquiry != nil {
+		size, err := m.TxnInquiry.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4287,6 +4762,112 @@ func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Transact) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Transact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Transact != nil {
+		if vtmsg, ok := interface{}(m.Transact).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Transact)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_TransactGet) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_TransactGet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TransactGet != nil {
+		if vtmsg, ok := interface{}(m.TransactGet).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.TransactGet)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_TxnVote) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_TxnVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TxnVote != nil {
+		size, err := m.TxnVote.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_TxnAborted) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_TxnAborted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.TxnAborted {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xc
+	i--
+	dAtA[i] = 0xb8
 	return len(dAtA) - i, nil
 }
 func (m *Frame) SizeVT() (n int) {
@@ -4929,6 +5510,78 @@ func (m *Request_Load) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Transact) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Transact != nil {
+		if size, ok := interface{}(m.Transact).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Transact)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_TransactGet) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TransactGet != nil {
+		if size, ok := interface{}(m.TransactGet).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.TransactGet)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_TxnStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TxnStep != nil {
+		l = m.TxnStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_TxnResolution) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TxnResolution != nil {
+		l = m.TxnResolution.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_TxnInquiry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TxnInquiry != nil {
+		l = m.TxnInquiry.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Relay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5231,6 +5884,63 @@ func (m *Reply_Reconcile) SizeVT() (n int) {
 		l = m.Reconcile.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Reply_Transact) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Transact != nil {
+		if size, ok := interface{}(m.Transact).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Transact)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_TransactGet) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TransactGet != nil {
+		if size, ok := interface{}(m.TransactGet).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.TransactGet)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_TxnVote) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TxnVote != nil {
+		l = m.TxnVote.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_TxnAborted) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
@@ -7610,6 +8320,243 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Load{Load: v}
 			}
 			iNdEx = postIndex
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Transact); ok {
+				if unmarshal, ok := interface{}(oneof.Transact).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Transact); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TransactRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_Transact{Transact: v}
+			}
+			iNdEx = postIndex
+		case 196:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactGet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TransactGet); ok {
+				if unmarshal, ok := interface{}(oneof.TransactGet).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.TransactGet); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TransactGetRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_TransactGet{TransactGet: v}
+			}
+			iNdEx = postIndex
+		case 197:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TxnStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TxnStep); ok {
+				if err := oneof.TxnStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TxnStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TxnStep{TxnStep: v}
+			}
+			iNdEx = postIndex
+		case 198:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TxnResolution", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TxnResolution); ok {
+				if err := oneof.TxnResolution.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TxnResolution{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TxnResolution{TxnResolution: v}
+			}
+			iNdEx = postIndex
+		case 199:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TxnInquiry", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TxnInquiry); ok {
+				if err := oneof.TxnInquiry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TxnID{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TxnInquiry{TxnInquiry: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8681,6 +9628,182 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 195:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Transact); ok {
+				if unmarshal, ok := interface{}(oneof.Transact).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Transact); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TransactReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_Transact{Transact: v}
+			}
+			iNdEx = postIndex
+		case 196:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactGet", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_TransactGet); ok {
+				if unmarshal, ok := interface{}(oneof.TransactGet).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.TransactGet); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TransactGetReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_TransactGet{TransactGet: v}
+			}
+			iNdEx = postIndex
+		case 197:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TxnVote", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_TxnVote); ok {
+				if err := oneof.TxnVote.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TxnVote{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_TxnVote{TxnVote: v}
+			}
+			iNdEx = postIndex
+		case 199:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TxnAborted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Result = &Reply_TxnAborted{TxnAborted: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,28 @@
+package api
+
+import "fmt"
+
+// MaxTransaction bounds the parts of a transaction: its writes and checks, or its gets.
+const MaxTransaction = 100
+
+// OfPart returns a copy of an error that names the part of a transaction which caused it.
+func (e *Error) OfPart(item int) *Error {
+	named := e.CloneVT()
+	named.Item, named.Message = new(uint32(item)), fmt.Sprintf("part %d of the transaction: %s", item, e.Message)
+	return named
+}
+
+// Writes reports whether a request changes records, and so takes effect once under its request id.
+func (r *NativeRequest) Writes() bool { return r.Write != nil || r.Transact != nil }
+
+// IsRetry reports whether a request is a write or a transaction of which an earlier try may have been sent.
+func (r *NativeRequest) IsRetry() bool { return r.Write.GetRetry() || r.Transact.GetRetry() }
+
+// SetRetry sets what IsRetry reports. It does nothing to a request that only reads.
+func (r *NativeRequest) SetRetry(retry bool) {
+	if r.Write != nil {
+		r.Write.Retry = retry
+	} else if r.Transact != nil {
+		r.Transact.Retry = retry
+	}
+}

@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A transaction holds some latches while it waits for others, so transactions can wait for each other in a circle.
+// In any such circle some transaction waits for an older one, and the line does not move. So a branch gives way once the
+// same older transaction has held the latch for all of its patience. Its home then tries again with the same age, so
+// in the end it is the oldest, which never gives way.
+//
+// That is wait-die, but with two kinds of waiting that it would refuse. A line that moves is no deadlock, so a busy
+// key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no circle.
+
+// patience is a few commits of an idle shard. It is what a deadlock costs.
+const patience = 4 * time.Millisecond
+
+// latchAll takes the latches in the order of the parts, which the home has sorted by key.
+func (b *branch) latchAll() {
+	b.guards = make([]locks.Guard, len(b.step.Parts))
+	b.latchNext()
+}
+
+func (b *branch) latchNext() {
+	for ; b.latched < len(b.guards); b.latched++ {
+		g, part := &b.guards[b.latched], b.step.Parts[b.latched]
+		g.Key, g.Owner = part.Key, b
+		outcome := b.owner.locks.Acquire(g)
+		b.noteLine(g, part)
+		if outcome != locks.Held {
+			b.watch()
+			return
+		}
+	}
+	b.evaluate()
+}
+
+// Granted makes a branch a locks.Owner.
+func (b *branch) Granted(*locks.Guard) {
+	if !b.ended() {
+		b.latched++
+		b.latchNext()
+	}
+}
+
+// noteLine keeps in the vote which of the branch's keys is the busiest.
+func (b *branch) noteLine(g *locks.Guard, part *wire.TxnPart) {
+	const enough = 32
+	var ahead uint32
+	for g = g.Before(); g != nil && ahead < enough; g = g.Before() {
+		ahead++
+	}
+	if ahead > b.vote.Ahead {
+		b.vote.Busiest, b.vote.Ahead = part.Item, ahead
+	}
+}
+
+// watch notes who is in the way of a branch that waits, and looks again after its patience.
+func (b *branch) watch() {
+	if b.watching {
+		return
+	}
+	b.watching, b.blocker = true, b.olderHolder()
+	b.owner.term.After(patience, func() {
+		b.watching = false
+		switch {
+		case b.ended() || b.latched == len(b.guards):
+		case b.blocker != nil && b.blocker == b.olderHolder():
+			b.retreat(wire.TxnVote_GAVE_WAY)
+		default:
+			b.watch()
+		}
+	})
+}
+
+// olderHolder returns the holder of the latch that the branch waits for, if that is older and may itself be waiting.
+func (b *branch) olderHolder() *branch {
+	holder, isBranch := b.owner.locks.First(b.guards[b.latched].Key).Owner.(*branch)
+	if !isBranch || holder.resolving || holder.role == last && holder.latched == len(holder.guards) {
+		return nil
+	}
+	mine, theirs := b.step, holder.step
+	order := cmp.Or(
+		cmp.Compare(theirs.BornUs, mine.BornUs),
+		cmp.Compare(theirs.Id.Leader, mine.Id.Leader),
+		cmp.Compare(theirs.Id.Sequence, mine.Id.Sequence),
+	)
+	if order > 0 {
+		return nil
+	}
+	return holder
+}

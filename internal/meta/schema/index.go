@@ -82,13 +82,24 @@ func (x *Index) position(name string) int {
 // is none if an indexed field is absent or null, or the where is unmet. It is an
 // error if the record should have one, but its fields cannot make a key, or if
 // one of those fields is ambiguous. Such a record is unindexable.
-func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err error) {
+func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
+	var memory []byte
+	e, ok, err := x.EntryIn(&memory, doc, recordKey)
+	if ok && x.Carries(doc) {
+		e.Fields = slices.Clone(doc)
+	}
+	return e, ok, err
+}
+
+// EntryIn is Entry, but appends the entry's bytes to a buffer. If the entry carries the record, it points to that.
+func (x *Index) EntryIn(buffer *[]byte, doc record.Doc, recordKey []byte) (_ Entry, _ bool, err error) {
 	defer contain.Panic(contain.As(&err))
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	whole, large := doc, len(doc) > MaxCarriedBytes
 	if large && x.nested {
 		doc = project(doc, x.names) // Each path would otherwise be sought in all of it.
 	}
+	missing := len(x.names)
 	for name, v := range doc.All() {
 		if large && !x.heads[string(name)] {
 			continue
@@ -96,8 +107,12 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 		for i := range x.names {
 			if x.names[i] == string(name) {
 				values[i] = v
+				missing--
 				break
 			}
+		}
+		if missing == 0 {
+			break
 		}
 	}
 	if x.nested {
@@ -123,29 +138,28 @@ func (x *Index) Entry(doc record.Doc, recordKey []byte) (_ Entry, _ bool, err er
 		values = nil
 	}
 	size := keySize
-	if carries {
-		size += len(whole)
-	}
 	for i, v := range values {
 		if v != nil {
 			size += record.FieldSize(x.names[i], v)
 		}
 	}
-	memory := append(append(make([]byte, 0, size), key...), recordKey...)
-	e := Entry{Key: slices.Clip(memory), SortAt: sortAt, RecordAt: len(key)}
+	start := len(*buffer)
+	memory := append(append(slices.Grow(*buffer, size), key...), recordKey...)
+	for i, v := range values {
+		if v != nil {
+			memory = record.Doc(memory).With(x.names[i], v)
+		}
+	}
+	*buffer = memory
+	e := Entry{Key: slices.Clip(memory[start:][:keySize]), SortAt: sortAt, RecordAt: len(key)}
 	switch {
 	case carries:
-		e.Fields = append(memory[keySize:], whole...)
+		e.Fields = whole
 	case x.def.Unique:
 	case x.nested:
 		e.Fields = project(doc, x.names)
 	default:
-		e.Fields = memory[keySize:]
-	}
-	for i, v := range values {
-		if v != nil {
-			e.Fields = e.Fields.With(x.names[i], v)
-		}
+		e.Fields = slices.Clip(memory[start+keySize:])
 	}
 	return e, true, nil
 }

@@ -21,7 +21,9 @@ const (
 )
 
 // Key returns the encoded key of a record.
-func Key(table *api.Table, doc record.Doc) ([]byte, error) {
+func Key(table *api.Table, doc record.Doc) ([]byte, error) { return appendKey(nil, table, doc) }
+
+func appendKey(dst []byte, table *api.Table, doc record.Doc) ([]byte, error) {
 	key, err := appendFields(make([]byte, 0, scratchBytes), table.Key, doc, exactText)
 	if err != nil {
 		return nil, within("key", err)
@@ -32,16 +34,23 @@ func Key(table *api.Table, doc record.Doc) ([]byte, error) {
 	if most := roomFor(MaxKeyBytes, table.Types); len(key) > most {
 		return nil, invalid("the key is too large: its size may be at most %d bytes", most)
 	}
-	return append(make([]byte, 0, len(key)), key...), nil
+	if dst == nil {
+		dst = make([]byte, 0, len(key))
+	}
+	return append(dst, key...), nil
 }
 
 // ExactKey checks and encodes a document that has the key fields and no others.
 func ExactKey(table *api.Table, key record.Doc) (_ []byte, err error) {
 	defer contain.Panic(contain.As(&err))
+	return appendExactKey(nil, table, key)
+}
+
+func appendExactKey(dst []byte, table *api.Table, key record.Doc) ([]byte, error) {
 	if err := checkOnly(table.Key, key); err != nil {
 		return nil, within("key", err)
 	}
-	return Key(table, key)
+	return appendKey(dst, table, key)
 }
 
 // checkOnly checks a document that may have no fields but those named.
@@ -81,15 +90,20 @@ func appendValue(dst []byte, v record.Value, rule textRule) ([]byte, error) {
 
 // WriteKey checks all of a write that does not depend on the stored record,
 // and returns the encoded key that it is for.
-func WriteKey(table *api.Table, w *api.WriteRequest) (_ []byte, err error) {
+func WriteKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+	return AppendWriteKey(nil, table, w)
+}
+
+// AppendWriteKey is WriteKey, but appends the key to dst.
+func AppendWriteKey(dst []byte, table *api.Table, w *api.WriteRequest) (_ []byte, err error) {
 	defer contain.Panic(contain.As(&err))
 	if err := CheckWrite(w); err != nil {
 		return nil, err
 	}
 	if w.Op == api.WriteRequest_PUT {
-		return Key(table, w.Fields)
+		return appendKey(dst, table, w.Fields)
 	}
-	key, err := ExactKey(table, w.Key)
+	key, err := appendExactKey(dst, table, w.Key)
 	if err == nil && w.Op == api.WriteRequest_UPDATE {
 		err = checkKeyStays(table, w)
 	}

@@ -66,13 +66,15 @@ func (l *leader) sweep() {
 		switch w, isWrite := g.Owner.(*write); {
 		case !isWrite:
 		case w.req.Answered() && !g.Holds():
-			ended = append(ended, w)
+			ended, w.pinned = append(ended, w), true
 		case w.req.Answered(), g.Hidden() && len(w.commit.GetRecord())+len(w.returned)+len(w.returnedOld) >= wire.LargeBytes:
 			l.chargeLingering(w)
 		}
 	}
 	for _, w := range ended {
-		l.unlatch(w)
+		if w.guard.Waits() { // It may have got its turn as an earlier one left.
+			l.unlatch(w)
+		}
 	}
 }
 

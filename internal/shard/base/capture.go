@@ -78,20 +78,22 @@ func (m *machine) keepChanges() {
 }
 
 // addCapture takes a commit whose rows have been chosen, with its whole records.
-func (l *leader) addCapture(c *wire.Commit, old, whole []byte) {
+func (l *leader) addCapture(w *write, old, whole []byte) {
 	if l.state.Captured.Bare {
 		old = nil
 	}
-	change := &wire.StoredChange{Old: old}
+	c, capture, arena := w.commit, w.slot.parts.AddCapture(), &w.slot.arena
+	capture.TimeUs = l.term.ClusterTime().UnixMicro()
+	change := capture.Change
+	change.Old = old
 	if len(old) > 0 && len(whole) > 0 {
-		if back := patch.Between(whole, old); len(back) < len(old) {
+		if back := arena.keep(patch.AppendBetween(*arena, whole, old)); len(back) < len(old) {
 			change.Old, change.Patched = back, true
 		}
 	}
 	if c.Op == wire.Commit_PATCH {
 		change.Record = whole
 	}
-	c.Capture = &wire.Capture{TimeUs: l.term.ClusterTime().UnixMicro(), Change: change.CloneVT()}
 }
 
 func (m *machine) capture(c *wire.Commit) {

@@ -110,7 +110,7 @@ func (l *leader) expiresSooner(old, written []byte) int64 {
 // noteExpiry is told of a write that has just been applied.
 func (l *leader) noteExpiry(w *write) {
 	if w.expires != 0 && l.expiry != nil {
-		l.setTimer(l.expiry, timer{w.expires, w.key})
+		l.setTimer(l.expiry, timer{w.expires, bytes.Clone(w.key)})
 	}
 }
 
@@ -237,5 +237,7 @@ func (l *leader) deleteExpired(field string, key []byte, now int64, done func(*w
 		Condition: expr.Test(api.Condition_BETWEEN, at, expr.Value(record.Int(now-schema.MaxOverdue)), expr.Value(record.Int(now))),
 	}
 	req := shard.NewRequest(&wire.Request{Op: &wire.Request_Write{Write: op}}, shard.Address{}, math.MaxInt64/2, done)
-	l.latch(&write{req: req, WriteRequest: op, key: key, expiredBy: field})
+	w := newWrite(req, op)
+	w.key, w.expiredBy = key, field
+	l.latch(w)
 }

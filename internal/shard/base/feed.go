@@ -2,7 +2,6 @@ package base
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -136,7 +135,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == from {
 		// The next push still follows on from the last, for it may overtake this reply.
-		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved}
+		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved.CloneVT()}
 	} else {
 		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
 		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
@@ -191,9 +190,11 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 			continue
 		}
 		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, Prompt: endsMark || first.Large() || l.term.Now() < f.promptUntil}
-		if len(mutations) > 1 {
-			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
+		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved.CloneVT(), Prompt: endsMark || first.Large() || l.term.Now() < f.promptUntil}
+		for _, e := range mutations {
+			if e.Shard == first.Shard {
+				feed.Mutations = append(feed.Mutations, e.CloneVT())
+			}
 		}
 		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
 		for _, e := range feed.Mutations {

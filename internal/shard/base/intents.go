@@ -1,15 +1,99 @@
 package base
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
+// A claim is given up after this long, since it holds back the resolved watermark.
+const claimTimeout = 3 * time.Second
+
 const awaitIntentsPause = 5 * time.Millisecond
+
+// placeIntents places all the marks at once, and meanwhile the claims one by one.
+// The attempt is decided only when all have ended, since a mark is counted until then (see removal).
+func (l *leader) placeIntents(w *write) {
+	if len(w.claims)+len(w.leaves) == 0 && !w.req.Answered() {
+		l.commitInTurn(w)
+		return
+	}
+	var refusal *api.Error
+	left := len(w.leaves) + 1
+	ended := func() {
+		left--
+		switch {
+		case left > 0:
+		case refusal != nil:
+			l.abort(w, refusal)
+		case w.req.Answered():
+			l.abort(w, deadlinePassed())
+		default:
+			l.commitInTurn(w)
+		}
+	}
+	for _, leave := range w.leaves {
+		l.mark(w, leave.mutation, leave.feed, ended)
+	}
+	l.claim(w, func(err *api.Error) {
+		refusal = err
+		ended()
+	})
+}
+
+func deadlinePassed() *api.Error { return api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed") }
+
+// claim calls done once all the claims are granted, one is refused, or the caller has gone.
+func (l *leader) claim(w *write, done func(refusal *api.Error)) {
+	if len(w.claims) == 0 || w.req.Answered() {
+		done(nil)
+		return
+	}
+	claim := w.claims[0]
+	w.intend(claim)
+	failpoint.Hit("claim-sending")
+	l.term.Call(claim.Shard, l.intentFor(claim, w, false), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
+		switch err := reply.Error; err.GetCode() {
+		case api.Error_UNSPECIFIED:
+			failpoint.Hit("claim-granted")
+			w.claims = w.claims[1:]
+			if capture := w.commit.Capture; capture != nil {
+				capture.TimeUs = max(capture.TimeUs, reply.ReleasedUs+1)
+			}
+			l.claim(w, done)
+		case api.Error_DUPLICATE, api.Error_OVERLOADED, api.Error_INDEX_NOT_READY:
+			done(err)
+		default:
+			done(api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message))
+		}
+	})
+}
+
+func (l *leader) intentFor(e *wire.Mutation, w *write, mark bool) *wire.Request {
+	req := l.intentRequest(e, w.commit.Attempt)
+	req.GetIntent().Mark = mark
+	return req
+}
+
+// intentRequest makes the request for an intent on a mutation's entry. It shares no memory with the write, since a copy
+// of it may still be on its way when that has ended. Its parts are allocated together.
+func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Request {
+	all := &struct {
+		request wire.Request
+		op      wire.Request_Intent
+		intent  wire.Intent
+		attempt wire.Attempt
+	}{attempt: wire.Attempt{Term: attempt.Term, Sequence: attempt.Sequence}}
+	all.intent = wire.Intent{Key: bytes.Clone(e.Key), RecordAt: e.RecordAt, Attempt: &all.attempt, Leader: l.timeline}
+	all.request.Op, all.op.Intent = &all.op, &all.intent
+	return &all.request
+}
 
 // awaitIntents answers an index shard that may have forgotten its intents (index/unique/vouch.go), once the attempts
 // that have sent it any have been applied. Those of earlier terms were, before this leader began.
@@ -18,14 +102,16 @@ func (l *leader) awaitIntents(req *shard.Request) {
 	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }
 	for g := range l.locks.All() {
 		if w, isWrite := g.Owner.(*write); isWrite && slices.ContainsFunc(w.intended, isTheirs) {
-			open[w] = w.commit.Attempt
+			open[w], w.pinned = w.commit.Attempt.CloneVT(), true
 		}
 	}
 	l.replyWhenApplied(req, open)
 }
 
 func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt) {
-	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool { return !w.guard.Holds() || w.commit.Attempt != attempt })
+	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool {
+		return !w.guard.Holds() || !w.commit.GetAttempt().EqualVT(attempt)
+	})
 	switch {
 	case req.Answered():
 	case len(open) == 0:

@@ -42,7 +42,7 @@ func (l *leader) preferInvalidation(w *write) {
 	showsElsewhere := func(m *wire.Mutation) bool { return m.Shard != leave.Shard && !l.showsNothingYet(m.Shard) }
 	if !slices.ContainsFunc(w.commit.Mutations, showsElsewhere) {
 		leave.Invalidates = true
-		w.invalidation, w.leaves = w.leaves[0], nil
+		w.invalidation, w.leaves = w.leaves[0], w.leaves[:0]
 	}
 }
 
@@ -71,8 +71,10 @@ func (l *leader) invalidate(h *hidden) {
 		l.reveal(h)
 		return
 	}
-	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version, Timeline: l.timelineOf(e.Version), Leader: l.timeline}
-	l.term.Call(e.Shard, &wire.Request{Op: &wire.Request_Intent{Intent: mark}}, markTimeout, func(reply *wire.Reply) {
+	req := l.intentRequest(e, e.Attempt)
+	mark := req.GetIntent()
+	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
+	l.term.Call(e.Shard, req, markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.invalidate(h) })
@@ -114,16 +116,15 @@ func (l *leader) logRevealed(now time.Duration) {
 // They are all in the change log, which is never trimmed beyond a hidden one.
 func (l *leader) hideInherited() {
 	var inherited []*wire.Mutation
-	latest := map[string]api.LSN{} // by record. An earlier change has passed its latch on, and so was revealed.
 	l.scanChanges(max(l.state.Revealed, l.state.Trimmed), func(e *wire.Mutation) {
 		if e.Invalidates {
-			inherited, latest[string(e.Key[e.RecordAt:])] = append(inherited, e.CloneVT()), e.Version
+			inherited = append(inherited, e.CloneVT())
 		}
 	})
 	for _, e := range inherited {
 		key := e.Key[e.RecordAt:]
 		for _, b := range l.builds { // The leases of a build that is gone were waited out.
-			if latest[string(key)] == e.Version && slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
+			if slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
 				g := &locks.Guard{Key: key}
 				l.locks.Restore(g)
 				l.hide(&hidden{guard: g, invalidation: leaving{e, l.feedOf(b, e.Shard)}, revealed: func() { l.locks.Release(g) }})

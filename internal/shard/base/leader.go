@@ -21,7 +21,8 @@ type leader struct {
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
 
-	locks locks.Table
+	locks    locks.Table
+	forecast forecast
 	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
 	largeBytes int
 	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
@@ -72,10 +73,8 @@ type leader struct {
 	// taken is nil until takenIDs has been worked out.
 	taken *wire.IdTimes
 
-	// Scratch, so that a write allocates little.
-	command  []byte
-	proposal wire.BaseCommand
-	old      wire.Stored
+	// command is scratch for encoding a proposal.
+	command []byte
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
@@ -166,7 +165,6 @@ func (l *leader) Tick() {
 	l.forgetAbsent(now)
 	l.giveTurns()
 	l.sweep()
-	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
 	l.logLapses(now)
 	l.expireIdempotencyRecords(now)
@@ -193,7 +191,21 @@ func (l *leader) Report(r *wire.Report) {
 	}
 }
 
+// propose logs any command but a write's commit. Done may be nil.
 func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
+	l.forecast.others.proposed++
+	defines := c.Define != nil
+	l.encodeAndPropose(c, func(result any) {
+		if l.forecast.others.applied++; defines {
+			l.forecast.doubtAll()
+		}
+		if done != nil {
+			done(result)
+		}
+	})
+}
+
+func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	if c.Commit != nil && l.timelineOf(l.state.Lsn) != l.timeline {
 		c.Commit.Timeline = l.timeline
 	}

@@ -141,8 +141,7 @@ type machine struct {
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
-	decoded    wire.BaseCommand
-	committed  wire.Commit
+	decoded    wire.CommitSlot
 	stored     wire.Stored
 	outcome    wire.IdempotencyRecord
 	change     wire.ChangeBatch
@@ -186,7 +185,8 @@ func (m *machine) State() []byte {
 // dropScratch lets go of the last command, which may have megabytes. The host saves the state soon after any.
 func (m *machine) dropScratch() {
 	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
-	m.decoded, m.committed, m.change = wire.BaseCommand{}, wire.Commit{}, wire.ChangeBatch{}
+	m.decoded.Reset()
+	m.change = wire.ChangeBatch{}
 	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
 }
 
@@ -206,15 +206,19 @@ func (m *machine) Begin(term api.Term) {
 
 // Apply returns a commit that took effect, which is valid until the next call.
 func (m *machine) Apply(data []byte) any {
-	c := &m.decoded
-	m.committed = wire.Commit{}
-	*c = wire.BaseCommand{Commit: &m.committed}
+	if c := m.decoded.Decode(data); c == nil {
+		return m.applyOther(data)
+	} else if m.commit(c) {
+		return c
+	}
+	return nil
+}
+
+// applyOther takes any command but a write's commit.
+func (m *machine) applyOther(data []byte) any {
+	c := &wire.BaseCommand{}
 	wire.MustDecode(c, data)
 	switch {
-	case c.Commit.Attempt != nil:
-		if m.commit(c.Commit) {
-			return c.Commit
-		}
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
 		if v := c.Vouch; v != nil {
@@ -261,7 +265,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 	if c.Attempt.Term != resolved.Term || c.Attempt.Before(resolved) {
 		return false
 	}
-	m.state.Resolved = &wire.Attempt{Term: resolved.Term, Sequence: max(resolved.Sequence, c.Resolved)}
+	resolved.Sequence = max(resolved.Sequence, c.Resolved) // It changes in place, so a message must have a copy.
 	m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	if c.TableVersion != m.table.Version {
 		return false

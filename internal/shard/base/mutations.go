@@ -61,8 +61,8 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	// No write makes a record unindexable, so a scan meets every one that stays so. One from
 	// before the build has no entry. It may be mended or deleted, and an index that
 	// promises nothing yet is no reason to refuse its other writes.
-	before, had, oldErr := b.entry(old.Record, w.key)
-	after, has, err := b.entry(c.Record, w.key)
+	before, had, oldErr := w.entry(b, old.Record)
+	after, has, err := w.entry(b, c.Record)
 	if err != nil && (oldErr == nil || b.State == api.Index_READY) {
 		return shard.AsError(err)
 	}
@@ -81,7 +81,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		width = b.widthOf(old, valueOf(before))
 	}
 	if had && !stays {
-		leave := b.mutation(wire.Mutation_DELETE, before, width)
+		leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, before, width)
 		c.Mutations = append(c.Mutations, leave)
 		mark(leave)
 	}
@@ -100,7 +100,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	if stays && !carried && bytes.Equal(before.Fields, after.Fields) {
 		return nil
 	}
-	put := b.mutation(wire.Mutation_PUT, after, width)
+	put := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_PUT, after, width)
 	if b.Definition.Unique && len(put.Fields) > 0 {
 		put.Fields, put.Carries = nil, true
 	}
@@ -136,6 +136,14 @@ func (b *build) entry(doc, key []byte) (schema.Entry, bool, error) {
 	return b.schema.Entry(doc, key)
 }
 
+// entry returns the entry of a record with the write's key. It points into the write's arena, and into the record.
+func (w *write) entry(b *build, doc []byte) (schema.Entry, bool, error) {
+	if len(doc) == 0 {
+		return schema.Entry{}, false, nil
+	}
+	return b.schema.EntryIn((*[]byte)(&w.slot.arena), doc, w.key)
+}
+
 func valueOf(e schema.Entry) []byte { return e.Key[:e.SortAt] }
 
 func (b *build) frozenWidth(value []byte) uint32 { return max(b.frozen[string(value)], 1) }
@@ -165,13 +173,21 @@ func (b *build) putFor(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Er
 
 // shardFor routes an entry to its bucket.
 func (b *build) shardFor(e schema.Entry, width uint32) api.ShardID {
-	// The hash's high bits chose the base shard, so its low bits choose the bucket.
-	bucket := int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
+	bucket := 0
+	if width > 1 { // The hash's high bits chose the base shard, so its low bits choose the bucket.
+		bucket = int(schema.Hash(e.Key[e.RecordAt:]) % uint64(width))
+	}
 	return schema.BucketShard(b.Ranges, valueOf(e), bucket)
 }
 
 func (b *build) mutation(op wire.Mutation_Op, e schema.Entry, width uint32) *wire.Mutation {
-	mutation := &wire.Mutation{Op: op, Shard: b.shardFor(e, width), Key: e.Key, SortAt: uint32(e.SortAt), RecordAt: uint32(e.RecordAt)}
+	return b.fill(&wire.Mutation{}, op, e, width)
+}
+
+// fill takes an empty mutation, and returns it.
+func (b *build) fill(mutation *wire.Mutation, op wire.Mutation_Op, e schema.Entry, width uint32) *wire.Mutation {
+	mutation.Op, mutation.Shard, mutation.Key = op, b.shardFor(e, width), e.Key
+	mutation.SortAt, mutation.RecordAt = uint32(e.SortAt), uint32(e.RecordAt)
 	if op == wire.Mutation_PUT {
 		mutation.Fields = e.Fields
 	}

@@ -21,7 +21,7 @@ func TestRecentMissesNoRequestAndSparesNearlyAllReadsDespiteAFastClock(t *testin
 		if n%10 == 0 {
 			drawn = drawn.Add(schema.MaxClockLead)
 		}
-		request := requestOf(nil, &api.WriteRequest{RequestId: schema.NewRequestID(drawn, rng.Uint64()).Bytes()}, nil)
+		request := appendRequest(nil, nil, &api.WriteRequest{RequestId: schema.NewRequestID(drawn, rng.Uint64()).Bytes()}, nil)
 		if r.mayHold(request) {
 			reads++
 		}

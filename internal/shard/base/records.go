@@ -85,29 +85,31 @@ func (l *leader) load(rowKey []byte) []byte {
 }
 
 // chooseRows decides how a commit that has its whole new record, or deletes one, is to be stored.
-func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) {
+// If that is as a patch, it returns the record which the patch applies to.
+func (l *leader) chooseRows(w *write, old *wire.Stored, unpatched []byte) (patched []byte) {
+	c, arena := w.commit, &w.slot.arena
 	c.HadPatch, c.Patchable = unpatched != nil, len(c.Record) >= l.options.PatchBytes
 	mayPatch, needsUndo := old.Patchable && c.Patchable, l.needsUndo(old) || c.ReturnedOld != 0 && len(c.Request) > 0
 	switch {
 	case c.Op == wire.Commit_CREATE && l.hasTombstone(c.Key, l.load):
 		l.replaceTombstone(c)
-		return
+		return nil
 	case c.Op == wire.Commit_DELETE && needsUndo && l.fullDisk != nil:
 		c.Tombstone, c.HadPatch = &wire.Tombstone{UndoBeforeEpoch: old.UndoBeforeEpoch, HasPatch: c.HadPatch}, false
 		if c.ReturnedOld != 0 { // The delete's own result needs the record, and may land in the next epoch.
 			c.Tombstone.UndoBeforeEpoch = l.oldestEpoch() + epochsKept + 1
 		}
-		return
+		return nil
 	}
 	var change patch.Patch
 	if c.Op == wire.Commit_REPLACE && (mayPatch || needsUndo) {
-		change = patch.Between(old.Record, c.Record)
+		change = arena.keep(patch.AppendBetween(*arena, old.Record, c.Record))
 	}
 	if needsUndo {
-		addUndo(c, old, change)
+		addUndo(&w.slot, old, change)
 	}
 	if !mayPatch {
-		return
+		return nil
 	}
 	all, base := change, old.Record
 	if c.HadPatch {
@@ -117,7 +119,9 @@ func (l *leader) chooseRows(c *wire.Commit, old *wire.Stored, unpatched []byte) 
 	resent := int(old.ResentBytes) + max(0, len(all)-len(change))
 	if size := len(c.Record); resent < size && len(all) < size/2 && len(base) < 2*size {
 		c.Op, c.Record, c.ResentBytes = wire.Commit_PATCH, all, uint32(resent)
+		return base
 	}
+	return nil
 }
 
 // storeRows carries out a commit on the rows of its record, in the space or in the leader's cache.
@@ -142,15 +146,20 @@ func (m *machine) storeRows(c *wire.Commit, set func(key, value []byte), remove 
 		remove(m.rowKey(prefix, c.Key))
 		return
 	}
-	m.stored = wire.Stored{
-		Version: m.state.Lsn, Record: c.Record, Widths: c.Widths,
+	fillStored(&m.stored, c, m.state.Lsn, m.newestEpochNumber())
+	m.value = wire.Append(m.value[:0], &m.stored)
+	set(m.rowKey(prefix, c.Key), m.value)
+}
+
+// fillStored makes the row that a commit stores if it is applied at some LSN, in some epoch.
+func fillStored(stored *wire.Stored, c *wire.Commit, lsn api.LSN, epoch uint64) {
+	*stored = wire.Stored{
+		Version: lsn, Record: c.Record, Widths: c.Widths,
 		Patchable: c.Patchable, ResentBytes: c.ResentBytes, UndoBytes: c.UndoBytes,
 	}
 	if c.ReturnRecord && len(c.Request) > 0 || c.UndoBytes > 0 {
-		m.stored.UndoBeforeEpoch = m.newestEpoch().Number + 1
+		stored.UndoBeforeEpoch = epoch + 1
 	}
-	m.value = wire.Append(m.value[:0], &m.stored)
-	set(m.rowKey(prefix, c.Key), m.value)
 }
 
 // scanRecords visits the records from a key on. What it lends is valid only during the visit.

@@ -30,14 +30,15 @@ func undoKey(dst []byte, epoch uint64, key []byte, version api.LSN) []byte {
 
 // needsUndo reports whether a result that is still kept may lead to a version of a record, or through it.
 func (m *machine) needsUndo(old *wire.Stored) bool {
-	return old.UndoBeforeEpoch > 0 && old.UndoBeforeEpoch > m.state.Epochs[0].Number
+	return old.UndoBeforeEpoch > 0 && old.UndoBeforeEpoch > m.oldestEpoch()
 }
 
 // addUndo takes the patch that a commit makes to a record. A delete has none.
-func addUndo(c *wire.Commit, old *wire.Stored, change patch.Patch) {
-	c.Undo = &wire.Undo{Version: old.Version}
+func addUndo(s *slot, old *wire.Stored, change patch.Patch) {
+	c := &s.parts.Commit
+	s.parts.AddUndo().Version = old.Version
 	if c.Op != wire.Commit_DELETE {
-		back := change.Invert(old.Record)
+		back := s.arena.keep(change.AppendInverse(s.arena, old.Record))
 		if cost := int(old.UndoBytes) + max(len(back), len(old.Record)/maxUndoRun+1); cost < len(old.Record) {
 			c.Undo.Patch, c.UndoBytes = back, uint32(cost)
 			return

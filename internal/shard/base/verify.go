@@ -51,7 +51,9 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 // repair goes the way of any write, so its change takes its place among the
 // record's others, and cannot undo a newer one.
 func (l *leader) repair(req *shard.Request, repair *wire.Repair) {
-	l.latch(&write{req: req, WriteRequest: &api.WriteRequest{}, key: repair.Entry.Key[repair.Entry.RecordAt:], repair: repair})
+	w := newWrite(req, &api.WriteRequest{})
+	w.key, w.repair = repair.Entry.Key[repair.Entry.RecordAt:], repair
+	l.latch(w)
 }
 
 // addRepair goes by the record as it is now, not as the verifier saw it.

@@ -168,6 +168,9 @@ func (t *Table) All() iter.Seq[*Guard] {
 // Holds reports whether the guard has been granted its latch, and has not been released.
 func (g *Guard) Holds() bool { return g.holds }
 
+// Waits reports whether the guard is in a line, and has not been granted its latch.
+func (g *Guard) Waits() bool { return g.line != nil && !g.holds }
+
 // Before returns the guard that is just ahead in the line, or nil.
 func (g *Guard) Before() *Guard { return g.before }
 

@@ -26,7 +26,11 @@ type hunk struct {
 
 // Between returns the patch from one checked record to another. It is small if their common fields are in one order and
 // the new ones come last, as after an update.
-func Between(from, to record.Doc) (p Patch) {
+func Between(from, to record.Doc) Patch { return AppendBetween(nil, from, to) }
+
+// AppendBetween appends to dst what Between returns.
+func AppendBetween(dst []byte, from, to record.Doc) []byte {
+	p := Patch(dst)
 	done := 0 // how much of from the hunks so far cover
 	for at, field := range differences(from, to) {
 		old, next := field[0], field[1]
@@ -101,9 +105,9 @@ func (p Patch) Apply(dst []byte, from record.Doc) record.Doc {
 	return append(dst, from...)
 }
 
-// Invert returns the patch that leads back to the record that this one was found for.
-func (p Patch) Invert(from record.Doc) Patch {
-	back := make(Patch, 0, len(p)+binary.MaxVarintLen64)
+// AppendInverse appends to dst the patch that leads back to the record that this one was found for.
+func (p Patch) AppendInverse(dst []byte, from record.Doc) Patch {
+	back := Patch(dst)
 	for h := range p.hunks() {
 		back = back.with(hunk{h.keep, len(h.insert), from[h.keep:][:h.drop]})
 		from = from[h.keep+h.drop:]

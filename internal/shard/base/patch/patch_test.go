@@ -26,7 +26,7 @@ func TestAPatchLeadsExactlyThereAndBack(t *testing.T) {
 	for range 20_000 {
 		from, to := draw(), draw()
 		p := Between(from, to)
-		if !bytes.Equal(p.Apply(nil, from), to) || !bytes.Equal(p.Invert(from).Apply(nil, to), from) {
+		if !bytes.Equal(p.Apply(nil, from), to) || !bytes.Equal(p.AppendInverse(nil, from).Apply(nil, to), from) {
 			t.Fatalf("from %x to %x: %x", from, to, p)
 		}
 		changed := Changed(nil, from, to)
@@ -44,7 +44,7 @@ func TestTheSizeOfAnUpdatesPatchDoesNotDependOnWhatItLeavesAlone(t *testing.T) {
 	large := record.Bytes(make([]byte, 10_000))
 	from := record.Doc(nil).With("a", record.Int(1)).With("b", record.Int(1)).With("c", large).With("d", record.Int(1)).With("e", large)
 	to := record.Update(from, record.Doc(nil).With("new", record.Int(2)).With("d", record.Int(1000)).With("a", record.Int(2)), []string{"b"})
-	if p := Between(from, to); len(p) > 64 || len(p.Invert(from)) > 64 {
-		t.Errorf("it has %d bytes, and %d to go back", len(p), len(p.Invert(from)))
+	if p := Between(from, to); len(p) > 64 || len(p.AppendInverse(nil, from)) > 64 {
+		t.Errorf("it has %d bytes, and %d to go back", len(p), len(p.AppendInverse(nil, from)))
 	}
 }

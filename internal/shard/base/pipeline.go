@@ -1,0 +1,156 @@
+package base
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// If each write of a key waited until the last had been applied, the key would take one write for each round of
+// replication, which is a few hundred a second. So a write passes its latch on as soon as it is proposed, and the next
+// one follows it: it is worked out on the record as that will be. This is sound because a term's commands apply in
+// the order proposed, and none applies unless all before it have. Three rules cover the rest:
+//
+//   - A write follows only those of which the leader can tell that they will take effect, and at which LSN.
+//   - A write is answered only once all before it in the line have been. That goes for a refusal too, which is not
+//     logged, but tells of writes that may never commit, or that are hidden.
+//   - A write that follows a hidden change, or one that will be, may reach no index shard but that change's own.
+//     Any other would show it at once, and with it the hidden change.
+//
+// A write that may not follow waits until it is the first in its line. model/hotkey.pml checks the rules, and
+// journal/hot-keys.md has the measurements.
+
+const (
+	// maxFollowedBytes is the largest record whose writes overlap. Each of them holds a copy of it.
+	maxFollowedBytes = 32 << 10
+
+	// A write is refused if more than minWaiters wait for its key, and the first of them has for maxLatchWait.
+	// So a burst may queue, but a key that is offered more than it can take keeps only a short line.
+	minWaiters   = 64
+	maxLatchWait = 100 * time.Millisecond
+	// maxWaiters leaves most of a shard's places for requests to its other keys.
+	maxWaiters = 1024
+)
+
+// forecast tells at which LSN a commit that has been proposed will be applied. Each write's commit takes the next LSN,
+// unless the table's definition has changed under it. Any other command is taken to do anything.
+type forecast struct {
+	commits, others progress
+	// The commits up to this number may have been worked out under another definition than they will meet.
+	doubtfulThrough uint64
+}
+
+// progress counts one kind of a term's commands.
+type progress struct{ proposed, applied uint64 }
+
+// ticket is a commit's place among its term's commands.
+type ticket struct{ number, othersBefore uint64 }
+
+func (f *forecast) proposeCommit() ticket {
+	f.commits.proposed++
+	return ticket{f.commits.proposed, f.others.proposed}
+}
+
+// doubtAll says that any of the commits that have been proposed so far may fail to take effect.
+func (f *forecast) doubtAll() { f.doubtfulThrough = f.commits.proposed }
+
+// distance returns by how many LSNs a commit that is not yet applied lies ahead, or 0 if nobody can tell yet.
+func (f *forecast) distance(t ticket) api.LSN {
+	if f.others.applied < t.othersBefore || f.commits.applied < f.doubtfulThrough {
+		return 0
+	}
+	return api.LSN(t.number - f.commits.applied)
+}
+
+// ahead is what the earlier holders of a write's latch mean for it. It is zero if there are none.
+type ahead struct {
+	// last is the latest of them that changes the record and is not yet applied, or nil.
+	last *write
+	// hiddenFrom is the index shard for whose sake some of them are hidden or will be, or 0.
+	hiddenFrom api.ShardID
+}
+
+// lookAhead reports whether a write may follow those before it.
+func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
+	if w.guard.Before() == nil {
+		return a, true
+	}
+	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
+	if l.term.View().Format < version.Format4 || l.state.WrittenIn != l.term.Number() {
+		return a, false
+	}
+	if w.repair != nil || l.locks.Withholds() {
+		return a, false
+	}
+	for g := w.guard.Before(); g != nil; g = g.Before() {
+		earlier, isWrite := g.Owner.(*write)
+		if !isWrite || earlier.stage < proposed || earlier.isAnotherTryOf(w) {
+			return a, false
+		}
+		if earlier.stage == settled {
+			continue
+		}
+		if leave := earlier.invalidation.mutation; leave != nil {
+			a.hiddenFrom = leave.Shard
+		}
+		if earlier.stage != proposed {
+			continue
+		}
+		if l.forecast.distance(earlier.ticket) == 0 || !earlier.leavesPlainRecord() {
+			return a, false
+		}
+		if a.last == nil && earlier.commit.Op != wire.Commit_ABORT {
+			a.last = earlier
+		}
+	}
+	return a, true
+}
+
+func (w *write) isAnotherTryOf(other *write) bool {
+	return len(w.request) > 0 && bytes.Equal(w.request, other.request)
+}
+
+// leavesPlainRecord reports whether readProposed tells all that the next write needs to know of a commit.
+func (w *write) leavesPlainRecord() bool {
+	c := w.commit
+	return c.Tombstone == nil && !c.HadTombstone && (len(w.whole) > 0 || c.Op == wire.Commit_ABORT || c.Op == wire.Commit_DELETE)
+}
+
+// readProposed is readInto for the record as a write that has been proposed will leave it.
+func (l *leader) readProposed(stored *wire.Stored, w *write) (unpatched []byte) {
+	failpoint.Hit("write-follows")
+	c := w.commit
+	w.foreseenAt = l.state.Lsn + l.forecast.distance(w.ticket)
+	if c.Op == wire.Commit_DELETE {
+		return nil
+	}
+	// No other command comes before the commit, so the newest epoch is still the same then.
+	fillStored(stored, c, w.foreseenAt, l.newestEpochNumber())
+	stored.Record = w.whole
+	return w.unpatched
+}
+
+// wouldShowHidden reports whether a commit would tell an index shard of a change that is hidden for another's sake.
+func (l *leader) wouldShowHidden(c *wire.Commit, a ahead) bool {
+	return a.hiddenFrom != 0 && slices.ContainsFunc(c.Mutations, func(m *wire.Mutation) bool {
+		return m.Shard != a.hiddenFrom && !l.showsNothingYet(m.Shard)
+	})
+}
+
+// lineTooLong refuses a write that has just begun to wait, if its key is offered more than it can take.
+// Without that, the line would grow until each write got its turn just before its deadline, and then missed it.
+func (l *leader) lineTooLong(w *write) *api.Error {
+	w.waitingSince = l.term.Now()
+	waiters, longest := w.guard.Waiters()
+	first, isWrite := longest.Owner.(*write)
+	if waiters > maxWaiters || waiters > minWaiters && isWrite && w.waitingSince-first.waitingSince > maxLatchWait {
+		return shard.Overloaded(l.term.Rand(), "one record of table %q is written faster than it can be", l.table.Name)
+	}
+	return nil
+}

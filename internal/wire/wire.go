@@ -51,6 +51,10 @@ func Emptied(scratch []byte) []byte {
 // put more into it. The message points into data.
 func MustDecode(m Decodable, data []byte) {
 	MustReread(m, data)
+	mustBeKnown(m, data)
+}
+
+func mustBeKnown(m proto.Message, data []byte) {
 	if err := layoutOf(m).check(data); err != nil {
 		panic(fmt.Errorf("stopping, since %w; upgrade this node", err))
 	}

@@ -51,34 +51,35 @@ func (s *Server) askSources(req *shard.Request, positions []token.Position, done
 }
 
 func (s *Server) lookUpNow(req *shard.Request, p plan) {
-	afterBarrier := func() {
-		s.term.Barrier(req, func() {
-			if err := s.state.Refusal(s.env.View()); err != nil {
-				req.Fail(err)
-				return
-			}
-			if s.undecided[string(p.Value)] {
-				req.Fail(cannotDecide(s.state.ID))
-				return
-			}
-			if s.state.InDoubt(s.env) {
-				s.outwaitDoubt(req, p)
-				return
-			}
-			holders := s.state.Holders(p.Value)
-			if len(holders) == 1 && s.answers(holders[0]) {
-				s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
-				return
-			}
-			s.findOwner(req, p, holders, func() { s.replyWithOwner(req, p, nil, 0) })
-		})
-	}
-	holders := s.state.Holders(p.Value)
+	holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
 	if len(holders) == 1 && s.answers(holders[0]) {
-		afterBarrier()
-	} else {
-		s.findOwner(req, p, holders, afterBarrier)
+		s.lookUpAfterBarrier(req, p)
+		return
 	}
+	s.findOwner(req, p, append([]state.Holder(nil), holders...), func() { s.lookUpAfterBarrier(req, p) })
+}
+
+func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
+	s.term.Barrier(req, func() {
+		if err := s.state.Refusal(s.env.View()); err != nil {
+			req.Fail(err)
+			return
+		}
+		if s.undecided[string(p.Value)] {
+			req.Fail(cannotDecide(s.state.ID))
+			return
+		}
+		if s.state.InDoubt(s.env) {
+			s.outwaitDoubt(req, p)
+			return
+		}
+		holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
+		if len(holders) == 1 && s.answers(holders[0]) {
+			s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
+			return
+		}
+		s.findOwner(req, p, append([]state.Holder(nil), holders...), func() { s.replyWithOwner(req, p, nil, 0) })
+	})
 }
 
 // outwaitDoubt has the tokens judged again, since the shard learns of its sources' eras as its doubt ends.
@@ -141,11 +142,11 @@ func (s *Server) replyIfAccepted(req *shard.Request, p plan, doc []byte, version
 
 // replyWithOwner answers with one record, or with none if the version is 0.
 func (s *Server) replyWithOwner(req *shard.Request, p plan, doc []byte, version api.LSN) {
-	answer := &api.QueryReply{LagMs: new(uint32)}
+	a := s.newAnswer()
 	if version != 0 {
-		answer.Records = [][]byte{doc}
-		answer.Versions = []api.LSN{version}
+		a.record[0], a.version[0] = doc, version
+		a.Records, a.Versions = a.record[:], a.version[:]
 	}
-	p.Trim(answer)
-	s.reply(req, answer)
+	p.Trim(&a.QueryReply)
+	req.Reply(&a.reply)
 }

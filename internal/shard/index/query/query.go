@@ -220,10 +220,10 @@ func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
 				s.servePage(req, q, p)
 				return
 			}
-			answer := whole.asAnswer(p.Plan)
+			answer := s.answerOf(whole, p.Plan)
 			answer.Relays = s.hotspots.Relays(p.Value)
 			s.recycle(whole)
-			s.entries.Confirm(req, func() { s.reply(req, answer) })
+			s.entries.Confirm(req, func() { req.Reply(&answer.reply) })
 		})
 	})
 }
@@ -239,10 +239,6 @@ func (s *Server) serveBucket(req *shard.Request, p plan) {
 			s.entries.Confirm(req, func() { req.Reply(reply) })
 		})
 	})
-}
-
-func (s *Server) reply(req *shard.Request, answer *api.QueryReply) {
-	req.Reply(&wire.Reply{Follower: s.term == nil, Result: &wire.Reply_Query{Query: answer}})
 }
 
 // readRecords reads the first of some records, and those after it that are at the same base shard, as many as that sends.

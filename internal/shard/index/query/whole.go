@@ -30,7 +30,8 @@ func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 			for i, row := range pg.rows {
 				keys[i] = row.Key
 			}
-			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(pg.asAnswer(p.Plan), keys, pg.end)}}
+			rows := &s.answerOf(pg, p.Plan).QueryReply
+			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(rows, keys, pg.end)}}
 			s.recycle(pg)
 			s.entries.Confirm(req, func() { req.Reply(reply) })
 		})

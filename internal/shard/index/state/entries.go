@@ -94,11 +94,12 @@ func (m *Machine) mutate(source int, change *wire.Mutation, mayBeStale bool) {
 		return
 	}
 	m.saved.Newest[source] = max(m.saved.Newest[source], change.Version)
+	version := cmp.Or(change.RecordVersion, change.Version)
 	if m.Unique() {
-		m.owners.Forget(change.Key[:change.RecordAt])
+		m.followOwner(change, version)
 	}
 	m.key = entryKey(m.key[:0], change.Key)
-	m.value = binary.AppendUvarint(m.value[:0], uint64(cmp.Or(change.RecordVersion, change.Version)))
+	m.value = binary.AppendUvarint(m.value[:0], uint64(version))
 	if change.Op == wire.Mutation_PUT {
 		m.value = append(binary.AppendUvarint(m.value, uint64(change.RecordAt)), change.Fields...)
 		m.space.Set(m.key, m.value)

@@ -81,8 +81,11 @@ func (s *State) HasClaimsBelow(source int, resolved *wire.Attempt) bool {
 }
 
 // Holders returns the holders of a unique value, those with entries first.
-func (s *State) Holders(value []byte) (holders []Holder) {
-	for _, e := range s.EntriesOf(value) {
+func (s *State) Holders(value []byte) []Holder { return s.AppendHolders(nil, value) }
+
+// AppendHolders is Holders for a caller that has an empty list to put them in.
+func (s *State) AppendHolders(holders []Holder, value []byte) []Holder {
+	for _, e := range s.appendEntriesOf(make([]Entry, 0, 1), value) {
 		holders = append(holders, Holder{Entry: e})
 	}
 	claim := s.ClaimOn(value)
@@ -98,25 +101,60 @@ func (s *State) Rivals(claim *wire.Intent) []Holder {
 }
 
 // EntriesOf returns the entries of a unique value.
-func (s *State) EntriesOf(value []byte) []Entry {
-	if owner, cached := s.owners.Get(value); cached {
-		if len(owner) == 0 {
-			return nil
+func (s *State) EntriesOf(value []byte) []Entry { return s.appendEntriesOf(nil, value) }
+
+func (s *State) appendEntriesOf(dst []Entry, value []byte) []Entry {
+	if owner, known := s.knownOwner(value); known {
+		if owner.Key == nil {
+			return dst
 		}
-		version, n := binary.Uvarint(owner)
-		key, k := protowire.ConsumeBytes(owner[n:])
-		return []Entry{{Key: key, RecordAt: len(value), Version: api.LSN(version), Fields: owner[n+k:]}}
+		return append(dst, owner)
 	}
 	entries := s.readEntriesOf(value)
 	switch len(entries) {
 	case 0:
 		s.owners.Set(value, nil)
+		s.presence.misses++
 	case 1:
-		e := entries[0]
-		s.scratch = append(protowire.AppendBytes(binary.AppendUvarint(s.scratch[:0], uint64(e.Version)), e.Key), e.Fields...)
-		s.owners.Set(value, s.scratch)
+		s.setOwner(entries[0])
 	}
 	return entries
+}
+
+// knownOwner tells from memory, if it can, the only entry of a value. The entry has no key if the value has none.
+func (s *State) knownOwner(value []byte) (_ Entry, known bool) {
+	owner, cached := s.owners.Get(value)
+	if len(owner) == 0 {
+		return Entry{}, cached || s.presence.surelyVacant(value)
+	}
+	version, n := binary.Uvarint(owner)
+	key, k := protowire.ConsumeBytes(owner[n:])
+	return Entry{Key: key, RecordAt: len(value), Version: api.LSN(version), Fields: owner[n+k:]}, true
+}
+
+func (s *State) setOwner(e Entry) {
+	s.scratch = protowire.AppendBytes(binary.AppendUvarint(s.scratch[:0], uint64(e.Version)), e.Key)
+	s.scratch = append(s.scratch, e.Fields...)
+	s.owners.Set(e.Key[:e.RecordAt], s.scratch)
+}
+
+// followOwner applies a mutation to what is known of its value. A login often follows a write to its account, and a
+// follower may be the next leader, so every replica keeps the new entry if it can tell that this is the only one.
+func (m *Machine) followOwner(change *wire.Mutation, version api.LSN) {
+	value := change.Key[:change.RecordAt]
+	switch owner, known := m.knownOwner(value); {
+	case !known, owner.Key != nil && !bytes.Equal(owner.Key, change.Key):
+		m.owners.Forget(value)
+	case change.Op == wire.Mutation_PUT:
+		e := EntryOf(change)
+		e.Version = version
+		m.setOwner(e)
+	default:
+		m.owners.Set(value, nil)
+	}
+	if change.Op == wire.Mutation_PUT {
+		m.notePresent(value)
+	}
 }
 
 func (s *State) readEntriesOf(value []byte) (entries []Entry) {
@@ -129,7 +167,7 @@ func (s *State) readEntriesOf(value []byte) (entries []Entry) {
 
 // PrefetchHolders returns the engine's reads for the holders of a value, or nil if they are in memory.
 func (s *State) PrefetchHolders(value []byte) func(kv.Reader) {
-	if _, cached := s.owners.Get(value); cached {
+	if _, known := s.knownOwner(value); known {
 		return nil
 	}
 	return PrefetchScan(value, keys.PrefixEnd(value), false, maxHoldersListed)

@@ -33,13 +33,13 @@ type Machine struct {
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
-	decoded    wire.IndexCommand
+	decoder    wire.IndexCommandDecoder
 }
 
 // Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
 func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
 	m := &Machine{
-		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes)},
+		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes), cacheBytes: cacheBytes},
 		recent: map[int]*recentWrites{},
 	}
 	wire.MustDecode(m.saved, saved)
@@ -61,7 +61,7 @@ func (m *Machine) Save() []byte {
 		m.tableUnsaved = false
 		m.space.Set([]byte{tablePrefix}, wire.Encode(m.Table))
 	}
-	m.value, m.decoded = wire.Emptied(m.value), wire.IndexCommand{} // The last command may have had megabytes.
+	m.value, m.decoder = wire.Emptied(m.value), wire.IndexCommandDecoder{} // The last command may have had megabytes.
 	m.saved.Intents = m.claims.asCommands()
 	encoded := wire.Encode(m.saved)
 	m.saved.Intents = nil
@@ -71,9 +71,7 @@ func (m *Machine) Save() []byte {
 // Apply carries out an encoded wire.IndexCommand. The result of a claim is a [Verdict].
 // That of a feed is a bool, which is false if it was refused for leaving a gap.
 func (m *Machine) Apply(command []byte) any {
-	c := &m.decoded
-	*c = wire.IndexCommand{}
-	wire.MustDecode(c, command)
+	c := m.decoder.Decode(command)
 	source, isSource := m.SourceOfCommand(c)
 	switch {
 	case !isSource: // A cutover has overtaken a claim, or a chunk that was late anyway.

@@ -42,8 +42,10 @@ type State struct {
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.
-	owners  *cache.Cache
-	scratch []byte
+	owners     *cache.Cache
+	cacheBytes cache.Size
+	presence   presence
+	scratch    []byte
 }
 
 // Defined reports whether the shard has logged what it is an index of. Nothing else may be asked before.

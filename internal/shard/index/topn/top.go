@@ -52,6 +52,29 @@ func (t *top) search(key []byte) int {
 	})
 }
 
+// rowsWithin returns which of the rows lie in [lo, hi). The usual bounds are those of the whole value, and cost no search.
+func (t *top) rowsWithin(value, lo, hi []byte) (from, to int) {
+	n := len(t.rows)
+	below := func(bound []byte) int { // counts the rows whose keys are less
+		if bytes.Compare(bound, value) <= 0 {
+			return 0
+		}
+		if !bytes.HasPrefix(bound, value) {
+			return n
+		}
+		return sort.Search(n, func(i int) bool {
+			if !t.descending {
+				i = n - 1 - i
+			}
+			return bytes.Compare(t.key(t.rows[i]), bound) >= 0
+		})
+	}
+	if t.descending {
+		return below(lo), below(hi)
+	}
+	return n - below(hi), n - below(lo)
+}
+
 func (t *top) apply(change *wire.Mutation) {
 	if state.Within(change.Key, t.lo, t.hi) {
 		return

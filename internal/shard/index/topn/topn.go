@@ -22,6 +22,9 @@ const (
 	MaxBytes = 64 << 10
 	// valueOverhead is what a value costs besides its rows.
 	valueOverhead = 256
+	// A scan that has had to seek in the engine keeps so many rows more than it was asked for. Otherwise each
+	// row that left the page would cost the next query another seek.
+	spareRows = 16
 )
 
 // Scanner visits the entries in [lo, hi) without the cache.
@@ -140,9 +143,9 @@ func (c *Cache) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry) bool
 		c.uncached(lo, hi, p.Descending, visit)
 		return
 	}
-	for i := len(t.rows) - 1; i >= 0; i-- {
-		e := t.entry(t.rows[i])
-		if state.Within(e.Key, lo, hi) && !visit(e) {
+	from, to := t.rowsWithin(p.Value, lo, hi)
+	for i := to - 1; i >= from; i-- {
+		if !visit(t.entry(t.rows[i])) {
 			return
 		}
 	}
@@ -161,15 +164,18 @@ func (c *Cache) scanBeyond(t *top, lo, hi []byte, visit func(state.Entry) bool) 
 		return
 	}
 	before, growing, stopped := cap(t.data), adjoins, false
+	spare := spareRows
 	c.uncached(lo, hi, t.descending, func(e state.Entry) bool {
 		growing = growing && t.hasRoomFor(e)
 		if growing {
 			t.extend(e)
 		}
-		stopped = !visit(e)
-		return !stopped
+		if stopped = stopped || !visit(e); stopped {
+			spare--
+		}
+		return !stopped || growing && spare > 0
 	})
-	if growing && !stopped && toTheEnd {
+	if growing && spare > 0 && toTheEnd {
 		t.markComplete()
 	}
 	c.grow(cap(t.data) - before)
@@ -181,11 +187,8 @@ func (c *Cache) Prefetch(p *schema.Plan) func(kv.Reader) {
 	lo, hi, rows := p.Lo, p.Hi, p.Limit+1
 	if t := c.topFor(p); t != nil {
 		lo, hi = t.uncachedPart(lo, hi)
-		for _, r := range t.rows {
-			if state.Within(t.key(r), p.Lo, p.Hi) {
-				rows--
-			}
-		}
+		from, to := t.rowsWithin(p.Value, p.Lo, p.Hi)
+		rows -= max(to-from, 0)
 	}
 	if rows <= 0 || bytes.Compare(lo, hi) >= 0 {
 		return nil

@@ -24,30 +24,37 @@ var appliedKey = []byte{0}
 
 func (r *replica) apply(m *raftpb.Message) {
 	for _, e := range m.Entries {
-		term := api.Term(e.GetTerm())
-		invariant.Check(e.GetIndex() == r.applied.Index+1 && term >= r.applied.Term, "entries are applied in order, with no gap")
-		invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
-		if r.set.Applying != nil {
-			r.set.Applying(r.shard, r.id, e)
-		}
-		if r.term != nil {
-			r.term.snapshots.Applied(e)
-		}
-		if term != r.applied.Term {
-			r.machine.Begin(term)
-		}
-		r.applied.Index, r.applied.Term = e.GetIndex(), term
-		if e.GetType() == raftpb.EntryConfChange {
-			r.applyGroupChange(e)
-		} else {
-			r.applyCommands(e)
-		}
+		r.applyEntry(e)
 	}
 	r.deliver(m.Responses)
+	r.afterApplying()
+}
 
+func (r *replica) applyEntry(e *raftpb.Entry) {
+	term := api.Term(e.GetTerm())
+	invariant.Check(e.GetIndex() == r.applied.Index+1 && term >= r.applied.Term, "entries are applied in order, with no gap")
+	invariant.Check(e.GetIndex() <= r.log.LastIndex(), "a replica applies only what its own log has")
+	if r.set.Applying != nil {
+		r.set.Applying(r.shard, r.id, e)
+	}
+	if r.term != nil {
+		r.term.snapshots.Applied(e)
+	}
+	if term != r.applied.Term {
+		r.machine.Begin(term)
+	}
+	r.applied.Index, r.applied.Term = e.GetIndex(), term
+	if e.GetType() == raftpb.EntryConfChange {
+		r.applyGroupChange(e)
+	} else {
+		r.applyCommands(e)
+	}
+}
+
+func (r *replica) afterApplying() {
 	if !r.unsaved {
 		r.unsaved = true
-		r.after(r.set.Lane.Jitter(saveAfter), r.save)
+		r.after(r.set.Lane.Jitter(saveAfter), r.saveApplied)
 	}
 	if r.space.Pending() >= saveBytes {
 		r.commitToEngine()
@@ -85,7 +92,15 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 	}
 }
 
+// save commits the state to the engine, with all that the fast path had put off. The log may then forget what is applied.
 func (r *replica) save() {
+	if r.raft != nil && r.raft.Fast() {
+		r.flush()
+	}
+	r.saveApplied()
+}
+
+func (r *replica) saveApplied() {
 	if r.unsaved {
 		r.unsaved = false
 		r.commitToEngine()

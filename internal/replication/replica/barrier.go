@@ -67,7 +67,7 @@ func (t *term) useLease() bool {
 	now := t.instant()
 	t.lease.Want(now.Monotonic)
 	held := t.majority(func(id api.ReplicaID) bool { return id == t.r.id || t.lease.Binds(id, now) })
-	return held && t.r.raft.BasicStatus().GetCommit() <= t.r.applied.Index
+	return held && t.r.raft.Commit() <= t.r.applied.Index
 }
 
 func (t *term) instant() lease.Instant {
@@ -85,7 +85,7 @@ func (t *term) startRound() {
 	c, r := &t.rounds, t.r
 	c.wanted, c.sentAt = false, r.set.Lane.Now()
 	c.round++
-	commit := r.raft.BasicStatus().GetCommit()
+	commit := r.raft.Commit()
 	for i := len(c.waiting) - 1; i >= 0 && c.waiting[i].round == c.round; i-- {
 		c.waiting[i].index = commit
 	}
@@ -116,7 +116,7 @@ func (t *term) tickRounds(now time.Duration) {
 // leadership returns what a caller needs to check this leader, or nil while something
 // committed is not yet applied: that read must wait for a round of its own.
 func (t *term) leadership() *wire.Leadership {
-	if t.r.raft.BasicStatus().GetCommit() > t.r.applied.Index {
+	if t.r.raft.Commit() > t.r.applied.Index {
 		return nil
 	}
 	if t.r.set.wasAbsent() {

@@ -116,10 +116,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		r.checkMatch(w)
 		fallthrough
 	case raftpb.MsgApp:
-		if r.leader == w.From {
-			r.heardAt = r.set.Lane.Now()
-		}
-		r.level = r.level || !w.Lagging && r.normal()
+		r.heardFromLeader(w)
 	case raftpb.MsgHeartbeatResp:
 		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
 			r.stepAnswer(w)
@@ -135,6 +132,14 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		return
 	}
 	r.step(r.decode(w))
+}
+
+// heardFromLeader notes a heartbeat or an append, which may be from a leader that this replica does not know yet.
+func (r *replica) heardFromLeader(w *wire.RaftMessage) {
+	if r.leader == w.From {
+		r.heardAt = r.set.Lane.Now()
+	}
+	r.level = r.level || !w.Lagging && r.normal()
 }
 
 // holdUntilApplied puts a hand-over off while a committed change of the group waits for this disk, since Raft applies only what is synced.

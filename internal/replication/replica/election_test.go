@@ -17,7 +17,7 @@ func TestAHandOverWaitsForAChangeOfTheGroupToBeSynced(t *testing.T) {
 	entry := &wire.RaftEntry{Term: 2, Type: uint32(raftpb.EntryConfChange), Data: data}
 	g.receiveRaft(2, &wire.RaftMessage{Type: uint32(raftpb.MsgApp), From: 2, To: g.id, Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*wire.RaftEntry{entry}})
 	g.hears(raftpb.MsgTimeoutNow, 2, 2)
-	for _, synced := range g.set.afterSync {
+	for _, synced := range g.set.unsynced.calls {
 		synced()
 	}
 	if state := g.raft.BasicStatus().RaftState; state != raft.StateCandidate {

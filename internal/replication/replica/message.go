@@ -19,6 +19,33 @@ type outgoing struct {
 	confirm  wire.ReadIndex
 }
 
+// withEntries returns entries in their form for the wire. The caller drops their data once it has sent them.
+func (out *outgoing) withEntries(entries ...*raftpb.Entry) []*wire.RaftEntry {
+	for len(out.entries) < len(entries) {
+		out.entries = append(out.entries, &wire.RaftEntry{})
+	}
+	for i, e := range entries {
+		w := out.entries[i]
+		w.Term, w.Type, w.Data = api.Term(e.GetTerm()), uint32(e.GetType()), e.Data
+	}
+	return out.entries[:len(entries)]
+}
+
+func (out *outgoing) raftEnvelope() *wire.Envelope {
+	out.body.Raft, out.envelope.Body = &out.message, &out.body
+	return &out.envelope
+}
+
+// own returns a copy of a message that has arrived, for the library and the election to keep. The host may use the
+// original again. The copy's list of entries is good only for this turn, but their data never changes.
+func own(m *wire.RaftMessage) *wire.RaftMessage {
+	entries := m.Entries
+	m.Entries = nil
+	kept := m.CloneVT()
+	m.Entries, kept.Entries = entries, entries
+	return kept
+}
+
 // raftTerm returns the term that Raft is in, which the disk may not have yet.
 func (r *replica) raftTerm() api.Term { return api.Term(r.raft.BasicStatus().GetTerm()) }
 
@@ -34,25 +61,17 @@ func (r *replica) sendRaft(m *raftpb.Message) {
 		return
 	}
 	out := &r.set.scratch
-	for len(out.entries) < len(m.Entries) {
-		out.entries = append(out.entries, &wire.RaftEntry{})
-	}
-	for i, e := range m.Entries {
-		w := out.entries[i]
-		w.Term, w.Type, w.Data = api.Term(e.GetTerm()), uint32(e.GetType()), e.Data
-	}
 	out.message = wire.RaftMessage{
 		Type: uint32(m.GetType()), To: api.ReplicaID(m.GetTo()), From: api.ReplicaID(m.GetFrom()), Term: api.Term(m.GetTerm()),
 		LogTerm: api.Term(m.GetLogTerm()), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
-		Entries: out.entries[:len(m.Entries)],
+		Entries: out.withEntries(m.Entries...),
 	}
 	if m.GetType() == raftpb.MsgPreVoteResp && m.GetReject() {
 		r.nameLastChange(&out.message)
 	}
 	if r.term == nil || r.term.prepare(&out.message) {
-		out.body.Raft, out.envelope.Body = &out.message, &out.body
-		r.send(node, &out.envelope)
+		r.send(node, out.raftEnvelope())
 	}
 	for _, w := range out.message.Entries {
 		w.Data = nil
@@ -81,13 +100,13 @@ func (l *lent) blank(kind raftpb.MessageType) *raftpb.Message {
 	return &l.message
 }
 
-// propose is RawNode.Propose, without its garbage.
-func (r *replica) propose(data []byte) error {
+// propose is RawNode.Propose, without its garbage. It reports false while a hand-over is under way.
+func (r *replica) propose(data []byte) bool {
 	l := &r.set.lent
 	l.proposal.Data, l.entries[0] = data, &l.proposal
 	m := l.blank(raftpb.MsgProp)
 	m.From, m.Entries = (*uint64)(&r.id), l.entries[:]
-	return r.raft.Step(m)
+	return r.raft.Step(m) == nil
 }
 
 // decode returns a Raft message whose fields point into w. It is valid until the next call.

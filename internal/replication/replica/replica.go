@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/consistency"
+	"github.com/ledgerline/ledgerline/internal/replication/fastpath"
 	"github.com/ledgerline/ledgerline/internal/replication/lease"
 	"github.com/ledgerline/ledgerline/internal/replication/membership"
 	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
@@ -27,12 +28,14 @@ type replica struct {
 	logger *slog.Logger
 	meta   *wire.ReplicaMeta
 	log    *raftlog.Log
-	raft   *raft.RawNode
+	raft   *fastpath.Node
 
 	space   kv.Space
 	machine shard.Machine
 	applied *wire.Applied
 	unsaved bool
+	// applyBy is when a follower on the fast path leaves it, to apply what is committed.
+	applyBy time.Duration
 
 	// syncing holds, for each batch on its way to disk, what may be sent or
 	// stepped once it is there.
@@ -105,7 +108,7 @@ func raftConfig(id api.ReplicaID, applied uint64, log raft.Storage, logger raft.
 }
 
 func (r *replica) startRaft() {
-	node, err := raft.NewRawNode(raftConfig(r.id, r.applied.Index, storage{r}, raftLogger{r}))
+	node, err := fastpath.New(raftConfig(r.id, r.applied.Index, storage{r}, raftLogger{r}), r.leftFastPath)
 	if err != nil {
 		r.set.Fatal(err)
 	}
@@ -117,6 +120,7 @@ func (r *replica) startRaft() {
 }
 
 func (r *replica) close() {
+	r.raft.Leave()
 	r.closed = true
 	r.publishTerm()
 	r.endTerm()
@@ -147,6 +151,9 @@ func (r *replica) step(m *raftpb.Message) {
 }
 
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
+	if r.raft.Fast() && e.GetRaft() == nil && e.GetReadIndex() == nil {
+		r.flush() // The rarer messages may rest on all that is committed being applied.
+	}
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
 		// Only replicas of one history come to have the same vector. Another history has other entries under the same terms.
@@ -154,8 +161,8 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.receiveMend(from, body.Mend)
 		}
 	case *wire.Envelope_Raft:
-		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) {
-			r.receiveRaft(from, body.Raft)
+		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) && !r.receiveFast(from, body.Raft) {
+			r.receiveRaft(from, own(body.Raft))
 		}
 	case *wire.Envelope_ReadIndex:
 		if body.ReadIndex.To == r.id {
@@ -205,14 +212,28 @@ func (r *replica) tick() {
 	if r.term != nil {
 		r.term.tick(now)
 	} else {
+		if r.raft.Fast() && now >= r.applyBy {
+			r.flush()
+		}
 		r.tickFollower(now)
 		r.log.Release(r.applied.Index)
 	}
 }
 
+// endTurn carries out what a turn's events have led to, on the fast path if it can.
+func (r *replica) endTurn() {
+	if t := r.term; t != nil {
+		t.proposeBatches(t.proposeFast)
+	}
+	if !r.raft.Fast() || r.term != nil && r.term.batchDue() {
+		r.flush()
+	}
+}
+
+// flush leaves the fast path, and carries out all that the library has decided.
 func (r *replica) flush() {
 	if r.term != nil {
-		r.term.flush()
+		r.term.proposeBatches(r.propose)
 	}
 	if !r.raft.HasReady() {
 		return

@@ -46,7 +46,7 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
-		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
+		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
 		if !r.prefetch(req) {

@@ -128,6 +128,9 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 
 func (l *Log) firstCached() uint64 { return l.LastIndex() + 1 - uint64(len(l.cache)) }
 
+// Cached returns an entry that was appended in this run, and has not been released.
+func (l *Log) Cached(index uint64) *raftpb.Entry { return l.cache[index-l.firstCached()] }
+
 func (l *Log) entry(index uint64) (*raftpb.Entry, error) {
 	if first := l.firstCached(); index >= first {
 		return l.cache[index-first], nil

@@ -1,0 +1,55 @@
+package replica
+
+// maxSpareWaiters is more than a lane has submissions in flight, unless its disk stalls.
+const maxSpareWaiters = 16
+
+// syncWaiters is what waits for one of a lane's submissions to the log. The lane uses it again once it has resumed.
+type syncWaiters struct {
+	entries []fastEntry
+	calls   []func()
+	// done runs on the log's syncer.
+	done func()
+}
+
+func (s *Set) newSyncWaiters() *syncWaiters {
+	if last := len(s.spareWaiters) - 1; last >= 0 {
+		w := s.spareWaiters[last]
+		s.spareWaiters = s.spareWaiters[:last]
+		return w
+	}
+	w := &syncWaiters{}
+	resume := func() { s.resume(w) }
+	w.done = func() { s.Lane.Post(resume) }
+	return w
+}
+
+// AfterSync calls f once all that this lane has written to the log is durable.
+func (s *Set) AfterSync(f func()) { s.unsynced.calls = append(s.unsynced.calls, f) }
+
+// submit hands a turn's writes to the log.
+func (s *Set) submit() {
+	switch w := s.unsynced; {
+	case len(w.entries) > 0 || len(w.calls) > 0:
+		s.unsynced = s.newSyncWaiters()
+		s.Logs.Submit(w.done)
+	case s.Logs.Pending():
+		s.Logs.Submit(nil)
+	}
+}
+
+// resume takes the fast path's entries first. A replica that has left that path cannot enter it again until its
+// call has run, so it never hears of an entry from an earlier stay there.
+func (s *Set) resume(w *syncWaiters) {
+	for _, e := range w.entries {
+		e.synced()
+		s.Lane.Yield()
+	}
+	for _, f := range w.calls {
+		f()
+	}
+	clear(w.entries)
+	w.entries, w.calls = w.entries[:0], nil
+	if len(s.spareWaiters) < maxSpareWaiters {
+		s.spareWaiters = append(s.spareWaiters, w)
+	}
+}

@@ -35,6 +35,7 @@
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
+//	lapse.go     telling the next leader how soon those leases run out
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
@@ -195,7 +196,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
-	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
+	if shard.GiveUpCount(term) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
 		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}
@@ -236,6 +237,8 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Revealed != 0:
 		m.state.Revealed = max(m.state.Revealed, c.Revealed)
+	case c.Lapses != nil:
+		m.setLapses(c.Lapses)
 	case c.Age:
 		m.ageIdempotencyRecords()
 	case len(c.Purge) > 0:

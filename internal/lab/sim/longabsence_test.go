@@ -187,7 +187,8 @@ func TestASoleVoterThatWasLongAbsentWaitsForTheCatalog(t *testing.T) {
 	forEachWayToBeAbsent(t, func(t *testing.T, leave func(...*machine)) {
 		w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(6) })
 		id := w.makeOneShard()
-		last, pair := w.holders(id)[0], w.holders(id)[1:]
+		holders := w.holders(id)
+		last, pair := holders[0], holders[1:]
 		last.parted = id // It gets no new partners.
 		switchOff(pair...)
 		if w.giveUpAfterWatch(pair...); !w.leadsAndAnswers(id, last) {

@@ -49,7 +49,7 @@ func (r *replica) mayGoFast() bool {
 // proposeFast logs and sends an entry, and reports true, unless that is for the library.
 func (t *term) proposeFast(data []byte) bool {
 	r := t.r
-	if !r.raft.Fast() && !(t.leader != nil && r.applied.Index == r.log.LastIndex() && r.mayGoFast() && r.raft.Lead(t.route)) {
+	if !r.raft.Fast() && !t.leadFast() {
 		return false
 	}
 	e := r.raft.Propose(data)
@@ -71,6 +71,11 @@ func (t *term) proposeFast(data []byte) bool {
 		t.heartbeatAt = now + r.set.noticeDelay()
 	}
 	return true
+}
+
+func (t *term) leadFast() bool {
+	r := t.r
+	return t.leader != nil && r.applied.Index == r.log.LastIndex() && r.mayGoFast() && r.raft.Lead(t.route)
 }
 
 // route returns the node of a follower that may be sent each entry at once, or else 0.
@@ -111,7 +116,7 @@ func (r *replica) followFast() bool {
 }
 
 func (r *replica) logFast(e *raftpb.Entry, leader api.ReplicaID, node api.NodeID) {
-	r.noteLoggedUnder()
+	r.rejoin.Logging()
 	r.log.Append([]*raftpb.Entry{e})
 	r.set.unsynced.entries = append(r.set.unsynced.entries, fastEntry{r, e.GetIndex(), api.Term(e.GetTerm()), leader, node})
 }

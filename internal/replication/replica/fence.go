@@ -60,9 +60,9 @@ func (t *term) forget(fenced []api.ReplicaID) bool {
 	if vector := t.CrashVector(); t.leader != nil {
 		t.afterRound(func() { t.vector = vector })
 	}
+	status := t.r.raft.Status() // This leaves the fast path, which may add to the held acknowledgements.
 	t.heldAcks = slices.DeleteFunc(t.heldAcks, func(ack *wire.RaftMessage) bool { return slices.Contains(fenced, ack.From) })
 	t.lease.Forget()
-	status := t.r.raft.Status()
 	for _, id := range fenced {
 		t.follower(id).confirmed, t.follower(id).answer = 0, nil
 		if status.Progress[uint64(id)].Match > status.GetCommit() {

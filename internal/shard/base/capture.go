@@ -97,20 +97,30 @@ func (l *leader) addCapture(w *write, old, whole []byte) {
 }
 
 func (m *machine) capture(c *wire.Commit) {
-	s := m.state.Captured
-	m.enterCapturedTimeline(m.capturedTimelineOf(c.Capture.Timeline))
-	s.TimeUs = max(s.TimeUs+1, c.Capture.TimeUs)
-	for _, e := range c.Mutations {
+	timeUs := max(m.state.Captured.TimeUs+1, c.Capture.TimeUs)
+	m.reachTime(timeUs, c.Capture.Timeline, c.Mutations)
+	m.keepChange(c, timeUs)
+}
+
+// reachTime moves the shard's time on to that of a change, and has the change's mutations tell it to the index shards.
+func (m *machine) reachTime(timeUs int64, timeline uint64, mutations []*wire.Mutation) {
+	m.enterCapturedTimeline(m.capturedTimelineOf(timeline))
+	m.state.Captured.TimeUs = max(m.state.Captured.TimeUs, timeUs)
+	for _, e := range mutations {
 		if e.Op == wire.Mutation_DELETE {
-			e.TimeUs = s.TimeUs
+			e.TimeUs = timeUs
 		}
 	}
+}
+
+func (m *machine) keepChange(c *wire.Commit, timeUs int64) {
+	s := m.state.Captured
 	change := cmp.Or(c.Capture.Change, &wire.StoredChange{})
 	change.Version, s.Version = m.state.Lsn, m.state.Lsn
 	if c.Op != wire.Commit_PATCH {
 		change.Record = c.Record
 	}
-	m.key = capturedKey(m.key[:0], s.TimeUs, c.Key, schema.RecordHash(m.table, c.Key))
+	m.key = capturedKey(m.key[:0], timeUs, c.Key, schema.RecordHash(m.table, c.Key))
 	m.set(m.key, change)
 	s.Bytes += uint64(len(m.key) + len(m.value))
 }

@@ -30,7 +30,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	case w.repair != nil:
 		return l.addRepair(w, old)
 	}
-	if err := w.checkConditions(old); err != nil {
+	if err := w.checkConditions(old); err != nil || w.Op == api.WriteRequest_CHECK {
 		return err
 	}
 	if err := l.makeRecord(w, old); err != nil {
@@ -59,7 +59,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	if l.capturing() {
 		l.addCapture(w, old.Record, whole)
 	}
-	if !l.options.MarkFirst {
+	if !l.options.MarkFirst && !w.inTransaction {
 		l.preferInvalidation(w)
 	}
 	return nil

@@ -114,6 +114,16 @@ func (l *leader) noteExpiry(w *write) {
 	}
 }
 
+// noteExpiryOf is told of a record that a transaction has just written, perhaps as an earlier leader had worked it out.
+func (l *leader) noteExpiryOf(key []byte) {
+	if l.expiry == nil {
+		return
+	}
+	if at := l.expiresSooner(nil, l.read(key).Record); at != 0 {
+		l.setTimer(l.expiry, timer{at, bytes.Clone(key)})
+	}
+}
+
 // expireRecords starts the next step, if there is one and none is under way. A shard that is fencing leaves its records to its children.
 func (l *leader) expireRecords() {
 	e, now := l.expiry, l.term.AgreedTime().Unix()

@@ -78,6 +78,11 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 func (l *leader) intentFor(e *wire.Mutation, w *write, mark bool) *wire.Request {
 	req := l.intentRequest(e, w.commit.Attempt)
 	req.GetIntent().Mark = mark
+	for _, giver := range w.released {
+		if !mark && giver.Shard == e.Shard && bytes.Equal(giver.Key[:giver.RecordAt], e.Key[:e.RecordAt]) {
+			req.GetIntent().Giver = giver.Key
+		}
+	}
 	return req
 }
 
@@ -96,27 +101,31 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 }
 
 // awaitIntents answers an index shard that may have forgotten its intents (index/unique/vouch.go), once the attempts
-// that have sent it any have been applied. Those of earlier terms were, before this leader began.
+// that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are prepared.
 func (l *leader) awaitIntents(req *shard.Request) {
 	open := map[*write]*wire.Attempt{}
 	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }
+	var branches []*branch
 	for g := range l.locks.All() {
+		if b := branchOf(g); b != nil && b.hasIntentsAt(req.From.Shard) {
+			branches = append(branches, b)
+		}
 		if w, isWrite := g.Owner.(*write); isWrite && slices.ContainsFunc(w.intended, isTheirs) {
 			open[w], w.pinned = w.commit.Attempt.CloneVT(), true
 		}
 	}
-	l.replyWhenApplied(req, open)
+	l.replyWhenApplied(req, open, branches)
 }
 
-func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt) {
+func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt, branches []*branch) {
 	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool {
 		return !w.guard.Holds() || !w.commit.GetAttempt().EqualVT(attempt)
 	})
 	switch {
 	case req.Answered():
-	case len(open) == 0:
+	case len(open) == 0 && !slices.ContainsFunc(branches, func(b *branch) bool { return !b.ended }):
 		req.Reply(&wire.Reply{})
 	default:
-		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open) })
+		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches) })
 	}
 }

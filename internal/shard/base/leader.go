@@ -30,6 +30,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
+	txns transactions
 	recent       recent
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
@@ -99,6 +100,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.vouchIfRebooted()
 	l.inheritLapses()
 	l.hideInherited()
+	l.inheritTransactions()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
 	l.followCatalog()
@@ -109,6 +111,8 @@ func (l *leader) Serve(req *shard.Request) {
 	switch {
 	case l.table == nil:
 		l.early = append(l.early, req)
+		return
+	case l.endsTransaction(req):
 		return
 	case l.table.Dropping, l.fencing && !outlastsFence(req):
 		req.Fail(l.gone())
@@ -125,6 +129,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.pull(req, op.Pull)
 	case *wire.Request_Write:
 		l.write(req, op.Write)
+	case *wire.Request_Transact, *wire.Request_TransactGet:
+		l.txns.home.Serve(req)
+	case *wire.Request_TxnStep:
+		l.txns.Step(req, op.TxnStep)
 	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
 		l.serveRead(req)
 	case *wire.Request_Query:
@@ -223,6 +231,9 @@ func (l *leader) followCatalog() {
 	table := view.Table(view.Shard(l.id).GetTable())
 	l.fencing = l.fenced || l.disowned()
 	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.contradicts(table) || l.putsOff(table) {
+		return
+	}
+	if l.awaitsTransactions(table) {
 		return
 	}
 	l.defining, l.putOff = true, putOff{}

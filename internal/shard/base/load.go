@@ -22,7 +22,8 @@ const loadCopies = 3
 // isClients reports whether a request is an application's.
 func isClients(req *shard.Request) bool {
 	switch req.Op.(type) {
-	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Scan, *wire.Request_Query, *wire.Request_Changes:
+	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Scan, *wire.Request_Query, *wire.Request_Changes,
+		*wire.Request_Transact, *wire.Request_TransactGet, *wire.Request_TxnStep:
 		return true
 	}
 	return false

@@ -56,6 +56,8 @@
 //	retention.go  dropping the oldest of those
 //	positions.go  telling whether a reader's position is from this shard's past
 //	watch.go     reading the changes, and the snapshot that may come first
+//	transactions.go  the commands of transactions, and what waits for them
+//	branch.go    what a transaction does to this shard's records
 //	load.go      filling a table that is being restored
 package base
 
@@ -70,6 +72,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -90,6 +93,7 @@ const (
 	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 	localPrefix       = 'x' // + a local index's position (1 byte) + entry key → 1
+	ledgerPrefix = 'z' // + what package txn adds → prepared branches and decisions
 )
 
 // Options may be left zero.
@@ -129,6 +133,7 @@ type machine struct {
 	fenced    bool // the definition gives this shard's records to its children
 	builds    []*build
 	timelines wire.Timelines
+	ledger *txn.Ledger
 
 	// No change after this LSN has a mutation for the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.
@@ -168,6 +173,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	wire.MustDecode(m.state, state)
 	m.openedAt = m.state.Lsn
 	m.loadTimelines()
+	m.ledger = txn.OpenLedger(space, ledgerPrefix)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}
 		wire.MustDecode(table, stored)
@@ -178,6 +184,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 
 func (m *machine) State() []byte {
 	m.storeBatch()
+	m.ledger.Save(m.space)
 	m.dropScratch()
 	return wire.Encode(m.state)
 }
@@ -219,6 +226,8 @@ func (m *machine) applyOther(data []byte) any {
 	c := &wire.BaseCommand{}
 	wire.MustDecode(c, data)
 	switch {
+	case c.Txn != nil:
+		return m.applyTxn(c.Txn)
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
 		if v := c.Vouch; v != nil {
@@ -261,24 +270,42 @@ func (m *machine) applyOther(data []byte) any {
 
 // commit reports whether the attempt took effect. If not, it never will.
 func (m *machine) commit(c *wire.Commit) bool {
+	if !m.accept(c) {
+		return false
+	}
+	m.takeLSN(c.Timeline)
+	if m.state.Dirty != nil {
+		defer m.logDirtyRows()()
+	}
+	if m.store(c); c.Capture != nil {
+		m.capture(c)
+	}
+	m.appendChange(c)
+	return true
+}
+
+// accept takes in an attempt's watermarks, and reports whether it may take effect.
+func (m *machine) accept(c *wire.Commit) bool {
 	resolved := m.state.Resolved
 	if c.Attempt.Term != resolved.Term || c.Attempt.Before(resolved) {
 		return false
 	}
 	resolved.Sequence = max(resolved.Sequence, c.Resolved) // It changes in place, so a message must have a copy.
 	m.state.Revealed = max(m.state.Revealed, c.Revealed)
-	if c.TableVersion != m.table.Version {
-		return false
-	}
+	return c.TableVersion == m.table.Version
+}
 
-	if c.Timeline != 0 {
-		m.enterTimeline(c.Timeline)
+// takeLSN moves on to the next LSN. The leader's timeline may be 0 if an earlier command has begun that.
+func (m *machine) takeLSN(timeline uint64) {
+	if timeline != 0 {
+		m.enterTimeline(timeline)
 	}
-	m.skipForTerm(resolved.Term)
+	m.skipForTerm(m.state.Resolved.Term)
 	m.state.Lsn++
-	if m.state.Dirty != nil {
-		defer m.logDirtyRows()()
-	}
+}
+
+// store keeps a commit's record and its result, at the present LSN.
+func (m *machine) store(c *wire.Commit) {
 	switch c.Op {
 	case wire.Commit_CREATE:
 		m.state.Rows++
@@ -305,14 +332,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 	if c.Undo != nil {
 		m.keepUndo(c)
 	}
-	if c.Capture != nil {
-		m.capture(c)
-	}
-	m.appendChange(c)
 	if len(c.Request) > 0 {
 		m.keepIdempotencyRecord(c)
 	}
-	return true
 }
 
 func (m *machine) define(table *api.Table) {

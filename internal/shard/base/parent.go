@@ -124,6 +124,11 @@ func (l *leader) answerPull(req *shard.Request) {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d keeps no dirty log for shard %d", l.id, req.From.Shard))
 			return
 		}
+		if !l.fencing && (l.txns.Stuck() || l.txns.home.Stuck()) {
+			// The fence would have to wait, and all writes with it. A child that cannot catch up is not cut over to.
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a transaction of shard %d waits for another shard", l.id))
+			return
+		}
 		to := req.GetPull().From.CloneVT()
 		if to.ReadAt == nil {
 			to.Followed, to.Epoch = l.state.Lsn, l.oldestEpoch()

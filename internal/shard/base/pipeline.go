@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -52,8 +53,12 @@ type progress struct{ proposed, applied uint64 }
 // ticket is a commit's place among its term's commands.
 type ticket struct{ number, othersBefore uint64 }
 
-func (f *forecast) proposeCommit() ticket {
-	f.commits.proposed++
+// foresee counts a commit that is about to be proposed.
+func (l *leader) foresee(c *wire.Commit) ticket {
+	f := &l.forecast
+	if f.commits.proposed++; c.TableVersion != l.table.Version {
+		f.doubtAll()
+	}
 	return ticket{f.commits.proposed, f.others.proposed}
 }
 
@@ -77,8 +82,8 @@ type ahead struct {
 }
 
 // lookAhead reports whether a write may follow those before it.
-func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
-	if w.guard.Before() == nil {
+func (l *leader) lookAhead(w *write, guard *locks.Guard) (a ahead, mayFollow bool) {
+	if guard.Before() == nil {
 		return a, true
 	}
 	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
@@ -88,9 +93,9 @@ func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
 	if w.repair != nil || l.locks.Withholds() {
 		return a, false
 	}
-	for g := w.guard.Before(); g != nil; g = g.Before() {
-		earlier, isWrite := g.Owner.(*write)
-		if !isWrite || earlier.stage < proposed || earlier.isAnotherTryOf(w) {
+	for g := guard.Before(); g != nil; g = g.Before() {
+		earlier := writeOf(g)
+		if earlier == nil || earlier.stage < proposed || earlier.isAnotherTryOf(w) {
 			return a, false
 		}
 		if earlier.stage == settled {

@@ -88,6 +88,8 @@ func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows 
 	switch {
 	case l.standstill != nil:
 		l.standstill.reply(req, reply, shows)
+	case !l.txns.Quiet() && req.GetChanges() == nil && l.txns.DelaysRead(req, shows, func() { l.answerRead(req) }):
+		// The answer may be out of date, and is read again. A change feed stops short of prepared branches instead.
 	case l.locks.HoldBack(req, reply, shows):
 		req.Reserve(l.term.Rand(), reply.SizeVT()) // If there is no room to keep the answer, this refuses the request.
 	default:

@@ -110,7 +110,7 @@ func (l *leader) agrees(index *wire.ReconcileReply) bool {
 func (r *reconciliation) holds(req *shard.Request) bool {
 	switch req.Op.(type) {
 	case *wire.Request_Write, *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan, *wire.Request_Query,
-		*wire.Request_Changes:
+		*wire.Request_Changes, *wire.Request_Transact, *wire.Request_TransactGet, *wire.Request_TxnStep:
 		return r != nil && r.holding
 	}
 	return false

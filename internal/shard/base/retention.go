@@ -53,7 +53,7 @@ func (l *leader) tendChanges(now time.Duration) {
 	// Changes outlive their time a little, so that a reader who starts at the oldest does not fall off before its
 	// second call.
 	d := &drop{throughUs: max(l.term.AgreedTime().Add(-keep-keep/8-2*interval).UnixMicro(),
-		s.FloorUs), limitUs: s.TimeUs}
+		s.FloorUs), limitUs: l.horizon()}
 	if s.Bytes > retention.MaxShardBytes {
 		d.excess = s.Bytes - retention.MaxShardBytes + min(retention.MaxShardBytes/8, maxDropBytes)
 	}

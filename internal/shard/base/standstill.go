@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -34,6 +35,10 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		switch wire.MustDecode(&c, command); {
 		case c.Commit.GetOp() != wire.Commit_ABORT:
 			s.refuseKey(c.Commit.Key)
+		case c.Txn != nil:
+			for _, part := range slices.Concat(c.Txn.Prepare.GetParts(), c.Txn.Commit.GetParts()) {
+				s.refuseKey(part.Key)
+			}
 		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0,
 			c.Advance != nil, c.Lapses != nil:
 			// These change no answer.
@@ -77,7 +82,7 @@ func (s *standstill) Answer(req *shard.Request) {
 
 // reply sends an answer that was just read, unless it shows an undecided record.
 func (s *standstill) reply(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
-	if len(s.locks.Undecided(shows)) > 0 {
+	if len(s.locks.Undecided(shows)) > 0 || s.ledger.Changes(shows) {
 		req.Fail(s.refusal())
 		return
 	}

@@ -40,13 +40,23 @@ type watcher struct {
 
 func (w *watcher) ended() bool { return w.woken || w.Answered() }
 
-// watch is called after a barrier.
+// watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged write.
 func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
+	l.afterPrepared(req, func() { l.watchNow(req, ask) })
+}
+
+// horizon returns the time up to which the shard has all the changes that it will ever have.
+func (m *machine) horizon() int64 { return m.ledger.Horizon(m.state.Captured.TimeUs) }
+
+func (l *leader) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 	if err := l.checkWatch(req); err != nil {
 		req.Fail(err)
 		return
 	}
 	switch s, from := l.state.Captured, ask.From; {
+	case from.TimeUs == 0 && ask.Start == api.ChangesRequest_SNAPSHOT && l.horizon() < s.TimeUs:
+		// A snapshot needs a time and a version that divide the changes alike. The answer reads nothing aside.
+		l.txns.WhenQuiet(req, func() { l.watchNow(req, ask) })
 	case from.TimeUs == 0:
 		l.replyWithChanges(req, &api.ShardChangesReply{To: l.startOf(ask), More: ask.Start != api.ChangesRequest_NOW})
 	case from.Snapshot != nil:
@@ -55,7 +65,9 @@ func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
 		l.propose(&wire.BaseCommand{Advance: &wire.Advance{TimeUs: ask.UntilUs, Timeline: l.newTimeline()}}, func(any) {
 			l.term.After(0, func() { l.watch(req, ask) })
 		})
-	case from.TimeUs == s.TimeUs && ask.WaitMs > 0:
+	case ask.Backup && ask.UntilUs > l.horizon():
+		l.watch(req, ask)
+	case from.TimeUs == l.horizon() && ask.WaitMs > 0:
 		w := &watcher{Request: req}
 		l.watchers = append(l.watchers, w)
 		l.term.After(req.Dwell(), func() { l.wake(w) })
@@ -91,13 +103,13 @@ func (l *leader) checkWatch(req *shard.Request) *api.Error {
 
 func (l *leader) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	s := l.state.Captured
-	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: s.TimeUs, Timeline: s.Timeline}
+	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: l.horizon(), Timeline: s.Timeline}
 	switch ask.Start {
 	case api.ChangesRequest_SNAPSHOT:
 		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
 		keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
-		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), s.TimeUs)
+		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), start.TimeUs)
 	default:
 	}
 	return start
@@ -135,7 +147,7 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	r := &changeReader{
 		table: l.table, bare: ask.Backup, reply: &api.ShardChangesReply{To: ask.From.CloneVT()},
 		rows: max(int(ask.Limit), 1), bytes: int(cmp.Or(ask.MaxBytes, math.MaxInt32)),
-		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), s.TimeUs), ask.From.TimeUs),
+		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), l.horizon()), ask.From.TimeUs),
 	}
 	read, timeline := r.readSnapshot, ask.From.Timeline
 	if ask.From.Snapshot == nil {
@@ -248,6 +260,9 @@ func (r *changeReader) decode(key, row []byte) *api.Change {
 	c := &api.Change{Version: stored.Version, TimeUs: timeOfRow(key), Record: slices.Clone(stored.Record)}
 	if !r.bare || len(c.Record) == 0 {
 		c.Key = keys.Document(r.table.Key, recordKeyOfRow(key))
+	}
+	if len(stored.Transaction) > 0 && !r.bare {
+		c.Transaction = schema.RequestID(stored.Transaction).String()
 	}
 	switch {
 	case r.bare:

@@ -339,6 +339,7 @@ func (a *attempt) commit() {
 		logged := h.local.ledger.decisions[h.local.ledger.findDecision(a.id)]
 		h.deliver(logged.TxnDecision, func(others []*wire.TxnOutcome) { a.succeed(append(results, others...)) })
 	})
+	b.passLatches()
 }
 
 // confirm ends a transactional get, all of whose branches have read their records. If each has held its latches until

@@ -41,6 +41,8 @@ type branch struct {
 	// blocker held the latch that the branch waits for, when it last looked.
 	blocker  *branch
 	watching bool
+	// awaitsFront says that the branch is evaluated again once it is the first in all its lines.
+	awaitsFront bool
 
 	work     Work      // nil until the branch has all its latches
 	prepared *Prepared // nil until its prepare has been applied
@@ -52,9 +54,10 @@ type branch struct {
 }
 
 func (p *Participant) newBranch(step *wire.TxnStep, catalogVersion uint64) *branch {
+	standIn := &wire.Request{Op: &wire.Request_TxnStep{TxnStep: step}}
 	b := &branch{
 		owner: p, step: step, catalogVersion: catalogVersion, beganAt: p.term.Now(),
-		req:  shard.NewRequest(&wire.Request{}, shard.Address{}, math.MaxInt64/2, func(*wire.Reply) {}),
+		req:  shard.NewRequest(standIn, shard.Address{}, math.MaxInt64/2, func(*wire.Reply) {}),
 		vote: &wire.TxnVote{Branch: p.term.Rand().Uint64() | 1},
 	}
 	p.branches[idOf(step.Id)] = b
@@ -121,8 +124,12 @@ func (b *branch) answer(vote *wire.TxnVote, err *api.Error) {
 
 // evaluate is called once the branch holds all its latches.
 func (b *branch) evaluate() {
-	b.work = b.owner.store.Begin(b.req, b.step)
-	switch err := b.work.Evaluate(b.vote); {
+	if b.work == nil {
+		b.work = b.owner.store.Begin(b.req, b.step, b.guards)
+	}
+	switch done, err := b.work.Evaluate(b.vote); {
+	case !done:
+		b.awaitsFront = true
 	case err != nil:
 		b.work.Drop()
 		b.end(nil, err)
@@ -204,6 +211,9 @@ func (b *branch) resolve(r *wire.TxnResolution) {
 	}
 	b.resolving = true
 	b.work.Resolve(r, func(results []*wire.TxnOutcome) { b.end(&wire.TxnVote{Outcomes: results}, nil) })
+	if r.Commit {
+		b.passLatches()
+	}
 }
 
 // end gives the latches back, and answers whoever still waits for a vote.

@@ -15,6 +15,9 @@ const forgetAfter = 20 * time.Millisecond
 // after which its participants could not tell its commits from aborts.
 func (h *Home) Idle() bool { return len(h.local.ledger.decisions)+h.deciding == 0 }
 
+// Stuck reports whether a decision waits for a participant that does not answer.
+func (h *Home) Stuck() bool { return h.undelivered > 0 }
+
 // Inquire tells a participant whether an attempt has been aborted. After the barrier no other leader can
 // have a decision that this one lacks, and a decision applies only in the term of the leader that made the attempt.
 func (h *Home) Inquire(req *shard.Request, t *wire.TxnID) {
@@ -30,7 +33,7 @@ func (h *Home) deliver(d *wire.TxnDecision, done func(results []*wire.TxnOutcome
 	var results []*wire.TxnOutcome
 	left := len(d.Participants)
 	for _, to := range d.Participants {
-		h.deliverTo(to, d, func(vote *wire.TxnVote) {
+		h.deliverTo(to, d, false, func(vote *wire.TxnVote) {
 			results = append(results, vote.GetOutcomes()...)
 			if left--; left == 0 {
 				h.forgetSoon(d.Id)
@@ -40,19 +43,28 @@ func (h *Home) deliver(d *wire.TxnDecision, done func(results []*wire.TxnOutcome
 	}
 }
 
-func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, done func(*wire.TxnVote)) {
+func (h *Home) deliverTo(to api.ShardID, d *wire.TxnDecision, failed bool, done func(*wire.TxnVote)) {
+	delivered := func(vote *wire.TxnVote) {
+		if failed {
+			h.undelivered--
+		}
+		done(vote)
+	}
 	if gone(h.term.View(), to, d.CatalogVersion) {
-		done(nil)
+		delivered(nil)
 		return
 	}
 	resolution := &wire.TxnResolution{Id: d.Id, Commit: true, TimeUs: d.TimeUs}
 	req := &wire.Request{CatalogVersion: d.CatalogVersion, Op: &wire.Request_TxnResolution{TxnResolution: resolution}}
 	h.term.Call(to, req, callTimeout, func(reply *wire.Reply) {
-		if reply.Error != nil {
-			h.term.After(callPause, func() { h.deliverTo(to, d, done) })
-		} else {
-			done(reply.GetTxnVote().CloneVT())
+		if reply.Error == nil {
+			delivered(reply.GetTxnVote().CloneVT())
+			return
 		}
+		if !failed {
+			h.undelivered++
+		}
+		h.term.After(callPause, func() { h.deliverTo(to, d, true, done) })
 	})
 }
 

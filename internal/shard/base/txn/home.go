@@ -43,6 +43,8 @@ type Home struct {
 	// delivered has the decisions that the next command is to forget.
 	delivered  []*wire.TxnID
 	forgetting bool
+	// undelivered counts the resolutions that have failed at least once, and are still being sent.
+	undelivered int
 }
 
 // NewHome makes the Home of a term, which goes on delivering the decisions of earlier leaders.
@@ -194,8 +196,8 @@ func (t *transaction) answerGets(outcomes []*wire.TxnOutcome) {
 	results, size := make([]*api.GetResult, len(t.gets.Gets)), 0
 	for _, o := range outcomes {
 		refusal := o.Refusal
-		if size += answerBytes(o); size > schema.MaxTransactionBytes {
-			refusal = TooLarge(schema.MaxTransactionBytes)
+		if size += len(o.Result.GetRecord()); size > schema.MaxTransactionBytes {
+			refusal = TooLarge()
 		}
 		switch refusal.GetCode() {
 		case api.Error_UNSPECIFIED:

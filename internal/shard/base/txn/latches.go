@@ -36,7 +36,34 @@ func (b *branch) latchNext() {
 			return
 		}
 	}
-	b.evaluate()
+	b.evaluateInTurn()
+}
+
+// evaluateInTurn lets accounts take turns when the lane is short of time.
+func (b *branch) evaluateInTurn() {
+	b.owner.term.Share(b.req, func() {
+		if !b.ended() {
+			b.evaluate()
+		}
+	})
+}
+
+// passLatches lets the next in each line work on the records as a commit that has just been proposed will leave them.
+func (b *branch) passLatches() {
+	for i := 0; i < len(b.guards) && !b.ended(); i++ {
+		b.owner.locks.Pass(&b.guards[i])
+	}
+}
+
+// ReachedFront makes a branch a locks.Follower.
+func (b *branch) ReachedFront(*locks.Guard) {
+	for i := range b.guards {
+		if !b.awaitsFront || b.guards[i].Before() != nil {
+			return
+		}
+	}
+	b.awaitsFront = false
+	b.evaluateInTurn()
 }
 
 // Granted makes a branch a locks.Owner.

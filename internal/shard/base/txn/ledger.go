@@ -94,12 +94,9 @@ func (l *Ledger) Prepare(b *wire.TxnBranch) *Prepared {
 	return p
 }
 
-// Take removes a prepared branch and returns it. It returns nil if there is none, as when a resolution comes twice.
+// Take removes a prepared branch and returns it. A leader resolves only what is prepared, and only once.
 func (l *Ledger) Take(t *wire.TxnID) *wire.TxnBranch {
 	at := slices.IndexFunc(l.prepared, func(p *Prepared) bool { return idOf(p.Id) == idOf(t) })
-	if at < 0 {
-		return nil
-	}
 	p := l.prepared[at]
 	if l.prepared = slices.Delete(l.prepared, at, at+1); p.saved {
 		l.ended = append(l.ended, l.rowKey(preparedRow, t))
@@ -157,7 +154,9 @@ func (l *Ledger) Watermark(index api.ShardID, resolved *wire.Attempt) *wire.Atte
 // A prepared branch is applied at the time that its home gives it, which may by then be in the shard's past.
 func (l *Ledger) Horizon(timeUs int64) int64 {
 	for _, p := range l.prepared {
-		timeUs = min(timeUs, p.TimeUs-1)
+		if p.TimeUs <= timeUs && p.changes(func([]byte) bool { return true }) {
+			timeUs = p.TimeUs - 1
+		}
 	}
 	return timeUs
 }

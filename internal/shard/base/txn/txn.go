@@ -28,8 +28,10 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -37,7 +39,7 @@ import (
 type Store interface {
 	// Begin starts the work of a branch that holds the latches of all its keys. The request stands for the branch,
 	// and is answered when that ends. The step stays as it is until then.
-	Begin(req *shard.Request, step *wire.TxnStep) Work
+	Begin(req *shard.Request, step *wire.TxnStep, guards []locks.Guard) Work
 	// Inherit returns the work of a branch that an earlier leader has prepared. Only Resolve is called on it.
 	Inherit(*wire.TxnBranch) Work
 	// Forget logs that some decisions are no longer needed.
@@ -49,7 +51,8 @@ type Store interface {
 type Work interface {
 	// Evaluate reads the records and works out the changes. It adds the outcomes, and the unique values
 	// that are gained and let go, to a vote. An error says that the shard takes no transaction at present.
-	Evaluate(*wire.TxnVote) *api.Error
+	// If a guard is behind others, Evaluate may report that it is not done. It is called again once they have left.
+	Evaluate(*wire.TxnVote) (done bool, _ *api.Error)
 	// Announce places the claims and the leave marks. It may call done at once, and does not after Drop.
 	Announce(released []*wire.Mutation, done func(refusal *wire.TxnOutcome))
 	// Prepare logs the branch. It passes on nil if the table's definition has changed meanwhile.
@@ -83,16 +86,16 @@ func gone(view *topology.View, shard api.ShardID, listedIn uint64) bool {
 	return view.Version >= listedIn && (s == nil || topology.Abandoned(s))
 }
 
-// answerBytes returns the size of the records in some outcomes.
-func answerBytes(outcomes ...*wire.TxnOutcome) (bytes int) {
-	for _, o := range outcomes {
-		bytes += len(o.Result.GetRecord()) + len(o.Result.GetOld()) + len(o.Refusal.GetRecord())
+// WorkOf returns the work of the branch that a guard belongs to, or nil if there is none.
+func WorkOf(g *locks.Guard) Work {
+	if b, isBranch := g.Owner.(*branch); isBranch {
+		return b.work
 	}
-	return bytes
+	return nil
 }
 
 // TooLarge is the refusal of the part that takes a transaction past schema.MaxTransactionBytes.
-func TooLarge(limit int) *api.Error {
+func TooLarge() *api.Error {
 	const text = "with this part the transaction's records and index entries pass %d bytes; split it into smaller ones"
-	return api.Errorf(api.Error_INVALID, text, limit)
+	return api.Errorf(api.Error_INVALID, text, schema.MaxTransactionBytes)
 }

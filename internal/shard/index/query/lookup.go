@@ -18,13 +18,16 @@ import (
 //   - The only holder is a trusted entry that carries its record. After a barrier, that is the record as it is now.
 //   - A holder's record is read at its base shard, and has the value. That is right however
 //     stale the holder was, so it needs no barrier here, and a follower may do it.
-//   - No holder's record has the value, and the holders were read after a barrier.
+//   - No holder's record has the value, and the holders were read after a barrier, and no transaction was passing it on.
 //     Then there was an instant during the call when nobody had it.
 //
 // A shard that is in doubt may have forgotten holders and marks, so it has only the second way.
 
 // doubtPause is how often a lookup that has found no owner looks whether the doubt has ended.
 const doubtPause = 20 * time.Millisecond
+
+// transferPause gives the changes of a transfer time to arrive, before a lookup that has met it begins again.
+const transferPause = time.Millisecond
 
 // A lookup is always current, but the present does not reflect a write that a restore has lost. So it waits for its tokens as a page does.
 func (s *Server) lookUp(req *shard.Request, p plan) {
@@ -78,7 +81,26 @@ func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
 			s.replyIfAccepted(req, p, holders[0].Fields, holders[0].Version)
 			return
 		}
-		s.findOwner(req, p, append([]state.Holder(nil), holders...), func() { s.replyWithOwner(req, p, nil, 0) })
+		if len(holders) == 0 {
+			s.replyWithOwner(req, p, nil, 0)
+			return
+		}
+		s.findOwnerOrDeny(req, p, append([]state.Holder(nil), holders...))
+	})
+}
+
+// findOwnerOrDeny takes the holders that were read after a barrier. A transaction may pass the value on while they are
+// read in turn, so that each misses although the value always had an owner. The lookup then begins again.
+func (s *Server) findOwnerOrDeny(req *shard.Request, p plan, holders []state.Holder) {
+	passing, transfers := len(s.state.ClaimOn(p.Value).GetGiver()) > 0, s.state.Transfers()
+	s.findOwner(req, p, holders, func() {
+		s.term.Barrier(req, func() { // A later leader may have granted a transfer.
+			if passing || s.state.Transfers() != transfers {
+				s.env.After(transferPause, func() { s.lookUpAfterBarrier(req, p) })
+			} else {
+				s.replyWithOwner(req, p, nil, 0)
+			}
+		})
 	})
 }
 

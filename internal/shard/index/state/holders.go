@@ -51,6 +51,9 @@ func (m *Machine) applyClaim(source int, claim *wire.Intent, vacant bool) Verdic
 	if len(m.Rivals(claim)) > 0 {
 		return Blocked
 	}
+	if len(claim.Giver) > 0 {
+		m.transfers++
+	}
 	m.claims.Place(source, claim)
 	return Granted
 }
@@ -95,10 +98,16 @@ func (s *State) AppendHolders(holders []Holder, value []byte) []Holder {
 	return holders
 }
 
-// Rivals returns the holders that stand in a claim's way. A record never collides with itself.
+// Rivals returns the holders that stand in a claim's way. A record never collides with itself,
+// nor with one that lets the value go in the same transaction.
 func (s *State) Rivals(claim *wire.Intent) []Holder {
-	return slices.DeleteFunc(s.Holders(claim.Key[:claim.RecordAt]), func(h Holder) bool { return bytes.Equal(h.Key, claim.Key) })
+	return slices.DeleteFunc(s.Holders(claim.Key[:claim.RecordAt]), func(h Holder) bool {
+		return bytes.Equal(h.Key, claim.Key) || !h.Claim && bytes.Equal(h.Key, claim.Giver)
+	})
 }
+
+// Transfers counts the claims that this replica has granted beside a giver's entry. It is not replicated.
+func (s *State) Transfers() uint64 { return s.transfers }
 
 // EntriesOf returns the entries of a unique value.
 func (s *State) EntriesOf(value []byte) []Entry { return s.appendEntriesOf(nil, value) }

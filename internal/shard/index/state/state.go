@@ -39,6 +39,7 @@ type State struct {
 	sources   map[api.ShardID]int // by shard id
 	eras      [][]*wire.Era       // by source, up to its checkpoint
 	ancestors map[api.ShardID]*wire.Ancestor
+	transfers uint64
 
 	// owners holds, by unique value, the version, key and fields of its one entry, or nothing
 	// if it has none. It is not replicated, and only saves reads.

@@ -443,7 +443,9 @@ type WriteRequest struct {
 	ReturnOnFailure bool `protobuf:"varint,15,opt,name=return_on_failure,json=returnOnFailure,proto3" json:"return_on_failure,omitempty"`
 	// For a front end whose callers cannot draw a request id, and which stamps each try with the time at which it came.
 	// Stamped ids that differ only in that time name one write. It takes effect once if they are within eight minutes of each other.
-	Stamped       bool `protobuf:"varint,30,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	Stamped bool `protobuf:"varint,30,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// Only in a transaction: an update or a delete that finds no record does nothing, instead of failing with NOT_FOUND.
+	MayBeAbsent   bool `protobuf:"varint,195,opt,name=may_be_absent,json=mayBeAbsent,proto3" json:"may_be_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *WriteRequest) GetReturnOnFailure() bool {
 func (x *WriteRequest) GetStamped() bool {
 	if x != nil {
 		return x.Stamped
+	}
+	return false
+}
+
+func (x *WriteRequest) GetMayBeAbsent() bool {
+	if x != nil {
+		return x.MayBeAbsent
 	}
 	return false
 }
@@ -1137,8 +1146,10 @@ type TransactReply struct {
 	Tokens map[string]string `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For clients that route by themselves. Unless `ahead` is 0, so many others were in line for the key of this part.
 	// Later transactions with that key had better go to its shard, where they hold it for the shortest time.
-	Busiest       uint32 `protobuf:"varint,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Ahead         uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Busiest uint32 `protobuf:"varint,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	Ahead   uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Some of the records that the writes asked for are left out, since those before them have passed 6 MiB.
+	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1210,13 @@ func (x *TransactReply) GetAhead() uint32 {
 		return x.Ahead
 	}
 	return 0
+}
+
+func (x *TransactReply) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 type TransactGetRequest struct {
@@ -2337,7 +2355,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
 	"\tID_REUSED\x10\xc4\x01B\t\n" +
 	"\a_lag_msB\a\n" +
-	"\x05_item\"\xe1\x04\n" +
+	"\x05_item\"\x86\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12.\n" +
 	"\x02op\x18\x02 \x01(\x0e2\x1e.ledgerline.v1.WriteRequest.OpR\x02op\x12\x10\n" +
@@ -2358,7 +2376,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"return_old\x18\x0e \x01(\bR\treturnOld\x12*\n" +
 	"\x11return_on_failure\x18\x0f \x01(\bR\x0freturnOnFailure\x12\x18\n" +
-	"\astamped\x18\x1e \x01(\bR\astamped\"0\n" +
+	"\astamped\x18\x1e \x01(\bR\astamped\x12#\n" +
+	"\rmay_be_absent\x18\xc3\x01 \x01(\bR\vmayBeAbsent\"0\n" +
 	"\x02Op\x12\a\n" +
 	"\x03PUT\x10\x00\x12\n" +
 	"\n" +
@@ -2400,12 +2419,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
-	"\astamped\x18\x04 \x01(\bR\astamped\"\xf1\x01\n" +
+	"\astamped\x18\x04 \x01(\bR\astamped\"\x83\x02\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x18\n" +
 	"\abusiest\x18\x03 \x01(\rR\abusiest\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\rR\x05ahead\x1a9\n" +
+	"\x05ahead\x18\x04 \x01(\rR\x05ahead\x12\x10\n" +
+	"\x03cut\x18\x05 \x01(\bR\x03cut\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +

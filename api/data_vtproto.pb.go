@@ -81,6 +81,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.ReturnOld = m.ReturnOld
 	r.ReturnOnFailure = m.ReturnOnFailure
 	r.Stamped = m.Stamped
+	r.MayBeAbsent = m.MayBeAbsent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -361,6 +362,7 @@ func (m *TransactReply) CloneVT() *TransactReply {
 	r := new(TransactReply)
 	r.Busiest = m.Busiest
 	r.Ahead = m.Ahead
+	r.Cut = m.Cut
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteReply, len(rhs))
 		for k, v := range rhs {
@@ -880,6 +882,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 	if this.Stamped != that.Stamped {
 		return false
 	}
+	if this.MayBeAbsent != that.MayBeAbsent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1222,6 +1227,9 @@ func (this *TransactReply) EqualVT(that *TransactReply) bool {
 		return false
 	}
 	if this.Ahead != that.Ahead {
+		return false
+	}
+	if this.Cut != that.Cut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1889,6 +1897,18 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeAbsent {
+		i--
+		if m.MayBeAbsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Stamped {
 		i--
@@ -2582,6 +2602,16 @@ func (m *TransactReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Cut {
+		i--
+		if m.Cut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Ahead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
@@ -3816,6 +3846,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.Stamped {
 		n += 3
 	}
+	if m.MayBeAbsent {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4034,6 +4067,9 @@ func (m *TransactReply) SizeVT() (n int) {
 	}
 	if m.Ahead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	}
+	if m.Cut {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5244,6 +5280,26 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stamped = bool(v != 0)
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeAbsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeAbsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6651,6 +6707,26 @@ func (m *TransactReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

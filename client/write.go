@@ -164,27 +164,37 @@ func Delete(key any, options ...WriteOption) Write {
 	return Write{api.WriteRequest_DELETE, key, nil, options}
 }
 
-func (t Table) write(ctx context.Context, w Write) (_ Commit, err error) {
-	req := &api.WriteRequest{Table: t.name, Op: w.op, ReturnRecord: w.op == api.WriteRequest_UPDATE}
+func (w Write) request(table string) (_ *api.WriteRequest, err error) {
+	req := &api.WriteRequest{Table: table, Op: w.op, ReturnRecord: w.op == api.WriteRequest_UPDATE}
 	if req.Key, err = document(w.key); err != nil {
-		return Commit{}, err
+		return nil, err
 	}
 	if req.Fields, err = document(w.fields); err != nil {
-		return Commit{}, err
+		return nil, err
 	}
 	for _, option := range w.options {
 		if err := option(req); err != nil {
-			return Commit{}, err
+			return nil, err
 		}
+	}
+	return req, nil
+}
+
+func (t Table) write(ctx context.Context, w Write) (Commit, error) {
+	req, err := w.request(t.name)
+	if err != nil {
+		return Commit{}, err
 	}
 	reply, err := t.client.Write(ctx, req)
 	if err != nil {
 		return Commit{}, err
 	}
 	if t.session != nil {
-		if err = t.session.Add(reply.Token); err != nil { // Any other code would deny the write.
-			err = api.Errorf(api.Error_OUTCOME_UNKNOWN, "the write was made, but the session cannot take its token: %v", err)
-		}
+		err = t.session.addWritten(reply.Token)
 	}
-	return Commit{Version: uint64(reply.Version), Token: reply.Token, Record: reply.Record, Old: reply.Old}, err
+	return commitOf(reply), err
+}
+
+func commitOf(reply *api.WriteReply) Commit {
+	return Commit{Version: uint64(reply.Version), Token: reply.Token, Record: reply.Record, Old: reply.Old}
 }

@@ -139,6 +139,12 @@ func pass[Request interface {
 		write, _ := any(req).(*api.WriteRequest)
 		return none, limits.TurnAway(err, write.GetRetry)
 	}
+	return passAuthorized(ctx, s, b, right, call, req)
+}
+
+func passAuthorized[Request, Reply limits.Message](ctx context.Context, s *Server, b *Backend, right api.Grant_Right,
+	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
+) (none Reply, _ error) {
 	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
 	large := o.Size > limits.LargeMessage
 	if o.LargeLookup() {

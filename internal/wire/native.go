@@ -24,6 +24,12 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 	if native.Load != nil {
 		req.Op, ops = &Request_Load{Load: native.Load}, ops+1
 	}
+	if native.Transact != nil {
+		req.Op, ops = &Request_Transact{Transact: native.Transact}, ops+1
+	}
+	if native.TransactGet != nil {
+		req.Op, ops = &Request_TransactGet{TransactGet: native.TransactGet}, ops+1
+	}
 	switch {
 	case ops == 0:
 		return nil, nil
@@ -37,5 +43,8 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 
 // Native returns a shard's reply as a client gets it.
 func (r *Reply) Native(id uint64) *api.NativeReply {
-	return &api.NativeReply{Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(), Query: r.GetQuery(), Changes: r.GetChanges()}
+	return &api.NativeReply{
+		Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(),
+		Query: r.GetQuery(), Changes: r.GetChanges(), Transact: r.GetTransact(), TransactGet: r.GetTransactGet(),
+	}
 }

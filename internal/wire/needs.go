@@ -29,8 +29,11 @@ func (r *Request) Priority() Priority {
 
 // ForClient reports whether a request is a client's, or a step of a lookup.
 func (r *Request) ForClient() bool {
-	return r.Priority() == Urgent || r.GetScan() != nil || r.GetWrite() != nil
+	return r.Priority() == Urgent || r.GetScan() != nil || r.Writes() || r.GetTransactGet() != nil
 }
+
+// Writes reports whether a request is a client's write or transaction.
+func (r *Request) Writes() bool { return r.GetWrite() != nil || r.GetTransact() != nil }
 
 // Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
 // first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.

@@ -99,8 +99,11 @@ func (l local) submit(charged bool, memory *quota.Reservation, id api.ShardID, r
 }
 
 // fieldsOf counts what can be many in a request.
-func fieldsOf(native *api.NativeRequest) int {
-	return len(native.Query.GetTokens()) + len(native.Query.GetProject()) + len(native.Scan.GetProject()) +
+func fieldsOf(native *api.NativeRequest) (fields int) {
+	for _, w := range native.Transact.GetWrites() {
+		fields += expr.Nodes(w.Condition, w.Actions)
+	}
+	return fields + len(native.Query.GetTokens()) + len(native.Query.GetProject()) + len(native.Scan.GetProject()) +
 		expr.Nodes(native.Query.Where(), nil) + expr.Nodes(native.Scan.GetFilter(), nil) + expr.Nodes(native.Write.GetCondition(), native.Write.GetActions())
 }
 

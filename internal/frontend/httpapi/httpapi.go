@@ -23,6 +23,8 @@ type Backend interface {
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
 	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
+	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
+	TransactGet(context.Context, *api.TransactGetRequest) (*api.TransactGetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 	Changes(context.Context, *api.ChangesRequest) (*api.ChangesReply, error)
@@ -52,6 +54,9 @@ func New(backend Backend, t limits.Turns) http.Handler {
 
 		table + "/batch_get":   {"POST": endpoint(t, dataTimeout, s.batchGet)},
 		table + "/batch_write": {"POST": endpoint(t, dataTimeout, s.batchWrite)},
+
+		"/v1/transact":     {"POST": endpoint(t, dataTimeout, s.transact)},
+		"/v1/transact_get": {"POST": endpoint(t, dataTimeout, s.transactGet)},
 
 		"/v1/status": {"GET": endpoint(t, dataTimeout, s.status)},
 		"/v1/tables": {"GET": endpoint(t, dataTimeout, s.listTables)},

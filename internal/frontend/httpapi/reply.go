@@ -37,14 +37,16 @@ type errorReply struct {
 }
 
 type errorDetail struct {
-	Code          string     `json:"code"`
-	Reason        string     `json:"reason,omitzero"`
-	Message       string     `json:"message"`
-	RetryAfterMS  uint32     `json:"retry_after_ms,omitzero"`
-	LagMS         *uint32    `json:"lag_ms,omitzero"`
-	ClusterTimeMS int64      `json:"cluster_time_ms,omitzero"`
-	Record        record.Doc `json:"record,omitzero"`
-	Version       api.LSN    `json:"version,omitzero"`
+	Code          string        `json:"code"`
+	Reason        string        `json:"reason,omitzero"`
+	Message       string        `json:"message"`
+	RetryAfterMS  uint32        `json:"retry_after_ms,omitzero"`
+	LagMS         *uint32       `json:"lag_ms,omitzero"`
+	ClusterTimeMS int64         `json:"cluster_time_ms,omitzero"`
+	Record        record.Doc    `json:"record,omitzero"`
+	Version       api.LSN       `json:"version,omitzero"`
+	Item          *uint32       `json:"item,omitzero"`
+	Others        []errorDetail `json:"others,omitzero"`
 }
 
 func describeError(e *api.Error) errorReply {
@@ -54,6 +56,10 @@ func describeError(e *api.Error) errorReply {
 	}
 	if len(e.Record) > 0 {
 		detail.Record = e.Record
+	}
+	detail.Item = e.Item
+	for _, other := range e.Others {
+		detail.Others = append(detail.Others, describeError(other).Error)
 	}
 	return errorReply{detail}
 }
@@ -72,7 +78,7 @@ func refuse(w http.ResponseWriter, large limits.Turns, err error) {
 // failure is an error as a reply. It may be large, since it can have the record that failed a condition.
 type failure struct{ cause *api.Error }
 
-func (f failure) size() int { return len(f.cause.Record) }
+func (f failure) size() int { return f.cause.SizeVT() }
 
 func (f failure) appendJSON(dst []byte) []byte { return appendError(dst, f.cause) }
 
@@ -92,7 +98,7 @@ type appender interface {
 	size() int
 }
 
-var _ = []appender{writeReply{}, row{}, page{}, batchGetReply{}, batchWriteReply{}}
+var _ = []appender{writeReply{}, row{}, page{}, batchGetReply{}, batchWriteReply{}, transactReply{}}
 
 // All replies share these header values.
 var jsonType, noSniffing = []string{"application/json"}, []string{"nosniff"}

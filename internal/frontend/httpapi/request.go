@@ -137,7 +137,7 @@ func Drain(r *http.Request) { _, _ = io.CopyN(io.Discard, r.Body, maxDrainBytes)
 // IsWrite reports whether a request writes records.
 func IsWrite(r *http.Request) bool {
 	op := path.Base(r.URL.Path)
-	return op == "put" || op == "update" || op == "delete" || op == "batch_write"
+	return op == "put" || op == "update" || op == "delete" || op == "batch_write" || op == "transact"
 }
 
 // CutShort is the error for a body that stalled or broke off. The request may have been well formed, and

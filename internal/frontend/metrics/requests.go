@@ -24,13 +24,15 @@ const (
 	get
 	scan
 	query
+	transact
+	transactGet
 	// These are bulk work, or wait on purpose, so they are no part of the Traffic.
 	changes
 	load
 	ops
 )
 
-var opNames = [ops]string{"write", "get", "scan", "query", "changes", "load"}
+var opNames = [ops]string{"write", "get", "scan", "query", "transact", "transact_get", "changes", "load"}
 
 // Requests times the requests that clients make of this node's shards.
 type Requests struct {
@@ -87,6 +89,10 @@ func (r *Requests) Start(req *wire.Request) Timer {
 		t.op = get
 	case *wire.Request_Scan:
 		t.op = scan
+	case *wire.Request_Transact:
+		t.op = transact
+	case *wire.Request_TransactGet:
+		t.op = transactGet
 	case *wire.Request_Changes:
 		t.op = changes
 	case *wire.Request_Load:
@@ -149,7 +155,7 @@ func (r *Requests) totals() totals {
 	t := totals{at: time.Since(r.epoch), failures: read(r.failures).GetCounter().GetValue()}
 	for o, histogram := range r.byOp[:changes] {
 		sum, h := &t.reads, read(histogram).GetHistogram()
-		if op(o) == write {
+		if op(o) == write || op(o) == transact {
 			sum = &t.writes
 		}
 		for i, bucket := range h.Bucket {

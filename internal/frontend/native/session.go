@@ -173,7 +173,7 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
-	write := native.Write != nil || native.Load != nil
+	write := native.Writes() || native.Load != nil
 	r := &request{session: s, id: native.Id, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
@@ -311,7 +311,7 @@ func (s *session) put(reply *api.NativeReply, account quota.Account) *api.Error 
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	if size > smallReplyBytes && reply.Write == nil && reply.Error == nil {
+	if size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.Error == nil {
 		if s.Gateway && size > backlogBytes {
 			own = new(s.Memory.For(account))
 		}

@@ -86,16 +86,19 @@ func partKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
 	switch {
 	case len(w.RequestId) > 0 || w.Retry || w.Stamped:
 		return nil, invalid("request_id and retry belong to the whole transaction, and not to a part")
-	case w.Op != api.WriteRequest_CHECK:
+	case w.Op != api.WriteRequest_CHECK && !w.MayBeAbsent:
 		return WriteKey(table, w)
+	case w.Op != api.WriteRequest_CHECK:
 	case len(w.Fields)+len(w.Remove)+len(w.Actions) > 0 || w.Upsert || w.ReturnOld || w.ReturnRecord:
 		return nil, invalid("a check takes a key and conditions, and neither changes nor returns the record")
 	case w.Condition == nil && w.IfVersion == nil && !w.IfAbsent:
 		return nil, invalid("a check needs a condition, if_version or if_absent")
 	}
-	// What is left of a check has the form of a conditional delete.
+	// The rest is checked as that of a single write. A check has the form of a conditional delete.
 	alike := w.CloneVT()
-	alike.Op = api.WriteRequest_DELETE
+	if alike.MayBeAbsent = false; w.Op == api.WriteRequest_CHECK {
+		alike.Op = api.WriteRequest_DELETE
+	}
 	return WriteKey(table, alike)
 }
 

@@ -120,6 +120,8 @@ func CheckWrite(w *api.WriteRequest) (err error) {
 		return invalid("the write asks for something that this version of Ledgerline does not know")
 	case w.Retry && len(w.RequestId) == 0:
 		return invalid("retry needs the request_id of the earlier try")
+	case w.Op == api.WriteRequest_CHECK || w.MayBeAbsent:
+		return invalid("a check and may_be_absent are only for the parts of a transaction")
 	case w.IfAbsent && w.IfVersion != nil:
 		return invalid("if_absent and if_version cannot both hold: give one")
 	case w.Op != api.WriteRequest_UPDATE && (w.Upsert || len(w.Actions) > 0):

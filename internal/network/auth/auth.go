@@ -82,6 +82,9 @@ func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Er
 	if err != nil {
 		return err
 	}
+	if err := rights.checkParts(NeedsOf(req.Transact, req.TransactGet)); err != nil {
+		return err
+	}
 	needed := api.Grant_READ
 	switch {
 	case req.Changes.GetBackup(): // It sets commit times, which the next backup spreads to all tables.

@@ -103,7 +103,7 @@ func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error)
 	k.deadline = now.Add(timeout)
 	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
 	k.request.Account = uint64(quota.FromContext(ctx))
-	retry := k.request.Write.GetRetry()
+	retry := k.request.IsRetry()
 
 	found, err := k.locate(ctx, locate)
 	switch {
@@ -147,7 +147,7 @@ func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api
 
 // run returns once the call has ended.
 func (k *call) run(ctx context.Context, locate locator, first target) *api.Error {
-	for done := k.start(ctx, first, k.request.Write.GetRetry()); !done; {
+	for done := k.start(ctx, first, k.request.IsRetry()); !done; {
 		if k.view != k.owner.View() {
 			done = k.relocate(ctx, locate)
 			continue
@@ -168,7 +168,7 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Write != nil, Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
+		Write: k.request.Writes(), Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {
@@ -256,9 +256,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	if t.Via != 0 {
 		k.request.NextHop = t.Node
 	}
-	if write := k.request.Write; write != nil {
-		write.Retry = t.Retry
-	}
+	k.request.SetRetry(t.Retry)
 	if k.owner.isLocal(t.Hop()) {
 		return k.submit(t.Hop()), nil
 	}

@@ -75,6 +75,7 @@ type Dispatcher struct {
 	unfinished registry[api.BuildID, *atomic.Int64]
 	consumers  consumers
 	relays     relays
+	busy       busyKeys
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
 }

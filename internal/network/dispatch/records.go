@@ -15,12 +15,17 @@ import (
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
 func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	if len(req.RequestId) > 0 {
-		return d.write(ctx, req, req.RequestId)
+	return withRequestID(d, req.RequestId, func(id []byte) (*api.WriteReply, error) { return d.write(ctx, req, id) })
+}
+
+// withRequestID sends a write or a transaction under the id that was given, or else under one that it draws.
+func withRequestID[Reply any](d *Dispatcher, given []byte, send func(id []byte) (Reply, error)) (Reply, error) {
+	if len(given) > 0 {
+		return send(given)
 	}
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
-	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
-		reply, err := d.write(ctx, req, schema.NewRequestID(drawn, rand.Uint64()).Bytes())
+	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (Reply, error) {
+		reply, err := send(schema.NewRequestID(drawn, rand.Uint64()).Bytes())
 		if usable, refused := idtime.Refused(err); refused {
 			d.clockError.Store(int64(time.Since(usable)))
 		}

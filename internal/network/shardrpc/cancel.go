@@ -38,7 +38,7 @@ func (r *Caller) sendCancel(request *wire.Envelope) {
 }
 
 func (c *call) giveUp(err *api.Error) {
-	if c.envelope.GetRequest().GetWrite() != nil {
+	if c.envelope.GetRequest().Writes() {
 		err = err.InDoubt()
 	}
 	if c.forwardedUntil != 0 {

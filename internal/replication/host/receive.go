@@ -85,7 +85,7 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
 	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{
-		Write: req.GetWrite() != nil || req.Bulk(), Backlog: w.lane.Backlog(),
+		Write: req.Writes() || req.Bulk(), Backlog: w.lane.Backlog(),
 		Light: func() bool { return w.light(req.Account) },
 	}
 	if arrival.Write {
@@ -170,7 +170,7 @@ func (p *endpoint) chargeAnswers(envelopes []*wire.Envelope, urgent bool) (held 
 // noRoomFor returns what takes the place of an answer.
 func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
 	refusal := shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))
-	if answer.GetReply().GetWrite() != nil {
+	if reply := answer.GetReply(); reply.GetWrite() != nil || reply.GetTransact() != nil {
 		refusal = refusal.InDoubt()
 	}
 	return &wire.Envelope_Reply{Reply: &wire.Reply{Error: refusal}}

@@ -9,7 +9,7 @@ import (
 // checkFormat refuses a client's request that uses what the cluster's data format lacks. Our own clients do not send
 // one, but any program may speak the native protocol, and a write of that kind would stop the older followers.
 func (r *replica) checkFormat(req *wire.Request) *api.Error {
-	if req.GetWrite() == nil && req.GetScan() == nil && req.GetQuery() == nil && !req.Bulk() {
+	if !req.Writes() && req.GetTransactGet() == nil && req.GetScan() == nil && req.GetQuery() == nil && !req.Bulk() {
 		return nil
 	}
 	view := r.set.View()

@@ -119,7 +119,7 @@ func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
-	case *wire.Request_Write:
+	case *wire.Request_Write, *wire.Request_Transact:
 		if t.snapshots.HoldsWrites() {
 			req.Fail(shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard))
 			return
@@ -202,7 +202,7 @@ func (r *replica) ended(req *shard.Request) bool {
 	case req.Answered():
 	case !req.Abandoned() && !r.cancelled[callID{req.From, req.Call}]:
 		r.countPlace(req)
-	case req.GetWrite() != nil:
+	case req.Writes():
 		req.Fail(outcomeUnknown(r.shard))
 	default:
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))
@@ -297,7 +297,7 @@ func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
 func (e env) Share(req *shard.Request, work func()) {
 	share, job := &e.r.set.Lane.Reads, sched.Job{Account: req.Account, Link: uint32(req.From.Node), Request: req}
-	if req.GetWrite() != nil {
+	if req.Writes() {
 		share = &e.r.set.Lane.Writes
 	}
 	job.Run = func() {

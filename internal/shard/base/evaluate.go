@@ -33,6 +33,9 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	if err := w.checkConditions(old); err != nil || w.Op == api.WriteRequest_CHECK {
 		return err
 	}
+	if w.MayBeAbsent && old.Version == 0 && !w.Upsert && w.Op != api.WriteRequest_PUT {
+		return nil
+	}
 	if err := l.makeRecord(w, old); err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
-	txns transactions
+	txns         transactions
 	recent       recent
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill

@@ -93,7 +93,7 @@ const (
 	tombstonePrefix   = 't' // + key → wire.Tombstone
 	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
 	localPrefix       = 'x' // + a local index's position (1 byte) + entry key → 1
-	ledgerPrefix = 'z' // + what package txn adds → prepared branches and decisions
+	ledgerPrefix      = 'z' // + what package txn adds → prepared branches and decisions
 )
 
 // Options may be left zero.
@@ -133,7 +133,7 @@ type machine struct {
 	fenced    bool // the definition gives this shard's records to its children
 	builds    []*build
 	timelines wire.Timelines
-	ledger *txn.Ledger
+	ledger    *txn.Ledger
 
 	// No change after this LSN has a mutation for the index shard. For a shard
 	// that is absent it is openedAt. Not replicated: it only saves reads.

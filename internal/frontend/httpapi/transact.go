@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+type transactBody struct {
+	sending
+	RequestID string                 `json:"request_id"`
+	Writes    parts[transactedWrite] `json:"writes"`
+}
+
+type transactGetBody struct {
+	common
+	Gets parts[transactedGet] `json:"gets"`
+}
+
+// transactedWrite has a table, and one of its other fields.
+type transactedWrite struct {
+	Table  string    `json:"table"`
+	Put    *put      `json:"put"`
+	Update *update   `json:"update"`
+	Delete *deletion `json:"delete"`
+	Check  *deletion `json:"check"`
+}
+
+type transactedGet struct {
+	Table string     `json:"table"`
+	Key   record.Doc `json:"key"`
+}
+
+// parts only counts those beyond the most that a transaction may have, since they would take far more memory than their JSON.
+type parts[Part any] struct {
+	first []Part
+	count int
+}
+
+func (p *parts[Part]) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	if d.PeekKind() != '[' {
+		return json.UnmarshalDecode(d, &p.first)
+	}
+	_, err := d.ReadToken()
+	for ; err == nil && d.PeekKind() != ']'; p.count++ {
+		if p.count >= api.MaxTransaction {
+			err = d.SkipValue()
+			continue
+		}
+		var part Part
+		err = json.UnmarshalDecode(d, &part)
+		p.first = append(p.first, part)
+	}
+	if err == nil {
+		_, err = d.ReadToken()
+	}
+	return err
+}
+
+func (w transactedWrite) request() (*api.WriteRequest, error) {
+	t, write := target{table: w.Table}, batchedWrite{w.Put, w.Update, w.Delete}
+	given := 0
+	for _, has := range []bool{w.Put != nil, w.Update != nil, w.Delete != nil, w.Check != nil} {
+		if has {
+			given++
+		}
+	}
+	switch {
+	case w.Table == "":
+		return nil, missing("table")
+	case given != 1:
+		return nil, invalid("give one of put, update, delete and check")
+	case w.Check != nil:
+		return w.Check.complete(t, false, &api.WriteRequest{Op: api.WriteRequest_CHECK, Key: w.Check.Key})
+	}
+	return write.request(t, false)
+}
+
+func (s server) transact(ctx context.Context, _ target, b transactBody) (transactReply, error) {
+	if refusal := schema.CheckParts(b.Writes.count); refusal != nil {
+		return transactReply{}, refusal
+	}
+	req, nodes := &api.TransactRequest{RequestId: []byte(b.RequestID), Retry: b.Retry}, 0
+	for i, part := range b.Writes.first {
+		w, err := part.request()
+		if err != nil {
+			return transactReply{}, public(err, api.Error_INVALID).OfPart(i)
+		}
+		req.Writes, nodes = append(req.Writes, w), nodes+partsOf(w)
+	}
+	if err := reserveParts(ctx, nodes, b.Retry); err != nil {
+		return transactReply{}, err
+	}
+	reply, err := s.backend.Transact(ctx, req)
+	if err != nil {
+		return transactReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
+	}
+	return transactReply{reply}, nil
+}
+
+func (s server) transactGet(ctx context.Context, _ target, b transactGetBody) (batchGetReply, error) {
+	if refusal := schema.CheckParts(b.Gets.count); refusal != nil {
+		return batchGetReply{}, refusal
+	}
+	req := &api.TransactGetRequest{}
+	for i, get := range b.Gets.first {
+		if get.Table == "" {
+			return batchGetReply{}, public(missing("table"), api.Error_INVALID).OfPart(i)
+		}
+		req.Gets = append(req.Gets, &api.GetRequest{Table: get.Table, Key: get.Key})
+	}
+	reply, err := s.backend.TransactGet(ctx, req)
+	return batchGetReply{&api.BatchGetReply{Results: reply.GetResults()}}, err
+}
+
+type transactReply struct{ *api.TransactReply }
+
+func (r transactReply) size() int { return r.SizeVT() }
+
+func (r transactReply) appendJSON(dst []byte) []byte {
+	dst = appendResults(dst, r.Results, func(dst []byte, result *api.WriteReply) []byte {
+		if result.Version == 0 { // It is that of a check.
+			return append(dst, "{}"...)
+		}
+		return writeReply{result}.appendJSON(dst)
+	})
+	tokens, _ := json.Marshal(r.Tokens, json.Deterministic(true)) // Names and tokens are plain text.
+	if dst = append(append(dst, `,"tokens":`...), tokens...); r.Cut {
+		dst = append(dst, `,"cut":true`...)
+	}
+	return append(dst, '}')
+}

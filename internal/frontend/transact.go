@@ -1,0 +1,45 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+)
+
+func (r records) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+	b, err := r.authorizeParts(ctx, auth.NeedsOf(req, nil), req.SizeVT())
+	if err != nil {
+		return nil, limits.TurnAway(err, req.GetRetry)
+	}
+	return passAuthorized(ctx, r.Server, b, api.Grant_WRITE, (*gateway.Gateway).Transact, req)
+}
+
+func (r records) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	b, err := r.authorizeParts(ctx, auth.NeedsOf(nil, req), req.SizeVT())
+	if err != nil {
+		return nil, err
+	}
+	return passAuthorized(ctx, r.Server, b, api.Grant_READ, (*gateway.Gateway).TransactGet, req)
+}
+
+// authorizeParts refuses a whole transaction, of some size, if the caller lacks the right for any part.
+func (r records) authorizeParts(ctx context.Context, needs []auth.Need, size int) (b *Backend, err error) {
+	if refusal := schema.CheckParts(len(needs)); refusal != nil {
+		err = refusal
+	}
+	for i := 0; i < len(needs) && err == nil; i++ {
+		b, _, err = r.authorize(ctx, needs[i].Table, needs[i].Right)
+		if refusal, _ := errors.AsType[*api.Error](err); refusal.GetCode() == api.Error_FORBIDDEN {
+			err = refusal.OfPart(i)
+		}
+	}
+	if err != nil {
+		r.throttle.Delay(ctx, limits.RefusalCost(size))
+	}
+	return b, err
+}

@@ -1,0 +1,107 @@
+package dispatch
+
+import (
+	"context"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+)
+
+// Transact makes all of some writes, or none. Without a request id, it draws one.
+func (d *Dispatcher) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+	if refusal := checkSize(req); refusal != nil {
+		return nil, refusal
+	}
+	return withRequestID(d, req.RequestId, func(id []byte) (*api.TransactReply, error) {
+		return d.transact(ctx, req, id)
+	})
+}
+
+// checkSize names the part that takes a transaction past the size of a request.
+func checkSize(req *api.TransactRequest) *api.Error {
+	const framingBytes = 8 // for each part, and as many times that for the rest of the request
+	if refusal := schema.CheckParts(len(req.Writes)); refusal != nil {
+		return refusal
+	}
+	size := framingBytes * api.MaxTransaction
+	for i, w := range req.Writes {
+		if size += w.SizeVT() + framingBytes; size > MaxRequestBytes {
+			const text = "with this part the transaction passes %d MiB; split it into smaller ones"
+			return api.Errorf(api.Error_INVALID, text, MaxRequestBytes>>20).OfPart(i)
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) transact(ctx context.Context, req *api.TransactRequest, id []byte) (*api.TransactReply, error) {
+	var places []schema.Place
+	home := -1
+	k := d.newCall()
+	k.request.Transact = &api.TransactRequest{Writes: req.Writes, RequestId: id, Retry: req.Retry, Stamped: req.Stamped}
+	native, err := k.do(ctx, func(view *topology.View) (target, error) {
+		found, refusal := schema.PlaceWrites(view.ServingTable, req)
+		if refusal != nil {
+			return target{}, refusalOfRetry(view, req, refusal)
+		}
+		if places = found; home < 0 {
+			home = d.busy.busiest(places)
+		}
+		return target{shard: places[home].Shard}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := native.Transact
+	if reply.Ahead > 0 {
+		d.busy.note(places[reply.Busiest], reply.Ahead)
+	}
+	reply.Busiest, reply.Ahead, reply.Tokens = 0, 0, tokensOf(req, reply)
+	return reply, nil
+}
+
+// refusalOfRetry keeps a retry from being told that nothing was written, if it is refused for a key that
+// an earlier table of the same name may have taken.
+func refusalOfRetry(view *topology.View, req *api.TransactRequest, refusal *api.Error) *api.Error {
+	if req.Retry && refusal.Item != nil && len(view.TableNamed(req.Writes[*refusal.Item].GetTable()).GetTakenIds()) > 0 {
+		return refusal.InDoubt()
+	}
+	return refusal
+}
+
+// tokensOf returns a token for each table that a transaction has written to.
+func tokensOf(req *api.TransactRequest, reply *api.TransactReply) map[string]string {
+	tokens := map[string]string{}
+	for i, result := range reply.Results {
+		switch table := req.Writes[i].Table; {
+		case result.Token == "", result.Token == tokens[table]:
+		case tokens[table] == "":
+			tokens[table] = result.Token
+		default:
+			all, _ := token.Parse(tokens[table]) // Shards have made both.
+			more, _ := token.Parse(result.Token)
+			all.Add(more)
+			tokens[table] = all.String()
+		}
+	}
+	return tokens
+}
+
+// TransactGet reads some records at one instant.
+func (d *Dispatcher) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	home := -1
+	k := d.newCall()
+	k.request.TransactGet = req
+	native, err := k.do(ctx, func(view *topology.View) (target, error) {
+		places, refusal := schema.PlaceGets(view.ServingTable, req)
+		if refusal != nil {
+			return target{}, refusal
+		}
+		if home < 0 {
+			home = d.busy.busiest(places)
+		}
+		return target{shard: places[home].Shard}, nil
+	})
+	return native.GetTransactGet(), err
+}

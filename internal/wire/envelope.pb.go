@@ -637,6 +637,8 @@ type Request struct {
 	//	*Request_Pull
 	//	*Request_Changes
 	//	*Request_Load
+	//	*Request_Invalidated
+	//	*Request_Wake
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -932,6 +934,24 @@ func (x *Request) GetLoad() *api.LoadRequest {
 	return nil
 }
 
+func (x *Request) GetInvalidated() *Position {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Invalidated); ok {
+			return x.Invalidated
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWake() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Wake); ok {
+			return x.Wake
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1039,6 +1059,16 @@ type Request_Load struct {
 	Load *api.LoadRequest `protobuf:"bytes,72,opt,name=load,proto3,oneof"`
 }
 
+type Request_Invalidated struct {
+	// From an index shard to a source, in answer to a push that asked for it: this change need be hidden no longer.
+	Invalidated *Position `protobuf:"bytes,165,opt,name=invalidated,proto3,oneof"`
+}
+
+type Request_Wake struct {
+	// From a source to an index shard, which is to fetch from it now.
+	Wake bool `protobuf:"varint,166,opt,name=wake,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -1088,6 +1118,10 @@ func (*Request_Pull) isRequest_Op() {}
 func (*Request_Changes) isRequest_Op() {}
 
 func (*Request_Load) isRequest_Op() {}
+
+func (*Request_Invalidated) isRequest_Op() {}
+
+func (*Request_Wake) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1574,7 +1608,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\x9c\v\n" +
+	"\x06ANSWER\x10\x03\"\xf3\v\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1607,7 +1641,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
-	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04loadB\x04\n" +
+	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04load\x12>\n" +
+	"\vinvalidated\x18\xa5\x01 \x01(\v2\x19.ledgerline.wire.PositionH\x00R\vinvalidated\x12\x15\n" +
+	"\x04wake\x18\xa6\x01 \x01(\bH\x00R\x04wakeB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
@@ -1695,23 +1731,24 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
 	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
 	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
-	(*api.Error)(nil),                // 40: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 41: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 42: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 43: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 44: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 45: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 46: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 47: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 48: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 49: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 50: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 51: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 53: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 54: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 55: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 56: ledgerline.v1.ShardChangesReply
+	(*Position)(nil),                 // 40: ledgerline.wire.Position
+	(*api.Error)(nil),                // 41: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 42: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 43: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 44: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 45: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 46: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 47: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 48: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 49: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 50: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 51: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 52: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 53: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 54: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 55: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 56: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 57: ledgerline.v1.ShardChangesReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1754,30 +1791,31 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	37, // 37: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
 	38, // 38: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
 	39, // 39: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	22, // 40: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	40, // 41: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	41, // 42: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	42, // 43: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	43, // 44: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	44, // 45: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	45, // 46: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 47: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	46, // 48: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	47, // 49: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	48, // 50: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	49, // 51: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	50, // 52: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	51, // 53: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	52, // 54: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	53, // 55: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	54, // 56: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	55, // 57: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	56, // 58: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	40, // 40: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 41: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	41, // 42: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	42, // 43: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	43, // 44: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	44, // 45: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	45, // 46: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	46, // 47: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 48: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	47, // 49: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	48, // 50: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	49, // 51: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	50, // 52: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	51, // 53: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	52, // 54: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	53, // 55: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	54, // 56: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	55, // 57: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	56, // 58: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	57, // 59: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1834,6 +1872,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Load)(nil),
+		(*Request_Invalidated)(nil),
+		(*Request_Wake)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),

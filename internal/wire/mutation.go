@@ -8,3 +8,17 @@ const LargeBytes = 8 << 10
 
 // Large reports whether a source waits to hear that the mutation has been logged (base/large.go).
 func (m *Mutation) Large() bool { return len(m.Fields) >= LargeBytes }
+
+// Invalidation fills in the leave mark that a push stands for, and reports whether there is one.
+func (f *Feed) Invalidation(mark *Intent) bool {
+	for _, e := range f.GetMutations() {
+		if f.Invalidates && e.Invalidates {
+			*mark = Intent{
+				Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt,
+				Mark: true, Committed: e.Version, Timeline: f.Leader, Leader: f.Leader,
+			}
+			return true
+		}
+	}
+	return false
+}

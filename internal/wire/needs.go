@@ -48,6 +48,8 @@ func (r *Request) MayUseLeaderLease() bool {
 		return true
 	case *Request_Intent:
 		return op.Intent.Mark
+	case *Request_Feed:
+		return op.Feed.Invalidates
 	}
 	return false
 }

@@ -315,6 +315,8 @@ func (l watchedLeader) Serve(req *shard.Request) {
 	}
 	if intent := req.GetIntent(); intent != nil {
 		l.noteMark(intent)
+	} else if mark := new(wire.Intent); req.GetFeed().Invalidation(mark) {
+		l.noteMark(mark)
 	}
 	l.Leader.Serve(req)
 }

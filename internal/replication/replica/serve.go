@@ -346,5 +346,8 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 
 func (e env) Tell(to shard.Address, req *wire.Request) {
 	e.r.countLoad(req)
+	if to.Node == e.r.set.Self { // For any other node it is encoded at once.
+		req = req.CloneVT()
+	}
 	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
 }

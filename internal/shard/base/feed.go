@@ -2,11 +2,11 @@ package base
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -27,21 +27,22 @@ const (
 
 // feed is what the leader knows of one index shard.
 type feed struct {
-	shard       api.ShardID
-	build       api.BuildID
-	subscriber  shard.Address // zero if there is none
-	fetchedAt   time.Duration
-	logEnd      uint64  // the bytes ever logged, as of that time
-	sent        api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
-	promptUntil time.Duration
-	pushed      int // bytes, since the last fetch
-	checkpoint  api.LSN
-	backlog     time.Duration // stays 0 until its index is ready, and promises a lag
-	heardAt     time.Duration // when it last fetched
-	behindSince time.Duration // when an answer first left it more to fetch, or 0
-	unlogged    unlogged
-	fullDisk    *wire.FullDisk
-	fullUntil   time.Duration
+	shard        api.ShardID
+	build        api.BuildID
+	subscriber   shard.Address // zero if there is none
+	fetchedAt    time.Duration
+	logEnd       uint64  // the bytes ever logged, as of that time
+	sent         api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
+	promptUntil  time.Duration
+	invalidating api.LSN // the last change whose push was also its invalidation
+	pushed       int     // bytes, since the last fetch
+	checkpoint   api.LSN
+	backlog      time.Duration // stays 0 until its index is ready, and promises a lag
+	heardAt      time.Duration // when it last fetched
+	behindSince  time.Duration // when an answer first left it more to fetch, or 0
+	unlogged     unlogged
+	fullDisk     *wire.FullDisk
+	fullUntil    time.Duration
 	// spreads has, by value, the widths that this leader's changes have told it of.
 	spreads map[string]uint32
 	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.
@@ -105,8 +106,15 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 		invariant.Check(afterBarrier, "only a leader that has passed a barrier says that a change is lost")
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
 	default:
-		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: l.subscribe(b, req.From, fetch, afterBarrier)}})
-		if l.feedOf(b, req.From.Shard).unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
+		f := l.feedOf(b, req.From.Shard)
+		moved := f.subscriber != req.From
+		feed := l.subscribe(b, req.From, fetch, afterBarrier, &wire.Feed{})
+		feed.Resolved = feed.Resolved.CloneVT()
+		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: feed}})
+		if moved {
+			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
+		}
+		if f.unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
 			l.giveTurns()
 		}
 	}
@@ -125,18 +133,20 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 			continue
 		}
 		l.hear(b, from.Shard, &fetch)
-		feeds.Add(l.subscribe(b, from, &fetch, true))
+		feeds.Add(l.subscribe(b, from, &fetch, true, &l.outgoing.feed))
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: &wire.RefreshesReply{Feeds: feeds.All}}})
 }
 
 // subscribe returns the answer to a fetch, and has later changes pushed if that leaves none out.
-func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool) *wire.Feed {
+// An answer that only renews a subscription is made in the given memory, and has the watermark itself and no copy.
+func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed) *wire.Feed {
 	f, now := l.feedOf(b, from.Shard), l.term.Now()
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == from {
 		// The next push still follows on from the last, for it may overtake this reply.
-		reply = &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved}
+		reply = renewal
+		*reply = wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.watermarkFor(f.shard)}
 	} else {
 		// Twice what has been logged since the last fetch, or a shard that is behind might never catch up.
 		limit := min(max(2*(l.state.LogEnd-f.logEnd), usualBytesRead), maxBytesRead)
@@ -183,32 +193,55 @@ func (l *leader) feedOf(b *build, to api.ShardID) *feed {
 	return f
 }
 
-// push sends the change that was just applied to its subscribers.
+// outgoing is the memory of every push, which Tell copies.
+type outgoing struct {
+	request   wire.Request
+	op        wire.Request_Feed
+	feed      wire.Feed
+	mutations []*wire.Mutation
+}
+
+// push sends the change that was just applied to its subscribers. It keeps nothing of the mutations.
 func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
-	for _, first := range mutations {
+	if len(mutations) == 0 {
+		return
+	}
+	out, now := &l.outgoing, l.term.Now()
+	for i, first := range mutations {
 		f := l.feeds[first.Shard]
 		if f == nil || f.subscriber.Node == 0 || f.sent == l.state.Lsn {
 			continue
 		}
-		to := f.subscriber
-		feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.state.Resolved, Mutations: mutations, Prompt: endsMark || first.Large() || l.term.Now() < f.promptUntil}
-		if len(mutations) > 1 {
-			feed.Mutations = slices.DeleteFunc(slices.Clone(mutations), func(e *wire.Mutation) bool { return e.Shard != first.Shard })
-		}
 		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
-		for _, e := range feed.Mutations {
-			carry(e, l.read)
+		to, feed := f.subscriber, &out.feed
+		*feed = wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.watermarkFor(f.shard), Mutations: out.mutations}
+		for _, e := range mutations[i:] {
+			if e.Shard == first.Shard {
+				carry(e, l.read)
+				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
+			}
 		}
+		feed.Invalidates = feed.Invalidates && now < f.markUntil && !version.Behind(l.term.View().Format)
+		if feed.Invalidates {
+			feed.Leader, f.invalidating = l.timeline, l.state.Lsn
+		}
+		feed.Prompt = feed.Invalidates || endsMark || first.Large() || now < f.promptUntil
 		l.nameTimeline(feed)
 		f.sent = l.state.Lsn
 		f.pushed += feed.SizeVT()
-		if f.pushed > subscriptionBytes || l.term.Now()-f.fetchedAt > subscriptionTime {
+		if f.pushed > subscriptionBytes || now-f.fetchedAt > subscriptionTime {
 			feed.More = true
 			f.subscriber = shard.Address{}
 		}
-		l.term.Tell(to, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})
+		out.request.Op, out.op.Feed = &out.op, feed
+		l.term.Tell(to, &out.request)
+		clear(feed.Mutations)
+		out.mutations = feed.Mutations[:0]
 	}
 }
+
+// watermarkFor returns the resolved watermark that an index shard is told. It is valid until the next command is applied.
+func (m *machine) watermarkFor(api.ShardID) *wire.Attempt { return m.state.Resolved }
 
 func (l *leader) forgetRemovedBuilds() {
 	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool {

@@ -12,7 +12,7 @@ import (
 )
 
 // A mark that comes before its commit sends every page that meets it to this shard, until the change has arrived.
-// So a write that changes only one index shard commits first, and sends its mark right behind its change: an
+// So a write that changes only one index shard commits first, and sends its mark with its change: an
 // invalidation. The change has then nearly always removed the entry already, and no page sees a mark.
 //
 // Until that is acknowledged, or the lease has run out, the index shard may still trust the old entry. So the change is
@@ -59,8 +59,53 @@ func (l *leader) mayLeaseShadow() bool { return l.revealed() >= l.definedAt }
 
 // hide takes a change that has been applied, and keeps it from being seen until its invalidation has ended.
 func (l *leader) hide(h *hidden) {
-	l.locks.Hide(h.guard, h.invalidation.mutation.Version)
+	lsn := h.invalidation.mutation.Version
+	l.locks.Hide(h.guard, lsn)
+	if h.invalidation.feed.invalidating == lsn {
+		l.unacknowledged = append(l.unacknowledged, unacknowledged{h, lsn, l.term.Now()})
+		return
+	}
 	l.invalidate(h)
+}
+
+// As a rule the push of a change is also its invalidation, and the index shard tells when it has that. Either message
+// may be lost, or go to a replica that no longer leads. So a change that is still hidden at the first tick
+// after this time is invalidated by a call, which finds the leader.
+const acknowledgeWithin = 25 * time.Millisecond
+
+// unacknowledged is a hidden change for which only its push has been sent.
+type unacknowledged struct {
+	*hidden
+	lsn      api.LSN
+	pushedAt time.Duration
+}
+
+// acknowledged takes an index shard's answer to a push. One that was meant for an
+// earlier leader on this node may name a change that has been lost, and whose LSN another has now.
+func (l *leader) acknowledged(change *wire.Position) {
+	at := slices.IndexFunc(l.unacknowledged, func(u unacknowledged) bool { return u.lsn == change.Lsn })
+	if at >= 0 && change.Timeline == l.timeline {
+		h := l.unacknowledged[at].hidden
+		l.unacknowledged = slices.Delete(l.unacknowledged, at, at+1)
+		l.invalidated(h)
+	}
+}
+
+func (l *leader) callForOverdue(now time.Duration) {
+	l.callForUnacknowledged(func(u unacknowledged) bool { return now-u.pushedAt >= acknowledgeWithin })
+}
+
+func (l *leader) callForUnacknowledged(due func(unacknowledged) bool) {
+	var calls []*hidden
+	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(u unacknowledged) bool {
+		if due(u) {
+			calls = append(calls, u.hidden)
+		}
+		return due(u)
+	})
+	for _, h := range calls {
+		l.invalidate(h)
+	}
 }
 
 // invalidate needs to know nothing of the index shard's terms. The acknowledgement follows a barrier,
@@ -78,10 +123,14 @@ func (l *leader) invalidate(h *hidden) {
 			l.term.After(markRetry, func() { l.invalidate(h) })
 			return
 		}
-		failpoint.Hit("mark-placed")
-		l.resumeGranting(f)
-		l.reveal(h)
+		l.invalidated(h)
 	})
+}
+
+func (l *leader) invalidated(h *hidden) {
+	failpoint.Hit("mark-placed")
+	l.resumeGranting(h.invalidation.feed)
+	l.reveal(h)
 }
 
 func (l *leader) reveal(h *hidden) {

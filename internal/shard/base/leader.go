@@ -39,6 +39,10 @@ type leader struct {
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
 	lapses lapses
+	wakes  wakes
+	// unacknowledged is in order of LSN. Each of its changes holds a latch.
+	unacknowledged []unacknowledged
+	outgoing       outgoing
 
 	// fullDisk is the fullest of this shard's disks, as of the last tick. After
 	// indexDisksFullUntil, every index shard's report of a full disk has run out.
@@ -98,6 +102,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		l.beginReconciling()
 	}
 	l.vouchIfRebooted()
+	l.wakes.logEnd = m.state.LogEnd
 	l.inheritLapses()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
@@ -108,6 +113,10 @@ func newLeader(m *machine, term shard.Term) *leader {
 
 func (l *leader) Serve(req *shard.Request) {
 	switch {
+	case req.GetInvalidated() != nil:
+		l.acknowledged(req.GetInvalidated())
+		req.Reply(nil)
+		return
 	case l.table == nil:
 		l.early = append(l.early, req)
 		return
@@ -168,7 +177,9 @@ func (l *leader) Tick() {
 	l.sweep()
 	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
+	l.callForOverdue(now)
 	l.logLapses(now)
+	l.wakeIndexShards(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 	l.expireRecords()

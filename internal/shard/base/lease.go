@@ -84,7 +84,7 @@ func (b *build) usesMarks() bool {
 // either way, so that the unmarked attempts drain and the next fetch gets one.
 func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
+	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining {
 		return false
 	}
 	if !l.reconciling.allowsLease(b) {
@@ -93,12 +93,20 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 	if b.Replaces != 0 && !l.mayLeaseShadow() {
 		return false
 	}
-	if l.resumeGranting(f); l.hasLapse(f) {
+	if now >= f.noGrantUntil {
+		l.resumeGranting(f)
+	}
+	if now < f.noGrantUntil || l.hasLapse(f) {
+		l.refuseForNow(f)
 		return false
 	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
-	return f.holder.marked == f.removals
+	if f.holder.marked != f.removals {
+		l.refuseForNow(f)
+		return false
+	}
+	return true
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must

@@ -35,6 +35,7 @@
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
+//	wake.go      having index shards fetch that have stopped refreshing
 //	lapse.go     telling the next leader how soon those leases run out
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for

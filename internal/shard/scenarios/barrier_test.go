@@ -27,7 +27,7 @@ func TestAPageThatADeposedLeaderHasReadIsNeverAnswered(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	s.Hold(changes)
 	old := orders.shard().Depose()
-	s.closeOrder("ann").succeedsAtOnce()
+	s.closeOrder("ann").succeedsWithoutItsPush()
 	orders.queryAt(old, &api.QueryRequest{}).gets(api.Error_UNAVAILABLE)
 }
 
@@ -39,7 +39,7 @@ func TestAPageDoesNotLeanOnABarrierThatBeganBeforeIt(t *testing.T) {
 	slow.Await()
 	round := slow.Steal()
 	old := orders.shard().Depose()
-	s.closeOrder("ann").succeedsAtOnce()
+	s.closeOrder("ann").succeedsWithoutItsPush()
 	after := orders.queryAt(old, &api.QueryRequest{})
 
 	takeAll(round)

@@ -76,7 +76,7 @@ func TestWhileIndexingIsHeldBackNothingWrongIsSaid(t *testing.T) {
 	s.open("bob", 2).succeedsAtOnce()
 	held, since := s.Hold(changes), s.Now()
 
-	s.closeOrder("ann").succeedsAtOnce()
+	s.closeOrder("ann").succeedsWithoutItsPush()
 	cat := s.open("cat", 3).succeedsAtOnce()
 	orders.list().shows("bob")
 	refusal := orders.list(cat.token()).gets(api.Error_NOT_CURRENT).reply.Error

@@ -172,6 +172,15 @@ func (c *call) succeedsAtOnce() *call {
 	return c.succeeds()
 }
 
+// succeedsWithoutItsPush allows only for the ticks after which an invalidation is sent again, by a call.
+func (c *call) succeedsWithoutItsPush() *call {
+	c.t.Helper()
+	if !markFirst {
+		c.Run(3 * shard.TickInterval / 2)
+	}
+	return c.succeedsAtOnce()
+}
+
 func (c *call) waits(d time.Duration) *call {
 	c.t.Helper()
 	c.Run(d)
@@ -348,6 +357,11 @@ func fetch(r *wire.Request) bool    { return r.GetFetch() != nil }
 func check(r *wire.Request) bool    { return r.GetRead() != nil }
 func chunk(r *wire.Request) bool    { return len(r.GetChunk().GetEntries()) > 0 }
 func scanDone(r *wire.Request) bool { return r.GetChunk().GetDone() }
+
+func acknowledgement(r *wire.Request) bool { return r.GetInvalidated() != nil }
+
+// marksAnswered are both ways in which an index shard says that it has a mark.
+func marksAnswered(s *shardtest.Step) bool { return answered(intent)(s) || sent(acknowledgement)(s) }
 
 // changes are all the ways in which a change reaches an index shard.
 func changes(s *shardtest.Step) bool { return sent(push)(s) || sent(fetch)(s) }

@@ -137,3 +137,41 @@ func TestAShadowLetsACloseCommitFirstAndIsNotWarmUntilThatIsRevealed(t *testing.
 		})
 	}
 }
+
+func TestACloseTakesOnePushAndOneAcknowledgement(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s, orders := twoOrders(t, openOrders())
+	calls := s.Hold(sent(intent))
+	s.closeOrder("ann").succeedsAtOnce()
+	s.Run(time.Second)
+	s.expect(calls.Count() == 0 && orders.checks("bob") == 0, "the close made a call, or left a mark")
+
+	calls.Release()
+	s.Hold(sent(acknowledgement))
+	s.closeOrder("bob").waits(moment).succeedsWithoutItsPush()
+}
+
+func TestAPushThatFollowsALostOneLeavesAMark(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	s.Hold(sent(fetch))
+	lost := s.Hold(sent(push))
+	s.open(s.neighbours("ann", 1)[0], 3).succeeds()
+	lost.Steal()
+	s.closeOrder("ann").succeedsAtOnce()
+	orders.list().shows("bob")
+}
+
+func TestAnAcknowledgementOfAnotherTimelineRevealsNothing(t *testing.T) {
+	s, _, closing, cut := hiddenClose(t)
+	pushed := cut.Await().Request.GetFeed()
+	acknowledge := func(timeline uint64) {
+		change := &wire.Position{Lsn: pushed.Through, Timeline: timeline}
+		s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Invalidated{Invalidated: change}})
+	}
+	acknowledge(pushed.Leader + 2)
+	closing.waits(moment)
+	acknowledge(pushed.Leader)
+	closing.succeedsAtOnce()
+}

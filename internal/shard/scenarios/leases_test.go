@@ -224,7 +224,7 @@ func TestADroppedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	orders.becomes(api.Index_DROPPING)
 	s.Run(200 * time.Millisecond)
 	s.Hold(sent(push))
-	s.closeOrder("ann").succeedsAtOnce()
+	s.closeOrder("ann").succeedsWithoutItsPush()
 	orders.list().shows("bob")
 
 	s.RunUntil(func() bool { return s.home("bob").Report().Base.TableVersion == s.View().Version })
@@ -249,7 +249,7 @@ func TestAnIndexLeaderThatCanFetchButNotLogStopsWritesOnlyOnce(t *testing.T) {
 func TestAMarkThatDiedWithItsLeaderLetsNoRowThrough(t *testing.T) {
 	for name, step := range map[string]func(*scenario) steps{
 		"while its commit is in flight":  func(s *scenario) steps { return commits(s.home("ann")) },
-		"while its answer is on the way": func(*scenario) steps { return answered(intent) },
+		"while its answer is on the way": func(*scenario) steps { return marksAnswered },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, orders := twoOrders(t, openOrders())

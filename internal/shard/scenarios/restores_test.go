@@ -227,7 +227,7 @@ func TestARestoredIndexShardGetsItsSpreadsBack(t *testing.T) {
 func TestAMarkThatARestoreForgetsLetsNoRowThrough(t *testing.T) {
 	for name, step := range map[string]func(*scenario) steps{
 		"while its commit is in flight":  func(s *scenario) steps { return commits(s.home("ann")) },
-		"while its answer is on the way": func(*scenario) steps { return answered(intent) },
+		"while its answer is on the way": func(*scenario) steps { return marksAnswered },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, orders := twoOrders(t, openOrders())

@@ -387,6 +387,7 @@ func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, don
 
 func (e *env) Tell(to shard.Address, req *wire.Request) {
 	callee := e.stage.shards[to.Shard]
+	req = req.CloneVT()
 	e.stage.queue(&Step{Kind: Send, From: e.ID, To: to.Shard, Request: req, take: func() {
 		if callee.leader != nil && callee.leader.node == to.Node {
 			callee.serve(req, e.address(), time.Second, func(*wire.Reply) {})

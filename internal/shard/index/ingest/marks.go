@@ -35,8 +35,26 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 func (in *Ingester) Acknowledge(req *shard.Request) {
 	in.term.Barrier(req, func() {
 		failpoint.Hit("intent-placed")
+		if push := req.GetFeed(); push != nil {
+			in.term.Tell(req.From, in.acknowledgement.of(push))
+			req.Reply(nil)
+			return
+		}
 		req.Reply(&wire.Reply{Result: &wire.Reply_MarkedBy{MarkedBy: in.id}})
 	})
+}
+
+// acknowledgement is the memory of every answer to a push, which Tell copies.
+type acknowledgement struct {
+	request wire.Request
+	op      wire.Request_Invalidated
+	change  wire.Position
+}
+
+func (a *acknowledgement) of(push *wire.Feed) *wire.Request {
+	a.change.Lsn, a.change.Timeline = push.Through, push.Leader
+	a.request.Op, a.op.Invalidated = &a.op, &a.change
+	return &a.request
 }
 
 // Marks returns how many leave marks there are.

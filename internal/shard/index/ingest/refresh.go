@@ -33,6 +33,7 @@ type span struct {
 	direct     bool
 	refreshing bool
 	refreshAt  time.Duration
+	questions  []asked // of the last call to the aggregator
 }
 
 // early is the answer to a refresh, which has come before a push that it follows on from.
@@ -89,14 +90,11 @@ func (in *Ingester) refreshSpan(sp *span) {
 	all, now := &wire.Refreshes{}, freshness.Now(in.term)
 	var fetches wire.Pieces
 	var fetch wire.Fetch
-	var questions []asked
+	questions := sp.questions[:0]
 	for _, s := range sp.sources {
 		if sp.direct || !s.inStep || s.fence != nil {
 			in.refresh(s)
 			continue
-		}
-		if questions == nil {
-			questions = make([]asked, 0, len(sp.sources))
 		}
 		questions = append(questions, in.ask(s, &fetch, now))
 		all.Shards = append(all.Shards, s.shard)
@@ -105,13 +103,17 @@ func (in *Ingester) refreshSpan(sp *span) {
 	if len(questions) == 0 {
 		return
 	}
-	all.Fetches, sp.refreshing = fetches.All, true
+	all.Fetches, sp.questions, sp.refreshing = fetches.All, questions, true
 	in.term.Call(sp.sources[0].shard, &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}, aggregatorTimeout, func(reply *wire.Reply) {
 		sp.refreshing = false
 		feeds := reply.GetRefreshes().GetFeeds()
+		var feed wire.Feed
+		var resolved wire.Attempt
 		for i, a := range questions {
 			if i < len(feeds) && len(feeds[i]) > 0 {
-				in.refreshed(a, feeds[i])
+				resolved, feed = wire.Attempt{}, wire.Feed{Resolved: &resolved}
+				wire.MustReread(&feed, feeds[i])
+				in.refreshed(a, &feed)
 			} else {
 				in.refresh(a.source)
 			}
@@ -126,11 +128,10 @@ func (in *Ingester) refresh(s *source) {
 	}
 }
 
-func (in *Ingester) refreshed(a asked, encoded []byte) {
-	feed := &wire.Feed{}
-	wire.MustReread(feed, encoded)
+// refreshed keeps nothing of the feed itself.
+func (in *Ingester) refreshed(a asked, feed *wire.Feed) {
 	if s := a.source; feed.After > s.received && s.early == nil {
-		s.early = &early{a, feed, in.term.Now() + overtakenFor}
+		s.early = &early{a, feed.CloneVT(), in.term.Now() + overtakenFor}
 	} else {
 		in.answered(a, feed)
 	}

@@ -40,10 +40,10 @@ func (in *Ingester) makeVisible(b *batch) {
 			in.recalled[string(value)] = int(change.Width)
 		}
 	}
-	in.endMarks(s, b.feed)
+	in.endMarks(s, &b.feed)
 	s.queued--
 	in.listener.Visible(s.position, b.feed.Mutations)
-	in.advance(s, b.feed.Through, b.fetched)
+	in.advance(s, b.feed.Through, b.fetched) // Those whom this wakes may have the batch recycled.
 	if s.fence != nil {
 		in.cutOverIfReady(s.fence)
 	} else if !s.inStep {

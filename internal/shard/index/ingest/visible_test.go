@@ -48,14 +48,14 @@ func (m rig) change(op wire.Mutation_Op, key []byte, size int) {
 	feed := &wire.Feed{After: lsn - 1, Through: lsn, Mutations: []*wire.Mutation{e}}
 	m.plain.Apply(wire.Encode(&wire.IndexCommand{Feed: feed}))
 	m.cache.Apply(e)
-	m.queue.push(&batch{feed: feed})
+	m.queue.push(m.queue.newBatch(nil, feed, nil))
 	m.queue.admitNext()
 }
 
 func (m rig) logSome(rng *rand.Rand) {
 	for range rng.IntN(m.queue.admitted + 1) {
 		m.queue.proposed++
-		m.machine.Apply(wire.Encode(&wire.IndexCommand{Feed: m.queue.pop().feed}))
+		m.machine.Apply(wire.Encode(&wire.IndexCommand{Feed: &m.queue.pop().feed}))
 	}
 }
 

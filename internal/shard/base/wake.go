@@ -1,0 +1,62 @@
+package base
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// An index shard that nobody uses stops refreshing (index/ingest/rest.go), and one whose source has a new leader
+// finds that out only at its next refresh. So a leader that has logged changes wakes each index shard that it has not
+// lately heard from, which then fetches. It also wakes those that the changes are not for, since the change log cannot
+// be trimmed until their checkpoints have moved on.
+//
+// No promise depends on this. A shard that has rested fetches before it answers a page.
+
+// wakeInterval is how long an index shard must have been silent, and how often the call is repeated.
+const wakeInterval = subscriptionTime
+
+type wakes struct {
+	// logEnd is the bytes ever logged, as of the last look for silent index shards. The next is not before dueAt.
+	logEnd uint64
+	dueAt  time.Duration
+	// refused has the index shards that have asked for a lease in vain, for a reason that soon passes.
+	refused []*feed
+}
+
+func (l *leader) wakeIndexShards(now time.Duration) {
+	s := &l.wakes
+	s.refused = slices.DeleteFunc(s.refused, func(f *feed) bool {
+		mayGrant := now >= f.noGrantUntil && l.lapses.proposed == nil
+		if mayGrant {
+			l.wakeIndexShard(f)
+		}
+		return mayGrant
+	})
+	if s.logEnd == l.state.LogEnd || now < s.dueAt {
+		return
+	}
+	s.logEnd, s.dueAt = l.state.LogEnd, now+wakeInterval
+	for _, b := range l.builds {
+		for _, r := range b.Ranges {
+			if f := l.feedOf(b, r.Shard); f.heardAt == 0 || now-f.heardAt >= wakeInterval {
+				l.wakeIndexShard(f)
+			}
+		}
+	}
+}
+
+// refuseForNow has an index shard ask again as soon as it may get a lease. Until then its pages check this shard's rows.
+func (l *leader) refuseForNow(f *feed) {
+	if !slices.Contains(l.wakes.refused, f) {
+		l.wakes.refused = append(l.wakes.refused, f)
+	}
+}
+
+func (l *leader) wakeIndexShard(f *feed) {
+	if !version.Behind(l.term.View().Format) {
+		l.term.Call(f.shard, &wire.Request{Op: &wire.Request_Wake{Wake: true}}, wakeInterval, func(*wire.Reply) {})
+	}
+}

@@ -97,7 +97,7 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 			c.Record = f.bytes
 		case 8:
 			m := s.Mutations.Next()
-			decodeMutation(m, f.bytes)
+			decodeMutation(m, nil, f.bytes)
 			c.Mutations = append(c.Mutations, m)
 		case 9:
 			c.Request = f.bytes
@@ -140,7 +140,8 @@ func decodeAttempt(a *Attempt, data []byte) {
 	}
 }
 
-func decodeMutation(m *Mutation, data []byte) {
+// decodeMutation puts the attempt, if there is one, into an empty one that the caller may have.
+func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 	f := fieldReader{rest: data}
 	for f.next() {
 		switch f.number {
@@ -157,6 +158,13 @@ func decodeMutation(m *Mutation, data []byte) {
 			m.RecordAt = uint32(f.value)
 		case 6:
 			m.Fields = f.bytes
+		case 7:
+			m.Version = api.LSN(f.value)
+		case 8:
+			if m.Attempt = attempt; attempt == nil {
+				m.Attempt = &Attempt{}
+			}
+			decodeAttempt(m.Attempt, f.bytes)
 		case 10:
 			m.Invalidates = f.value != 0
 		case 11:

@@ -98,3 +98,18 @@ func TestASlotStopsAtWhatItDoesNotKnow(t *testing.T) {
 		})
 	}
 }
+
+func TestAnyIndexCommandDecodesAndKeepsNothingOfTheLast(t *testing.T) {
+	var decoder IndexCommandDecoder
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		want := &IndexCommand{Source: rng.Uint32N(3), Lost: rng.IntN(2) == 0}
+		if rng.IntN(8) > 0 {
+			want.Feed = &Feed{}
+			drawFields(rng, want.Feed.ProtoReflect(), 2)
+		}
+		if got := decoder.Decode(Encode(want)); !got.EqualVT(want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}

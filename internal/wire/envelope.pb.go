@@ -642,6 +642,8 @@ type Request struct {
 	//	*Request_TxnStep
 	//	*Request_TxnResolution
 	//	*Request_TxnInquiry
+	//	*Request_Invalidated
+	//	*Request_Wake
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -982,6 +984,24 @@ func (x *Request) GetTxnInquiry() *TxnID {
 	return nil
 }
 
+func (x *Request) GetInvalidated() *Position {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Invalidated); ok {
+			return x.Invalidated
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWake() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Wake); ok {
+			return x.Wake
+		}
+	}
+	return false
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1111,6 +1131,16 @@ type Request_TxnInquiry struct {
 	TxnInquiry *TxnID `protobuf:"bytes,199,opt,name=txn_inquiry,json=txnInquiry,proto3,oneof"`
 }
 
+type Request_Invalidated struct {
+	// From an index shard to a source, in answer to a push that asked for it: this change need be hidden no longer.
+	Invalidated *Position `protobuf:"bytes,165,opt,name=invalidated,proto3,oneof"`
+}
+
+type Request_Wake struct {
+	// From a source to an index shard, which is to fetch from it now.
+	Wake bool `protobuf:"varint,166,opt,name=wake,proto3,oneof"`
+}
+
 func (*Request_Write) isRequest_Op() {}
 
 func (*Request_Get) isRequest_Op() {}
@@ -1170,6 +1200,10 @@ func (*Request_TxnStep) isRequest_Op() {}
 func (*Request_TxnResolution) isRequest_Op() {}
 
 func (*Request_TxnInquiry) isRequest_Op() {}
+
+func (*Request_Invalidated) isRequest_Op() {}
+
+func (*Request_Wake) isRequest_Op() {}
 
 // Relay is one query that stands for several, which all came before it was sent.
 type Relay struct {
@@ -1720,7 +1754,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xe2\r\n" +
+	"\x06ANSWER\x10\x03\"\xb9\x0e\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1759,7 +1793,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\btxn_step\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnStepH\x00R\atxnStep\x12H\n" +
 	"\x0etxn_resolution\x18\xc6\x01 \x01(\v2\x1e.ledgerline.wire.TxnResolutionH\x00R\rtxnResolution\x12:\n" +
 	"\vtxn_inquiry\x18\xc7\x01 \x01(\v2\x16.ledgerline.wire.TxnIDH\x00R\n" +
-	"txnInquiryB\x04\n" +
+	"txnInquiry\x12>\n" +
+	"\vinvalidated\x18\xa5\x01 \x01(\v2\x19.ledgerline.wire.PositionH\x00R\vinvalidated\x12\x15\n" +
+	"\x04wake\x18\xa6\x01 \x01(\bH\x00R\x04wakeB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
@@ -1858,26 +1894,27 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*TxnStep)(nil),                  // 42: ledgerline.wire.TxnStep
 	(*TxnResolution)(nil),            // 43: ledgerline.wire.TxnResolution
 	(*TxnID)(nil),                    // 44: ledgerline.wire.TxnID
-	(*api.Error)(nil),                // 45: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 46: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 47: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 48: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 49: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 50: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 51: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 52: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 53: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 54: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 55: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 56: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 57: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 58: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 59: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 60: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 61: ledgerline.v1.ShardChangesReply
-	(*api.TransactReply)(nil),        // 62: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 63: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 64: ledgerline.wire.TxnVote
+	(*Position)(nil),                 // 45: ledgerline.wire.Position
+	(*api.Error)(nil),                // 46: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 47: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 48: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 49: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 50: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 51: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 52: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 53: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 54: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 55: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 56: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 57: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 58: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 59: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 60: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 61: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 62: ledgerline.v1.ShardChangesReply
+	(*api.TransactReply)(nil),        // 63: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 64: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 65: ledgerline.wire.TxnVote
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1925,33 +1962,34 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	42, // 42: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
 	43, // 43: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
 	44, // 44: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
-	22, // 45: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	45, // 46: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	46, // 47: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	47, // 48: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	48, // 49: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	49, // 50: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	50, // 51: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 52: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	51, // 53: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	52, // 54: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	53, // 55: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	54, // 56: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	55, // 57: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	56, // 58: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	57, // 59: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	58, // 60: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	59, // 61: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	60, // 62: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	61, // 63: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	62, // 64: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	63, // 65: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	64, // 66: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	45, // 45: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 46: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	46, // 47: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	47, // 48: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	48, // 49: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	49, // 50: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	50, // 51: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	51, // 52: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 53: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	52, // 54: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	53, // 55: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	54, // 56: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	55, // 57: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	56, // 58: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	57, // 59: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	58, // 60: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	59, // 61: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	60, // 62: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	61, // 63: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	62, // 64: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	63, // 65: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	64, // 66: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	65, // 67: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2014,6 +2052,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_TxnStep)(nil),
 		(*Request_TxnResolution)(nil),
 		(*Request_TxnInquiry)(nil),
+		(*Request_Invalidated)(nil),
+		(*Request_Wake)(nil),
 	}
 	file_internal_wire_envelope_proto_msgTypes[5].OneofWrappers = []any{
 		(*Reply_Write)(nil),

@@ -3,8 +3,6 @@
 package pebblekv
 
 import (
-	"encoding/binary"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -18,154 +16,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
-
-// One of nine Quillmart nodes holds about this much.
-const (
-	baseSpaces   = 100
-	indexSpaces  = 25
-	initialBytes = 120_000_000
-	merchants    = 3000
-	trimEvery    = 2000
-)
-
-var (
-	recordBytes = flag.Int("record-bytes", 300, "the size of a record in the benchmarks")
-	// -random-keys shows the dearer case: a write of 2 KB took 59 µs, against 41. It gains no speed. It is off since the shop's ids rise.
-	// Turn it on when you judge a setting of the engine. See journal/large-records.md.
-	randomKeys = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
-)
-
-// A workload makes the reads and writes of a node's replicas, without Raft.
-type workload struct {
-	rng      *rand.Rand
-	popular  *rand.Zipf
-	base     [baseSpaces]kv.Space
-	lsn      [baseSpaces]uint64
-	index    [indexSpaces]kv.Space
-	open     [merchants][]uint64
-	records  uint64
-	key, doc []byte
-}
-
-func newWorkload(e *Engine) *workload {
-	w := &workload{rng: rand.New(rand.NewPCG(1, 2))}
-	w.popular = rand.NewZipf(w.rng, 1.01, 1, merchants-1)
-	for i := range w.base {
-		w.base[i] = e.Space(uint64(i))
-	}
-	for i := range w.index {
-		w.index[i] = e.Space(uint64(baseSpaces + i))
-	}
-	for range initialBytes / *recordBytes {
-		w.create()
-	}
-	return w
-}
-
-func (w *workload) keyOf(kind byte, numbers ...uint64) []byte {
-	w.key = append(w.key[:0], kind)
-	for _, n := range numbers {
-		w.key = binary.BigEndian.AppendUint64(w.key, n)
-	}
-	return w.key
-}
-
-func (w *workload) recordKey(id uint64) []byte {
-	if *randomKeys {
-		id *= 0x9e3779b97f4a7c15
-	}
-	return w.keyOf('r', id)
-}
-
-// write stores a record, of which 100 bytes repeat, with its change and a rising request id.
-func (w *workload) write(id uint64) {
-	shard := id % baseSpaces
-	s := w.base[shard]
-	request := [2]uint64{w.lsn[shard], w.rng.Uint64()}
-	var before []byte
-	if id < w.records || *randomKeys {
-		before = s.Get(w.recordKey(id))
-	}
-	w.doc = append(w.doc[:0], "id....merchant_id....buyer_id....status....open....created_at....total....note....shipping_address.."...)
-	for len(w.doc) < *recordBytes {
-		w.doc = binary.BigEndian.AppendUint64(w.doc, w.rng.Uint64()&0x0f0f0f0f0f0f0f0f|0x6060606060606060)
-	}
-	s.Set(w.recordKey(id), w.doc)
-	w.lsn[shard]++
-	lsn := w.lsn[shard]
-	s.Set(w.keyOf('c', lsn), append(w.doc[90:130:130], before[:min(len(before), 40)]...))
-	s.Set(w.keyOf('q', request[:]...), w.doc[120:132])
-	if lsn%trimEvery == 0 {
-		s.DeleteRange(binary.BigEndian.AppendUint64([]byte{'c'}, lsn-trimEvery), w.keyOf('c', lsn))
-	}
-	w.save(s)
-}
-
-// save commits as a replica does.
-func (w *workload) save(s kv.Space) {
-	if s.Pending() >= 24<<10 {
-		s.Set(w.keyOf(0), w.doc)
-		s.Commit()
-	}
-}
-
-func (w *workload) create() {
-	w.records++
-	w.write(w.records)
-	merchant := w.popular.Uint64()
-	w.open[merchant] = append(w.open[merchant], w.records)
-	s := w.index[merchant%indexSpaces]
-	s.Set(w.keyOf('e', merchant, w.records), w.doc[80:140])
-	w.save(s)
-}
-
-// close takes a merchant's newest order or its oldest.
-func (w *workload) close() {
-	merchant := w.popular.Uint64()
-	open := w.open[merchant]
-	if len(open) == 0 {
-		return
-	}
-	id := open[0]
-	if w.open[merchant] = open[1:]; w.rng.IntN(2) == 0 {
-		id, w.open[merchant] = open[len(open)-1], open[:len(open)-1]
-	}
-	w.write(id)
-	s := w.index[merchant%indexSpaces]
-	s.Delete(w.keyOf('e', merchant, id))
-	w.save(s)
-}
-
-func (w *workload) mixedWrite() {
-	switch n := w.rng.IntN(56); {
-	case n < 22:
-		w.create()
-	case n < 44:
-		w.close()
-	default:
-		w.write(1 + w.rng.Uint64N(w.records))
-	}
-}
-
-func (w *workload) page() {
-	merchant, rows := w.popular.Uint64(), 0
-	lo := binary.BigEndian.AppendUint64([]byte{'e'}, merchant)
-	w.index[merchant%indexSpaces].Scan(lo, w.keyOf('e', merchant+1), true, func(_, _ []byte) bool {
-		rows++
-		return rows < 50
-	})
-}
-
-// timeReads returns the mean time for a record, all being equally likely.
-func (w *workload) timeReads(read func(s kv.Space, key []byte)) float64 {
-	const reads = 50_000
-	start := time.Now()
-	for range reads {
-		id := 1 + w.rng.Uint64N(w.records)
-		read(w.base[id%baseSpaces], w.recordKey(id))
-	}
-	return float64(time.Since(start)) / reads
-}
 
 func compression(profile *sstable.CompressionProfile) func(*pebble.Options) {
 	return func(o *pebble.Options) {
@@ -207,21 +57,22 @@ func separate(depth int) func(*pebble.Options) {
 }
 
 // BenchmarkWrite reports what one replica spends on a write, compactions
-// included, with a page read every ten writes. Use -benchtime 800000x.
+// included, with the reads that its caches miss. With -benchtime 24000000x it
+// is ten minutes of one node of nine, at 200,000 operations a second.
 func BenchmarkWrite(b *testing.B) {
 	for _, setting := range settings {
 		b.Run(setting.name, func(b *testing.B) {
 			if b.N == 1 {
 				return // the trial run, which is not worth loading for
 			}
-			e, err := open(Config{Dir: b.TempDir(), MemoryBytes: 512 << 20}, setting.adjust)
+			e, err := open(Config{Dir: b.TempDir(), MemoryBytes: *memoryMB << 20}, setting.adjust)
 			must(b, err)
 			w := newWorkload(e)
 			cpu, written := cpuTime(b), e.Stats().WrittenBytes
 			var paging time.Duration
 			b.ResetTimer()
 			for i := range b.N {
-				if w.mixedWrite(); i%10 == 0 {
+				if w.mixedWrite(); i%40 == 0 {
 					start := time.Now()
 					w.page()
 					paging += time.Since(start)
@@ -231,10 +82,11 @@ func BenchmarkWrite(b *testing.B) {
 			stats := e.Stats()
 			b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(stats.WrittenBytes-written)/float64(b.N), "disk-B/op")
-			b.ReportMetric(float64(paging)*10/float64(b.N), "ns/page")
+			b.ReportMetric(float64(paging)*40/float64(b.N), "ns/page")
 			b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MB")
 			b.ReportMetric(float64(stats.MemoryBytes>>20), "memory-MB")
 			b.ReportMetric(float64(stats.WriteStalls), "stalls")
+			b.ReportMetric(float64(w.slowestCommit.Microseconds()), "slowest-commit-µs")
 			b.ReportMetric(float64(stats.ReadAmp), "read-amp")
 			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) { s.Get(key) }), "ns/get")
 			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) {

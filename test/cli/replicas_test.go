@@ -35,7 +35,7 @@ func rewrite(t *testing.T, cluster *local.Cluster, i int, from, to string) {
 	changed := 0
 	for _, id := range engine.Spaces() {
 		space := engine.Space(id)
-		space.Committed().Scan(nil, nil, false, func(key, value []byte) bool {
+		space.Prefetch().Scan(nil, nil, false, func(key, value []byte) bool {
 			if bytes.Contains(value, []byte(from)) {
 				space.Set(key, bytes.ReplaceAll(value, []byte(from), []byte(to)))
 				changed++

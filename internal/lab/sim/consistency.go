@@ -123,7 +123,7 @@ func (w *world) checkStrays(id api.ShardID, nodes []api.NodeID) {
 	has := map[bool]bool{}
 	for _, node := range nodes {
 		if p := w.processOf(node); p != nil && p.replicas[id] != nil {
-			has[p.replicas[id].space.Committed().Get(strayKey) != nil] = true
+			has[p.replicas[id].space.Prefetch().Get(strayKey) != nil] = true
 		}
 	}
 	if len(has) > 1 {

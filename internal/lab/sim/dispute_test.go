@@ -46,7 +46,7 @@ func (d *smallDisk) servesUnaltered() {
 		d.fail("a read after the dispute: %v", err)
 	}
 	for _, p := range d.processes() {
-		if r := p.replicas[d.shard]; r != nil && r.space.Committed().Get(strayKey) != nil {
+		if r := p.replicas[d.shard]; r != nil && r.space.Prefetch().Get(strayKey) != nil {
 			d.fail("%s has the altered state", p.machine)
 		}
 	}
@@ -111,7 +111,7 @@ func TestAStateThatWasCopiedBeforeACheckDoesNotOutvoteTheRightOne(t *testing.T) 
 	d.alterLeader()
 	d.small.boot()
 	d.sleep(10 * time.Second)
-	if d.small.process.replicas[d.shard].space.Committed().Get(strayKey) == nil {
+	if d.small.process.replicas[d.shard].space.Prefetch().Get(strayKey) == nil {
 		t.Fatal("the altered state was not copied")
 	}
 	d.small.crash(true)

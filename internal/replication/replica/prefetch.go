@@ -9,8 +9,8 @@ import (
 
 // A read that goes to the disk would hold up every shard of its lane. So while
 // the node's data does not fit in memory, a request's reads are first made off
-// the lane, many at once, only to bring them into the engine's cache. The request
-// is then served as if it had just arrived, so no answer depends on any of this.
+// the lane, many at once. The request is then served as if it had just arrived, and the engine
+// repeats only the reads that a write may have overtaken, so no answer depends on any of this.
 
 // maxPrefetches bounds a lane's reads that are under way. Each takes a thread.
 const maxPrefetches = 16
@@ -53,11 +53,11 @@ func (r *replica) prefetch(req *shard.Request) bool {
 			return
 		}
 		s.prefetcher.running++
-		committed := r.space.Committed()
-		s.Lane.Offload(func() { read(committed) }, func() {
+		reads := r.space.Prefetch()
+		s.Lane.Offload(func() { read(reads) }, func() {
 			s.prefetcher.running--
 			if !req.Answered() {
-				r.serve(req)
+				reads.Use(func() { r.serve(req) })
 			}
 			s.prefetcher.start()
 		})

@@ -52,11 +52,19 @@ type Space interface {
 	Commit()
 	// Snapshot returns the space as of its last Commit.
 	Snapshot() Snapshot
-	// Committed costs nothing, and any goroutine may read it. It is for bringing keys into
-	// memory: while the space is being written it is no one state, and may lack the latest commits.
-	Committed() Reader
+	// Prefetch costs next to nothing.
+	Prefetch() Prefetch
 	// Close discards what is not committed.
 	Close()
+}
+
+// Prefetch lets another goroutine make a space's reads ahead of time, and wait for the disk in its place.
+// It reads what is committed. While the space goes on committing, that is no one state.
+type Prefetch interface {
+	Reader
+	// Use is for the space's own goroutine, once the reading is over. While it runs f, the space need
+	// not repeat a read whose keys have not changed since. No read has another result for that.
+	Use(f func())
 }
 
 // Snapshot is a fixed view of a space, which any goroutine may read.

@@ -97,7 +97,7 @@ func TestAFilledSpaceIsDurableOnceFlushedAndLeavesItsNeighboursAlone(t *testing.
 			for id, want := range map[uint64]contents{1: neighbour, 2: filled, 3: {}, 4: neighbour} {
 				s := e.Space(id)
 				for range 1000 {
-					r.read(s.Committed(), want)
+					r.read(s.Prefetch(), want)
 				}
 			}
 			kept.Close()

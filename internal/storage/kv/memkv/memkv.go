@@ -262,7 +262,11 @@ func (e *Engine) Snapshot(id uint64) kv.Snapshot {
 
 func (s *space) Snapshot() kv.Snapshot { return s.engine.Snapshot(s.id) }
 
-func (s *space) Committed() kv.Reader { return s.Snapshot() }
+func (s *space) Prefetch() kv.Prefetch { return prefetch{s.Snapshot()} }
+
+type prefetch struct{ kv.Reader }
+
+func (prefetch) Use(f func()) { f() }
 
 func (s *space) Close() {
 	s.engine.mu.Lock()

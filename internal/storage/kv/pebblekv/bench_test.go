@@ -28,9 +28,6 @@ var settings = []struct {
 	adjust func(*pebble.Options)
 }{
 	{"chosen", func(*pebble.Options) {}},
-	{"memory 32 MB", func(o *pebble.Options) { o.CacheSize, o.MemTableSize, o.LBaseMaxBytes = 32<<20, 4<<20, 16<<20 }},
-	{"memtable 16 MB", func(o *pebble.Options) { o.MemTableSize = 16 << 20 }},
-	{"memtable 128 MB", func(o *pebble.Options) { o.MemTableSize = 128 << 20 }},
 	{"no compression", compression(sstable.NoCompression)},
 	{"zstd", compression(sstable.ZstdCompression)},
 	{"blocks 16 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
@@ -129,7 +126,6 @@ func BenchmarkPage(b *testing.B) {
 			commit := func() {
 				if s.Pending() >= 24<<10 {
 					s.Commit()
-					e.drain() // No shard outruns the queue's writer as this loop would.
 				}
 			}
 			var staying, leaving []int
@@ -153,7 +149,6 @@ func BenchmarkPage(b *testing.B) {
 				commit()
 			}
 			s.Commit()
-			e.drain()
 			deleting := time.Since(start)
 			var worst time.Duration
 			for b.Loop() {

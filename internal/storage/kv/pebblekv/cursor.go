@@ -1,24 +1,21 @@
 package pebblekv
 
-import (
-	"bytes"
-	"slices"
+import "bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-)
-
-// A cursor goes through the keys that Pebble has in a range, one way. It seeks past the space's holes.
+// A cursor goes through the committed keys in a range, one way. It seeks past the space's holes.
 type cursor struct {
 	*view
-	it      *pebble.Iterator
+	it      iterator
 	reverse bool
 	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
 	stretch, rest keyRange
 
-	// findsHoles is only for the space's own goroutine. It needs the commits that were queued when the cursor
-	// was made: the iterator may not see their keys, and they have already ended the holes that there were.
-	findsHoles bool
-	queued     []*pending
+	// addHole, unless nil, is given the ranges in which the iterator has found only deleted keys.
+	addHole func(r keyRange, deleted int)
+	// pause, unless nil, is called now and then during a long move.
+	pause func()
+	// A hole ends the stretch, and one lies behind the iterator with no live key since.
+	holeAhead, holeBehind bool
 	// The iterator has met no live key since `from`, but so many others, of which `cuts` are a few and `seen` is the last.
 	from, seen []byte
 	passed     int
@@ -31,23 +28,15 @@ func (c *cursor) first() bool {
 		if c.nextStretch(); c.stretch.empty() {
 			continue
 		}
-		c.bound()
-		if c.reverse && c.arrive(c.it.Last()) || !c.reverse && c.arrive(c.it.First()) {
+		if c.arrive(c.begin()) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *cursor) next() bool {
-	return c.reverse && c.arrive(c.it.Prev()) || !c.reverse && c.arrive(c.it.Next()) || c.first()
-}
-
-func (c *cursor) close() {
-	if c.it != nil {
-		c.engine.must(c.it.Close())
-	}
-}
+func (c *cursor) next() bool { return c.arrive(c.it.next()) || c.first() }
+func (c *cursor) close()     { c.it.close() }
 
 func (c *cursor) nextStretch() {
 	r := c.rest
@@ -55,7 +44,9 @@ func (c *cursor) nextStretch() {
 	if c.holes == nil {
 		return
 	}
-	switch skipped, ok := c.holes.first(r, c.reverse); {
+	skipped, ok := c.holes.first(r, c.reverse)
+	c.holeBehind, c.holeAhead = c.holeAhead, ok
+	switch {
 	case !ok:
 	case c.reverse:
 		c.stretch, c.rest = keyRange{skipped.upper, r.upper}, keyRange{r.lower, skipped.lower}
@@ -64,21 +55,17 @@ func (c *cursor) nextStretch() {
 	}
 }
 
-func (c *cursor) bound() {
+// begin moves to the first key of the stretch.
+func (c *cursor) begin() bool {
 	if c.from = append(c.from[:0], c.stretch.lower...); c.reverse {
 		c.from = append(c.from[:0], c.stretch.upper...)
 	}
-	if c.it != nil {
-		c.it.SetBounds(c.stretch.lower, c.stretch.upper)
-		return
+	if c.it.engine == nil {
+		if c.it = (iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse}); c.addHole != nil {
+			c.it.pass = c.pass
+		}
 	}
-	options := pebble.IterOptions{LowerBound: c.stretch.lower, UpperBound: c.stretch.upper}
-	if c.findsHoles {
-		options.SkipPoint = c.pass
-	}
-	var err error
-	c.it, err = c.base.NewIter(&options)
-	c.engine.must(err)
+	return c.it.begin(c.base, c.stretch)
 }
 
 // pass is shown each key that the iterator comes to, deleted or not, and skips none.
@@ -87,7 +74,9 @@ func (c *cursor) pass(key []byte) bool {
 	if !bytes.Equal(key, c.seen) {
 		c.seen = append(c.seen[:0], key...)
 		if c.passed++; c.passed%maxHoleKeys == 0 {
-			c.cuts = append(c.cuts, bytes.Clone(key))
+			if c.cuts = append(c.cuts, bytes.Clone(key)); c.pause != nil {
+				c.pause()
+			}
 		}
 	}
 	return false
@@ -95,18 +84,16 @@ func (c *cursor) pass(key []byte) bool {
 
 // arrive follows each move of the iterator, which has either found a key or reached the end of the stretch.
 func (c *cursor) arrive(found bool) bool {
-	if !found {
-		c.engine.must(c.it.Error()) // An iterator that fails must not look like one that has ended.
-	}
-	if !c.findsHoles {
+	if c.addHole == nil {
 		return found
 	}
-	if c.passed >= minHoleKeys {
+	if joinsTwo := !found && c.holeBehind && c.holeAhead; joinsTwo || c.passed >= minHoleKeys {
 		c.addHoles(c.crossed(found))
 	}
 	c.passed, c.cuts = 0, nil
 	if found {
-		if c.from = append(c.from[:0], c.it.Key()...); !c.reverse {
+		c.holeBehind = false
+		if c.from = append(c.from[:0], c.it.key()...); !c.reverse {
 			c.from = append(c.from, 0)
 		}
 	}
@@ -118,9 +105,9 @@ func (c *cursor) crossed(found bool) keyRange {
 	from := bytes.Clone(c.from)
 	switch {
 	case found && c.reverse:
-		return keyRange{append(bytes.Clone(c.it.Key()), 0), from}
+		return keyRange{append(bytes.Clone(c.it.key()), 0), from}
 	case found:
-		return keyRange{from, bytes.Clone(c.it.Key())}
+		return keyRange{from, bytes.Clone(c.it.key())}
 	case c.reverse:
 		return keyRange{bytes.Clone(c.stretch.lower), from}
 	}
@@ -137,14 +124,11 @@ func (c *cursor) addHoles(r keyRange) {
 		if c.reverse {
 			near, far = far, near
 		}
-		c.addHole(near, maxHoleKeys)
-		r = far
+		if r = far; !near.empty() {
+			c.addHole(near, maxHoleKeys)
+		}
 	}
-	c.addHole(r, last)
-}
-
-func (c *cursor) addHole(r keyRange, deleted int) {
-	if !r.empty() && !slices.ContainsFunc(c.queued, func(p *pending) bool { return p.setsAny(r) }) {
-		c.holes.add(r, deleted)
+	if !r.empty() {
+		c.addHole(r, last)
 	}
 }

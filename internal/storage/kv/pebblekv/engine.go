@@ -1,8 +1,8 @@
 // Package pebblekv is the kv.Engine of real nodes: one Pebble database without
 // a write-ahead log, in which a space is the keys that begin with its id.
 //
-// Commits reach Pebble in order (queue.go). It flushes whole memtables, oldest first,
-// and a batch lies in one memtable. So a crash keeps a prefix of all commits, whatever their spaces.
+// Commits gather in a write buffer for each space (buffer.go), and reach Pebble all together as finished tables
+// (flush.go). So a crash keeps a prefix of all commits, whatever their spaces.
 //
 // Damage to the files costs at most the spaces that it touches: see repair.go, manifest.go and remains.go.
 package pebblekv
@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,8 +40,8 @@ type Config struct {
 	DamagedDir string
 	// AddToRemains, unless nil, may put more into a directory that is about to be set aside. A crash makes it run again.
 	AddToRemains func(dir string) error
-	// MemoryBytes bounds the block cache and the memtables. They fill with use, and the
-	// cache seldom takes all that it could (watch.go). Without cgo they are on the Go heap.
+	// MemoryBytes bounds the block cache and the write buffers. They fill with use, and the
+	// cache seldom takes all that it could (watch.go). Without cgo it too is on the Go heap.
 	MemoryBytes int64
 	// Disk, unless nil, says how much room there is.
 	Disk Disk
@@ -59,20 +60,24 @@ type Config struct {
 type Engine struct {
 	cfg       Config
 	db        *pebble.DB
-	tables    sstable.WriterOptions // for fillers
+	tables    sstable.WriterOptions // for flushes and fillers
 	crew      *stopper.Crew
-	queue     commitQueue
+	buffers   *buffers
+	sweeps    sweeps
 	condition condition
 	garbage   garbage
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
 	serving atomic.Bool
-	// written says that Pebble has been given a commit since the last flush for age.
-	written atomic.Bool
-	stalls  atomic.Uint64
-	waited  atomic.Int64
-	damage  []error
+	// flushing is held throughout a flush.
+	flushing sync.Mutex
+	// stale says that commits have waited so long that a flush is due.
+	stale        atomic.Bool
+	flushedBytes atomic.Uint64
+	stalls       atomic.Uint64
+	waited       atomic.Int64
+	damage       []error
 	// noteDamage keeps two who meet damage at once from spoiling each other's note.
 	noteDamage  sync.Once
 	lastScratch atomic.Uint64
@@ -84,13 +89,13 @@ var _ kv.Engine = (*Engine)(nil)
 func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	cfg.FS, cfg.Log = cmp.Or(cfg.FS, vfs.Default), cmp.Or(cfg.Log, slog.Default())
 	cfg.Disk = cmp.Or[Disk](cfg.Disk, endlessDisk{})
-	e := &Engine{cfg: cfg, crew: stopper.New()}
+	e := &Engine{cfg: cfg, crew: stopper.New(), buffers: newBuffers(cfg.flushBytes())}
+	e.sweeps = sweeps{around: map[*view][]byte{}, asked: make(chan struct{}, 1)}
 	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
-	e.queue = commitQueue{limit: int64(options.MemTableSize / 2), begun: make(chan struct{}, 1), gathered: make(chan struct{}, 1)}
 	options.Cache = pebble.NewCache(options.CacheSize)
 	defer options.Cache.Unref() // Pebble holds it until it is closed.
 	var err error
@@ -106,9 +111,25 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
-	e.crew.Go(e.writeCommits)
+	e.whenever(e.buffers.flushDue, e.flushIfDue)
+	e.whenever(e.buffers.mergeDue, e.buffers.mergeAll)
+	e.whenever(e.sweeps.asked, e.sweepAsked)
 	e.crew.Go(func() { e.watch(options.Cache) })
 	return e, nil
+}
+
+// whenever starts a goroutine that does some work after each signal, until the engine is closed.
+func (e *Engine) whenever(signalled <-chan struct{}, work func()) {
+	e.crew.Go(func() {
+		for {
+			select {
+			case <-e.crew.Life.Done():
+				return
+			case <-signalled:
+				work()
+			}
+		}
+	})
 }
 
 func (e *Engine) explain(err error) error {
@@ -145,8 +166,7 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	e.drain() // It may have been open before.
-	return &space{view: view{e, id, e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id), probe: probe{gap: minProbeGap}}
+	return &space{view: view{e, id, e.buffers.of(id), e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id)}
 }
 
 // Snapshot returns a space as of its latest commit.
@@ -154,17 +174,24 @@ func (e *Engine) Snapshot(id uint64) kv.Snapshot { return e.Space(id).Snapshot()
 
 // Spaces lists the spaces that hold any key.
 func (e *Engine) Spaces() []uint64 {
-	e.drain()
+	buffered := e.buffers.spaces()
 	it, err := e.db.NewIter(nil)
 	e.must(err)
-	var ids []uint64
+	ids := slices.Clone(buffered)
 	for ok := it.First(); ok; {
 		id := binary.BigEndian.Uint64(it.Key())
 		ids = append(ids, id)
 		ok = id < math.MaxUint64 && it.SeekGE(storedKey(nil, id+1, nil))
 	}
 	e.must(it.Close())
-	return ids
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool {
+		empty := slices.Contains(buffered, id)
+		if empty {
+			e.Space(id).Scan(nil, nil, false, func(_, _ []byte) bool { empty = false; return false })
+		}
+		return empty
+	})
 }
 
 // Drop deletes a space, and soon gives its disk back.
@@ -175,25 +202,19 @@ func (e *Engine) Drop(id uint64) {
 	e.garbage.noteDrop(id, e.garbage.track(id))
 }
 
-// Flush returns once every earlier commit is durable.
-func (e *Engine) Flush() {
-	e.drain()
-	e.must(e.db.Flush())
-}
-
 // Close flushes, so that the next start has little to replay. All snapshots
 // must have been closed.
 func (e *Engine) Close() error {
 	e.serving.Store(false)
 	e.crew.Stop()
-	e.drain()
-	return errors.Join(e.db.Flush(), e.db.Close())
+	e.Flush()
+	return e.db.Close()
 }
 
 // Stats describes the engine. Counters start at Open.
 type Stats struct {
 	DiskBytes      uint64
-	MemoryBytes    uint64 // in the block cache and the memtables
+	MemoryBytes    uint64 // in the block cache and the write buffers
 	WrittenBytes   uint64 // by flushes and compactions
 	CompactionDebt uint64 // bytes that compactions have yet to write
 	ReadAmp        int    // how many tables a read may have to look in
@@ -207,7 +228,8 @@ func (e *Engine) Stats() Stats {
 	m := e.db.Metrics()
 	stats := Stats{
 		DiskBytes:      m.DiskSpaceUsage(),
-		MemoryBytes:    uint64(m.BlockCache.Size) + m.MemTable.Size + m.MemTable.ZombieSize,
+		MemoryBytes:    uint64(m.BlockCache.Size + e.buffers.bytes.Load()),
+		WrittenBytes:   e.flushedBytes.Load(),
 		CompactionDebt: m.Compact.EstimatedDebt,
 		ReadAmp:        m.ReadAmp(),
 		CacheHits:      uint64(m.BlockCache.Hits),
@@ -215,7 +237,7 @@ func (e *Engine) Stats() Stats {
 		WriteStalls:    e.stalls.Load(),
 	}
 	for _, l := range m.Levels {
-		stats.WrittenBytes += l.TableBytesFlushed + l.TableBytesCompacted + l.BlobBytesFlushed + l.BlobBytesCompacted
+		stats.WrittenBytes += l.TableBytesCompacted + l.BlobBytesCompacted
 	}
 	return stats
 }

@@ -120,6 +120,8 @@ func TestWritersOfTablesRestLessAsTheEngineFallsBehind(t *testing.T) {
 	e, err := open(Config{FS: vfs.NewMem(), Dir: "state"}, func(o *pebble.Options) { o.DisableAutomaticCompactions = true })
 	must(t, err)
 	e.crew.Stop() // The test says when to measure.
+	fill(e)
+	e.Flush() // The first table overlaps no other, and so goes to the lowest level.
 	for sublevels, slices := range []time.Duration{3, 3, 3, 3, 3, 2, 1, 0, 0} {
 		e.measure()
 		if rest := e.restBetweenSlices(); rest != slices*timeSlice {
@@ -135,7 +137,7 @@ func TestEverMoreWritesAreToBeRefusedAsLevel0Deepens(t *testing.T) {
 	e := uncompacted(t)
 	e.crew.Stop()
 	s, shares := e.Space(1), map[int]float64{}
-	for sublevels := 1; sublevels <= overwhelmedSublevels; sublevels++ {
+	for sublevels := 0; sublevels <= overwhelmedSublevels; sublevels++ { // The first table goes to the lowest level.
 		s.Set([]byte("key"), []byte("value"))
 		s.Commit()
 		e.Flush()

@@ -13,7 +13,7 @@ import (
 )
 
 // A filler writes finished tables, and hands them to Pebble for its lowest level.
-// Through the memtables each byte would be written four or five times, and reads
+// Through the write buffers each byte would be written four or five times, and reads
 // of every other space would have to look through the files that pile up.
 
 const (
@@ -35,20 +35,33 @@ func (e *Engine) Fill(id uint64) kv.Filler {
 	return &filler{engine: e, id: id, path: e.cfg.FS.PathJoin(e.cfg.Dir, fillDir, fmt.Sprintf("%x.sst", id))}
 }
 
+// newTable begins a table for Pebble to ingest. It is durable once it is closed.
+func (e *Engine) newTable(files vfs.FS, path string) (*sstable.Writer, error) {
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.tables), nil
+}
+
+// addTo takes an empty value for a deletion.
+func addTo(table *sstable.Writer, key, value []byte) error {
+	if len(value) == 0 {
+		return table.Delete(key)
+	}
+	return table.Set(key, value)
+}
+
 func (f *filler) Add(key, value []byte) {
 	e := f.engine
 	if f.table == nil {
-		file, err := e.cfg.FS.Create(f.path, vfs.WriteCategoryUnspecified)
+		var err error
+		f.table, err = e.newTable(bufferedFS{e.cfg.FS}, f.path)
 		e.must(err)
-		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
-		f.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.tables)
 	}
 	f.key = storedKey(f.key[:0], f.id, key)
-	if len(value) > 0 {
-		e.must(f.table.Set(f.key, value))
-	} else {
-		e.must(f.table.Delete(f.key))
-	}
+	e.must(addTo(f.table, f.key, value))
 	if f.table.Raw().EstimatedSize() >= uint64(cmp.Or(e.cfg.FillTableBytes, defaultFillTableBytes)) {
 		f.Flush()
 	}
@@ -58,7 +71,9 @@ func (f *filler) Flush() {
 	if e := f.engine; f.table != nil {
 		e.must(f.table.Close())
 		f.table = nil
-		e.drain() // A salvage drops a space before it fills it again.
+		if len(e.buffers.of(f.id).runs()) > 0 {
+			e.Flush() // A salvage drops a space before it fills it again.
+		}
 		e.must(e.db.Ingest(context.Background(), []string{f.path}))
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 )
 
 // A deleted key stays in Pebble until a compaction takes it to the lowest level, and until then an iterator
@@ -22,11 +21,8 @@ const (
 	// A space's holes take no more memory than this, which is enough for some millions of deleted keys.
 	maxHolesBytes = 1 << 20
 	holeOverhead  = 64
-
-	// So that no reader is the first to meet a long run, a space looks around one in so many of the keys that it deletes.
-	// It looks less often if that takes over probeBudget for each, as when it has to wait for the disk.
-	minProbeGap, maxProbeGap = 256, 8192
-	probeBudget              = time.Microsecond
+	// A sweep's step is void if more keys than this are committed meanwhile.
+	maxFilled = 1024
 )
 
 // A hole is a range in which no key is committed.
@@ -38,12 +34,14 @@ type hole struct {
 
 func (h hole) bytes() int { return len(h.lower) + len(h.upper) + holeOverhead }
 
-// holes are changed only by their space's goroutine. Any other may read them, under the lock.
+// holes are safe for concurrent use.
 type holes struct {
 	mu    sync.Mutex
 	list  []hole // in order, without overlaps
 	bytes int
 	found int
+	// filled has the keys that were committed during a sweep's step. It is nil at other times.
+	filled [][]byte
 }
 
 // after returns the place of the first hole that ends after a key.
@@ -74,30 +72,70 @@ func (h *holes) first(r keyRange, reverse bool) (row keyRange, ok bool) {
 	return keyRange{h.list[from].lower, h.list[i].upper}, true
 }
 
-// add keeps the range's bounds. It ignores a range that overlaps a hole.
+// add is for the space's own goroutine, which no commit can overtake.
 func (h *holes) add(r keyRange, deleted int) {
-	i := h.after(r.lower)
-	if i < len(h.list) && bytes.Compare(h.list[i].lower, r.upper) < 0 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.insert(r, deleted)
+}
+
+// watch begins a sweep's step, or ends it. The step must then see all the space's commits from before it began.
+func (h *holes) watch(begin bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.filled = nil; begin {
+		h.filled = [][]byte{}
+	}
+}
+
+// addUnlessFilled is add for a sweep's step.
+func (h *holes) addUnlessFilled(r keyRange, deleted int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.filled) < maxFilled && !slices.ContainsFunc(h.filled, r.contains) {
+		h.insert(r, deleted)
+	}
+}
+
+// insert keeps the range's bounds. It ignores a range that overlaps a hole.
+func (h *holes) insert(r keyRange, deleted int) {
+	from := h.after(r.lower)
+	to := from
+	if to < len(h.list) && bytes.Compare(h.list[to].lower, r.upper) < 0 {
 		return
 	}
-	h.found++
-	switch fits := func(other hole) bool { return other.deleted+deleted <= maxHoleKeys }; {
-	case i > 0 && h.list[i-1].adjoins(r) && fits(h.list[i-1]):
-		h.replace(i-1, i, hole{keyRange{h.list[i-1].lower, r.upper}, h.list[i-1].deleted + deleted, h.found})
-	case i < len(h.list) && r.adjoins(h.list[i].keyRange) && fits(h.list[i]):
-		h.replace(i, i+1, hole{keyRange{r.lower, h.list[i].upper}, h.list[i].deleted + deleted, h.found})
-	default:
-		h.replace(i, i, hole{r, deleted, h.found})
+	if from > 0 && h.list[from-1].adjoins(r) && h.list[from-1].deleted+deleted <= maxHoleKeys {
+		from--
+		r.lower, deleted = h.list[from].lower, deleted+h.list[from].deleted
 	}
-	if h.bytes > maxHolesBytes {
+	if to < len(h.list) && r.adjoins(h.list[to].keyRange) && h.list[to].deleted+deleted <= maxHoleKeys {
+		r.upper, deleted = h.list[to].upper, deleted+h.list[to].deleted
+		to++
+	}
+	h.found++
+	if h.replace(from, to, hole{r, deleted, h.found}); h.bytes > maxHolesBytes {
 		h.forgetOlderHalf()
 	}
 }
 
-// fill must be told of each key that is committed.
-func (h *holes) fill(key []byte) {
-	if i := h.after(key); i < len(h.list) && h.list[i].contains(key) {
-		h.replace(i, i+1)
+// fill must be told of each commit, once that is in the buffer.
+func (h *holes) fill(p *pending) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.list) == 0 && h.filled == nil {
+		return
+	}
+	for _, w := range p.writes {
+		if len(p.value(w)) == 0 {
+			continue
+		}
+		key := p.key(w)
+		if i := h.after(key); i < len(h.list) && h.list[i].contains(key) {
+			h.replace(i, i+1)
+		}
+		if h.filled != nil && len(h.filled) < maxFilled {
+			h.filled = append(h.filled, bytes.Clone(key))
+		}
 	}
 }
 
@@ -113,8 +151,6 @@ func (h *holes) forgetOlderHalf() {
 }
 
 func (h *holes) replace(from, to int, with ...hole) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for _, old := range h.list[from:to] {
 		h.bytes -= old.bytes()
 	}
@@ -122,37 +158,4 @@ func (h *holes) replace(from, to int, with ...hole) {
 		h.bytes += added.bytes()
 	}
 	h.list = slices.Replace(h.list, from, to, with...)
-}
-
-// A probe looks for holes on both sides of a deleted key, among the keys that begin with the same byte.
-type probe struct {
-	// The key is chosen once so many more have been deleted, and looked at once its commit is written.
-	gap    int
-	key    []byte
-	commit *commit
-}
-
-func (p *probe) noteDeleted(key []byte, c *commit) {
-	if p.gap--; p.gap <= 0 && p.commit == nil {
-		p.key, p.commit = bytes.Clone(key), c
-	}
-}
-
-func (s *space) probeIfDue() {
-	if s.probe.commit == nil || !s.probe.commit.written() {
-		return
-	}
-	start, key := time.Now(), s.probe.key
-	kind := key[prefixBytes:min(len(key), prefixBytes+1)]
-	var next []byte
-	if len(kind) > 0 && kind[0] < 0xff {
-		next = []byte{kind[0] + 1}
-	}
-	all, _ := storedRange(s.id, kind, next)
-	for i, side := range [...]keyRange{{key, all.upper}, {all.lower, key}} {
-		c := &cursor{view: &s.view, rest: side, reverse: i == 1, findsHoles: true, queued: s.queuedIn(side)}
-		c.first()
-		c.close()
-	}
-	s.probe = probe{gap: min(max(int(time.Since(start)/probeBudget), minProbeGap), maxProbeGap)}
 }

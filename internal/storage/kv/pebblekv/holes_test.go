@@ -34,7 +34,7 @@ func uncompacted(t testing.TB) *Engine {
 func TestHolesHideNoKey(t *testing.T) {
 	const rows = 3000
 	e, rng := uncompacted(t), rand.New(rand.NewPCG(1, 1))
-	e.crew.Stop() // The test says when commits are written.
+	e.crew.Stop() // The test says when runs are merged and flushed.
 	s, live := e.Space(1).(*space), make([]bool, rows)
 	var others sync.WaitGroup
 	defer others.Wait()
@@ -56,19 +56,21 @@ func TestHolesHideNoKey(t *testing.T) {
 				s.Commit()
 			}
 		}
-		for range rng.IntN(6) {
-			e.writeOldest()
+		if rng.IntN(3) == 0 {
+			e.buffers.mergeAll()
+		}
+		if step%7 == 0 {
+			e.sweepAsked()
 		}
 		reader := kv.Reader(s)
 		if rng.IntN(4) > 0 {
 			if s.Commit(); rng.IntN(4) == 0 {
-				e.drain()
-				reader = s.Committed()
+				reader = s.Prefetch()
 			}
 		}
 		if step%100 == 99 {
 			e.Flush()
-			committed := s.Committed()
+			committed := s.Prefetch()
 			others.Go(func() { readRows(committed, 0, rows, false, rows) })
 		}
 		lo, hi, reverse, limit := rng.IntN(rows/2), rows-rng.IntN(rows/2), rng.IntN(2) == 0, 1+rng.IntN(rows)
@@ -90,39 +92,73 @@ func TestHolesHideNoKey(t *testing.T) {
 	}
 }
 
-// stepsAcross counts the moves that Pebble makes in finding the first row of a range.
-func stepsAcross(s *space, lo, hi int, reverse bool) int {
+// stepsAcross counts the deleted keys that a scan steps over to find the first row of a range.
+func stepsAcross(s *space, lo, hi int, reverse bool) (steps int) {
 	r, _ := storedRange(s.id, rowKey(lo), rowKey(hi))
-	s.engine.drain()
-	c := &cursor{view: &s.view, rest: r, reverse: reverse, findsHoles: true}
+	c := &cursor{view: &s.view, rest: r, reverse: reverse, addHole: s.holes.add}
+	c.it = iterator{engine: s.engine, runs: s.buffer.runs(), reverse: reverse, pass: func(key []byte) bool {
+		steps++
+		return c.pass(key)
+	}}
 	defer c.close()
-	if c.first(); c.it == nil {
-		return 0
-	}
-	stats := c.it.Stats()
-	return stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]
+	c.first()
+	return steps
 }
 
-func TestNoScanStepsOverAQueuesDeletedKeys(t *testing.T) {
+func TestNoScanStepsOverKeysThatWereDeletedInAnyOrder(t *testing.T) {
+	t.Parallel()
 	const rows = 60_000
-	for _, reverse := range []bool{false, true} {
+	for shape := range 4 {
+		reverse, order := shape&1 > 0, rand.New(rand.NewPCG(1, 1)).Perm(rows)
+		if shape&2 > 0 {
+			slices.Sort(order)
+		}
 		s := uncompacted(t).Space(1).(*space)
+		s.engine.crew.Stop()
 		for _, write := range []func([]byte){func(key []byte) { s.Set(key, []byte{1}) }, s.Delete} {
 			for n := range rows {
-				if write(rowKey(n)); n%100 == 99 {
+				if write(rowKey(order[n])); n%100 == 99 {
 					s.Commit()
-					s.engine.drain()
+					if s.engine.buffers.mergeAll(); n%25_000 == 24_999 {
+						s.engine.Flush()
+					}
+					s.engine.sweepAsked()
 				}
 			}
 		}
-		// Each deleted key is two steps, and a probe may be as rare as it can be.
-		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(maxProbeGap+400) {
+		// A key is one step, or two if Pebble has it under the runs' deletion.
+		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(sweepEvery+400) {
 			t.Errorf("the first scan takes %d steps", steps)
 		}
 		s.Set(rowKey(rows/2), []byte{1})
 		s.Commit()
 		if steps := stepsAcross(s, 0, rows, reverse); steps > 2*(maxHoleKeys+minHoleKeys) {
 			t.Errorf("after a row has come back, a scan takes %d steps", steps)
+		}
+	}
+}
+
+// A key is committed in a range after a sweep has found that empty, and before it has made a hole of it.
+func TestASweepHidesNoKeyThatOvertakesIt(t *testing.T) {
+	const rows = 4 * maxHoleKeys
+	for _, others := range []int{0, maxFilled} {
+		e := uncompacted(t)
+		e.crew.Stop()
+		s := e.Space(1).(*space)
+		for n := range rows {
+			s.Delete(rowKey(n))
+		}
+		s.Commit()
+		all, _ := storedRange(s.id, nil, nil)
+		s.sweepStep(all, false, sync.OnceFunc(func() {
+			for n := range others {
+				s.Set(binary.BigEndian.AppendUint32([]byte{'a'}, uint32(n)), []byte{1})
+			}
+			s.Set(rowKey(rows/2), []byte{1})
+			s.Commit()
+		}))
+		if len(readRows(s, 0, rows, false, rows)) != 1 {
+			t.Errorf("behind %d other keys, the row is hidden", others)
 		}
 	}
 }

@@ -19,17 +19,16 @@ const (
 	maxRest   = 3 * timeSlice
 	// Pebble begins to compact at half of its threshold.
 	usualSublevels = l0CompactionThreshold / 2
-	// One memtable takes writes while another is flushed.
-	usualMemtables = 2
 	// Pebble would make a system call for each block.
 	writeBytes = 64 << 10
 )
 
 func (e *Engine) restBetweenSlices() time.Duration {
-	if !e.serving.Load() || e.condition.memtables.Load() > usualMemtables {
+	if !e.serving.Load() {
 		return 0
 	}
-	behind := max(e.condition.sublevels.Load()-usualSublevels, 0)
+	// A flush should be over before the next is due, so each quarter of the way there counts like a sublevel.
+	behind := max(e.condition.sublevels.Load()-usualSublevels, int64(4*(e.buffers.flushes()-1)), 0)
 	return max(maxRest-time.Duration(behind)*timeSlice, 0)
 }
 
@@ -44,7 +43,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return file, err
 	}
-	return &pacedFile{File: file, buffer: bufio.NewWriterSize(file, writeBytes), engine: fs.engine, restedAt: time.Now()}, nil
+	return &pacedFile{File: buffered(file), engine: fs.engine, restedAt: time.Now()}, nil
 }
 
 // Unwrap lets Pebble see which file system it is on.
@@ -52,7 +51,6 @@ func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
-	buffer   *bufio.Writer
 	engine   *Engine
 	restedAt time.Time
 }
@@ -63,14 +61,36 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		sleep(rest)
 		f.restedAt = time.Now()
 	}
-	return f.buffer.Write(p)
+	return f.File.Write(p)
 }
 
-func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+// bufferedFS is for the writers of tables that do not rest.
+type bufferedFS struct{ vfs.FS }
 
-func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
+func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return buffered(file), nil
+}
+
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func buffered(file vfs.File) vfs.File {
+	return bufferedFile{file, bufio.NewWriterSize(file, writeBytes)}
+}
+
+func (f bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+
+func (f bufferedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f bufferedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+
+func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.buffer.Flush(); err != nil {
 		return false, err
 	}

@@ -7,10 +7,7 @@ import (
 	"sort"
 )
 
-// pending holds a space's writes until Pebble has them: for each key the last
-// one alone, in key order. Pebble inserts a sorted batch much faster than a
-// random one, and a few hundred keys in a slice are searched faster than in its
-// indexed batch.
+// pending holds a space's writes until they are committed: for each key the last one alone, in key order.
 type pending struct {
 	bytes  []byte
 	writes []write
@@ -110,23 +107,5 @@ func (p *pending) touches(r keyRange) bool {
 	return from < to || slices.ContainsFunc(p.cleared, r.overlaps)
 }
 
-func (p *pending) setsAny(r keyRange) bool {
-	from, to := p.span(r)
-	return slices.ContainsFunc(p.writes[from:to], func(w write) bool { return w.end > w.value })
-}
-
-// redo copies what later writes do to a range.
-func (p *pending) redo(later *pending, r keyRange) {
-	for _, cleared := range later.cleared {
-		p.clear(cleared)
-	}
-	from, to := later.span(r)
-	for _, w := range later.writes[from:to] {
-		p.set(later.key(w), later.value(w))
-	}
-}
-
-// emptied returns no writes, in the same buffers.
-func (p *pending) emptied() *pending {
-	return &pending{bytes: p.bytes[:0], writes: p.writes[:0], fresh: p.fresh[:0]}
-}
+// empty forgets the writes, and keeps their buffers.
+func (p *pending) empty() { *p = pending{bytes: p.bytes[:0], writes: p.writes[:0], fresh: p.fresh[:0]} }

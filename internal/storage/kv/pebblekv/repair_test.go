@@ -338,7 +338,7 @@ func TestAQuietEngineFlushesUnasked(t *testing.T) {
 	space := e.Space(1)
 	space.Set([]byte("key"), []byte("value"))
 	space.Commit()
-	for deadline := time.Now().Add(20 * time.Second); e.db.Metrics().Flush.Count == 0; time.Sleep(watchInterval) {
+	for deadline := time.Now().Add(20 * time.Second); e.db.Metrics().Total().TablesCount == 0; time.Sleep(watchInterval) {
 		if time.Now().After(deadline) {
 			t.Fatal("the commit is only in memory")
 		}

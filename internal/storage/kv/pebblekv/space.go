@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,10 +28,11 @@ func storedRange(space uint64, lo, hi []byte) (keyRange, bool) {
 	return r, !r.empty()
 }
 
-// A view reads what Pebble has of one space, now or in a snapshot.
+// A view reads what has been committed to one space, now or in a snapshot.
 type view struct {
 	engine *Engine
 	id     uint64
+	buffer *buffer
 	base   pebble.Reader
 	// holes are those of the space as it is now, so a snapshot has none.
 	holes *holes
@@ -41,6 +41,12 @@ type view struct {
 func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }
 
 func (v *view) get(key []byte) []byte {
+	runs := v.buffer.runs()
+	for i := len(runs) - 1; i >= 0; i-- {
+		if value, decided := runs[i].get(key); decided {
+			return bytes.Clone(value)
+		}
+	}
 	value, closer, err := v.base.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -69,16 +75,14 @@ func merge(c *cursor, p *pending, visit func(key, value []byte) bool) {
 		if !stored {
 			order = -1
 		} else if i != end {
-			order = step * bytes.Compare(p.key(p.writes[i]), c.it.Key())
+			order = step * bytes.Compare(p.key(p.writes[i]), c.it.key())
 		}
 		if order <= 0 {
 			value := p.value(p.writes[i])
 			more = len(value) == 0 || visit(p.key(p.writes[i])[prefixBytes:], value)
 			i += step
-		} else if !p.isCleared(c.it.Key()) {
-			value, err := c.it.ValueAndErr()
-			c.engine.must(err)
-			more = visit(c.it.Key()[prefixBytes:], value)
+		} else if !p.isCleared(c.it.key()) {
+			more = visit(c.it.key()[prefixBytes:], c.it.value())
 		}
 		if more && order >= 0 {
 			stored = c.next()
@@ -87,26 +91,19 @@ func merge(c *cursor, p *pending, visit func(key, value []byte) bool) {
 	c.close()
 }
 
-const (
-	// maxIdleBytes is the largest buffer that a space uses again.
-	maxIdleBytes = 64 << 10
-	// A space's reads look through all of its queued commits, so with this many it waits for the oldest.
-	maxQueuedCommits = 64
-)
+// maxIdleBytes is the largest buffer of pending writes that a space uses again.
+const maxIdleBytes = 128 << 10
 
-// A space reads its pending writes, then its commits that are still in the queue, and then Pebble.
-//
-// It looks at its commits from the newest back, and before it turns to Pebble. Once it comes to
-// one that is written, Pebble has all earlier ones too. Pebble may get the later ones meanwhile, which changes nothing.
+// A space reads its pending writes, and under them what has been committed.
 type space struct {
 	view
 	pending *pending
-	commits []*commit
-	// spare, unless nil, is the last commit's writes, whose buffers are free once it is written.
-	spare   *pending
-	scratch []byte
-	usage   *usage
-	probe   probe
+	// commits and deleted count what the space has done since it was opened. The latter counts keys.
+	commits, deleted int
+	// prefetched is the prefetch that is in use, or nil.
+	prefetched *prefetch
+	scratch    []byte
+	usage      *usage
 }
 
 func (s *space) stored(key []byte) []byte {
@@ -117,20 +114,11 @@ func (s *space) stored(key []byte) []byte {
 func (s *space) Set(key, value []byte) { s.pending.set(s.stored(key), value) }
 func (s *space) Delete(key []byte)     { s.pending.set(s.stored(key), nil) }
 func (s *space) Pending() int          { return len(s.pending.bytes) }
-func (s *space) Close()                { s.pending, s.spare = &pending{}, nil }
+func (s *space) Close()                { s.pending = &pending{} }
 
 func (s *space) DeleteRange(lo, hi []byte) {
 	if r, ok := storedRange(s.id, lo, hi); ok {
 		s.pending.clear(r)
-	}
-}
-
-// queued yields the writes of the commits that Pebble may lack, the newest first.
-func (s *space) queued(yield func(*pending) bool) {
-	for _, c := range slices.Backward(s.commits) {
-		if p := c.writes.Load(); p == nil || !yield(p) {
-			return
-		}
 	}
 }
 
@@ -139,10 +127,9 @@ func (s *space) Get(key []byte) []byte {
 	if value, decided := s.pending.get(key); decided {
 		return value
 	}
-	for p := range s.queued {
-		if value, decided := p.get(key); decided {
-			return value
-		}
+	s.buffer.noteRead()
+	if value, ok := s.prefetched.get(key); ok {
+		return value
 	}
 	return s.get(key)
 }
@@ -152,71 +139,63 @@ func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) 
 	if !ok {
 		return
 	}
-	queued, later := s.queuedIn(r), s.pending
-	if len(queued) > 0 {
-		later = &pending{}
-		for _, p := range slices.Backward(queued) {
-			later.redo(p, r)
-		}
-		later.redo(s.pending, r)
-	}
-	merge(&cursor{view: &s.view, rest: r, reverse: reverse, findsHoles: true, queued: queued}, later, visit)
-}
-
-func (s *space) queuedIn(r keyRange) (touching []*pending) {
-	for p := range s.queued {
-		if p.touches(r) {
-			touching = append(touching, p)
+	s.buffer.noteRead()
+	if s.prefetched != nil && !s.pending.touches(r) {
+		if r = s.prefetched.scan(r, reverse, visit); r.empty() {
+			return
 		}
 	}
-	return touching
+	merge(&cursor{view: &s.view, rest: r, reverse: reverse, addHole: s.holes.add}, s.pending, visit)
 }
 
 func (s *space) Commit() {
-	p := s.pending
+	e, p := s.engine, s.pending
 	if len(p.bytes) == 0 {
 		return
 	}
-	p.settle()
-	for len(s.commits) >= maxQueuedCommits && !s.commits[0].written() {
-		s.engine.writeOldest()
+	if e.buffers.full() {
+		e.stalls.Add(1)
+		e.cfg.Log.Warn("the disk cannot keep up with writes")
 	}
-	for len(s.commits) > 0 && s.commits[0].written() {
-		s.commits = s.commits[1:]
-	}
-	if s.spare != nil && len(s.commits) == 0 {
-		s.pending = s.spare.emptied()
+	large := cap(p.bytes) > maxIdleBytes
+	e.buffers.commit(s.buffer, newRun(p, large))
+	s.commits++
+	s.holes.fill(p)
+	s.noteDeletes(p)
+	if large {
+		s.pending = &pending{} // The run has taken its buffer.
 	} else {
-		s.pending = &pending{bytes: make([]byte, 0, min(cap(p.bytes), maxIdleBytes))}
+		p.empty()
 	}
-	if s.spare = p; cap(p.bytes) > maxIdleBytes {
-		s.spare = nil
-	}
-	c := s.engine.enqueue(p)
-	s.commits = append(s.commits, c)
+}
 
+func (s *space) noteDeletes(p *pending) {
 	deletes := len(p.cleared) > 0
 	for _, w := range p.writes {
-		if len(p.value(w)) > 0 {
-			s.holes.fill(p.key(w))
-		} else {
+		if len(p.value(w)) == 0 {
 			deletes = true
-			s.probe.noteDeleted(p.key(w), c)
+			if s.deleted++; s.deleted%sweepEvery == 0 {
+				s.engine.sweeps.ask(&s.view, p.key(w))
+			}
 		}
 	}
 	if deletes {
 		s.usage.compacted.Store(false)
 	}
-	s.probeIfDue()
 }
 
 func (s *space) Snapshot() kv.Snapshot {
-	s.engine.drain()
 	s.usage.snapshots.Add(1)
-	return &snapshot{view{engine: s.engine, id: s.id, base: s.engine.db.NewSnapshot()}, s.usage}
+	for e := s.engine; ; {
+		freezes, fixed := e.buffers.freezes.Load(), &buffer{}
+		fixed.list.Store(s.buffer.list.Load())
+		base := e.db.NewSnapshot()
+		if e.buffers.freezes.Load() == freezes {
+			return &snapshot{view{engine: e, id: s.id, buffer: fixed, base: base}, s.usage}
+		}
+		e.must(base.Close()) // A flush may have given Pebble later commits than those runs.
+	}
 }
-
-func (s *space) Committed() kv.Reader { return &s.view }
 
 type snapshot struct {
 	view

@@ -23,24 +23,21 @@ const (
 
 	// Reads slow down with each sublevel of level 0. Between these depths ever more writes should be refused.
 	behindSublevels, overwhelmedSublevels = 3 * l0CompactionThreshold, 8 * l0CompactionThreshold
+	// Likewise between these sizes of the write buffers, so that they do not fill and stop the lanes.
+	behindFlushes, overwhelmedFlushes = maxBufferedFlushes - 0.75, maxBufferedFlushes - 0.25
 )
 
-// condition is what Pebble last said of itself. To ask takes its main lock, which a stalled write may hold.
-type condition struct {
-	sublevels, memtables atomic.Int64
-	// stalled says that Pebble takes no write until a flush or a compaction ends.
-	stalled atomic.Bool
-}
+// condition is what Pebble last said of itself. To ask takes its main lock, which may be held for long.
+type condition struct{ sublevels atomic.Int64 }
 
 // Behind returns the share of new writes, from 0 to 1, that should be refused to let flushes and compactions catch up.
 func (e *Engine) Behind() float64 {
-	if e.condition.stalled.Load() {
-		return 1
+	share := (e.buffers.flushes() - behindFlushes) / (overwhelmedFlushes - behindFlushes)
+	// On a full disk compactions may be waiting for room, which only the deletes that are still taken can make.
+	if !e.cfg.Disk.Full() {
+		share = max(share, float64(e.condition.sublevels.Load()-behindSublevels)/(overwhelmedSublevels-behindSublevels))
 	}
-	if e.cfg.Disk.Full() {
-		return 0 // Compactions may be waiting for room, which only the deletes that are still taken can make.
-	}
-	return min(max(float64(e.condition.sublevels.Load()-behindSublevels)/(overwhelmedSublevels-behindSublevels), 0), 1)
+	return min(max(share, 0), 1)
 }
 
 // watch keeps the condition and the block cache's size current, until the engine is closed.
@@ -50,11 +47,11 @@ func (e *Engine) watch(cache *pebble.Cache) {
 	var flushed flushes
 	for release := func() {}; ; {
 		m := e.measure()
-		e.flushIfStale(&flushed, m.Flush.Count)
-		// Pebble takes its memtables out of the cache's size. So that is all of our memory, and what neither needs is reserved.
-		needed := int64(m.MemTable.Size+m.MemTable.ZombieSize) + minBlockCacheBytes + m.Total().TablesSize/blockCacheShare
+		e.flushIfStale(&flushed, e.buffers.freezes.Load())
+		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
+		needed := minBlockCacheBytes + m.Total().TablesSize/blockCacheShare
 		release()
-		release = cache.Reserve(int(max(cache.MaxSize()-needed, 0)))
+		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		select {
 		case <-e.crew.Life.Done():
 			release()
@@ -64,7 +61,7 @@ func (e *Engine) watch(cache *pebble.Cache) {
 	}
 }
 
-// flushes is when the memtable was last seen to be flushed.
+// flushes is when the buffers were last seen to be flushed.
 type flushes struct {
 	count int64
 	at    time.Time
@@ -76,17 +73,15 @@ func (e *Engine) flushIfStale(last *flushes, count int64) {
 	if count != last.count || last.at.IsZero() {
 		*last = flushes{count, now}
 	}
-	if now.Sub(last.at) < cmp.Or(e.cfg.flushAfter, defaultFlushAfter) || e.cfg.Disk.Full() || e.condition.stalled.Load() || !e.written.Swap(false) {
-		return
+	waited := now.Sub(last.at) >= cmp.Or(e.cfg.flushAfter, defaultFlushAfter)
+	if waited && e.buffers.bytes.Load() > 0 && !e.cfg.Disk.Full() {
+		e.stale.Store(true)
+		signal(e.buffers.flushDue)
 	}
-	last.at = now
-	_, err := e.db.AsyncFlush()
-	e.must(err)
 }
 
 func (e *Engine) measure() *pebble.Metrics {
 	m := e.db.Metrics()
 	e.condition.sublevels.Store(int64(m.Levels[0].Sublevels))
-	e.condition.memtables.Store(m.MemTable.Count)
 	return m
 }

@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -17,6 +18,8 @@ type runIterator struct {
 	clearing []int
 	// step is 1 going forward, and -1 going back.
 	step int
+	// stop, unless nil, is the bound at which it ends. Seeking that in each run would cost more than most scans do.
+	stop []byte
 }
 
 type head struct {
@@ -26,9 +29,9 @@ type head struct {
 	age     int // the run's place among the runs
 }
 
-// begin moves to the first entry within some bounds, or to the first of all if they are nil.
+// begin moves to the first entry within some bounds, which may be nil only going forward.
 func (it *runIterator) begin(runs []*run, within *keyRange, reverse bool) {
-	it.runs, it.heads, it.clearing, it.step = runs, it.heads[:0], it.clearing[:0], 1
+	*it = runIterator{runs: runs, heads: slices.Grow(it.heads[:0], len(runs)), clearing: it.clearing[:0], step: 1}
 	if reverse {
 		it.step = -1
 	}
@@ -37,14 +40,10 @@ func (it *runIterator) begin(runs []*run, within *keyRange, reverse bool) {
 			it.clearing = append(it.clearing, age)
 		}
 		at, end := 0, len(r.entries)
-		if within != nil {
-			if at = r.place(within.lower); at == end || bytes.Compare(r.key(at), within.upper) >= 0 {
-				continue
-			}
-			end = r.place(within.upper)
-		}
 		if reverse {
-			at, end = end-1, at-1
+			at, end, it.stop = r.place(within.upper)-1, -1, within.lower
+		} else if within != nil {
+			at, it.stop = r.place(within.lower), within.upper
 		}
 		if at != end {
 			it.heads = append(it.heads, head{r.key(at), r, at, end, age})
@@ -53,7 +52,7 @@ func (it *runIterator) begin(runs []*run, within *keyRange, reverse bool) {
 	for i := len(it.heads)/2 - 1; i >= 0; i-- {
 		it.sink(i)
 	}
-	it.passCleared()
+	it.settle()
 }
 
 func (it *runIterator) valid() bool   { return len(it.heads) > 0 }
@@ -66,7 +65,7 @@ func (it *runIterator) next() {
 			break
 		}
 	}
-	it.passCleared()
+	it.settle()
 }
 
 // moveTo moves the first head, and restores the heap.
@@ -98,9 +97,14 @@ func (it *runIterator) before(a, b *head) bool {
 	return order < 0 || order == 0 && a.age > b.age
 }
 
-func (it *runIterator) passCleared() {
+// settle goes on to an entry that no later run has cleared, or ends the iteration at its bound.
+func (it *runIterator) settle() {
 	for it.valid() {
 		h := &it.heads[0]
+		if it.stop != nil && (bytes.Compare(h.key, it.stop) < 0) != (it.step > 0) {
+			it.heads = it.heads[:0]
+			return
+		}
 		switch r, cleared := it.clearedAfter(h.age, h.key); {
 		case !cleared:
 			return

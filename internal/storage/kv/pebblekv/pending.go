@@ -9,8 +9,9 @@ import (
 
 // pending holds a space's writes until they are committed: for each key the last one alone, in key order.
 type pending struct {
-	bytes  []byte
-	writes []write
+	// The keys lie apart from the values, so that putting them in order fetches little from memory.
+	keys, values []byte
+	writes       []write
 	// fresh are later writes, in the order made. Most replicas never read, and
 	// sorting many at once spares them fetching the others from memory for each.
 	fresh []write
@@ -18,9 +19,8 @@ type pending struct {
 	cleared []keyRange
 }
 
-// A write's key is bytes[start:value], and its value bytes[value:end]. An empty
-// value deletes the key.
-type write struct{ start, value, end uint32 }
+// A write's key and value are given by their bounds. An empty value deletes the key.
+type write struct{ keyAt, keyEnd, valueAt, valueEnd uint32 }
 
 type keyRange struct{ lower, upper []byte }
 
@@ -36,8 +36,8 @@ func (r keyRange) overlaps(o keyRange) bool {
 
 func (r keyRange) adjoins(next keyRange) bool { return bytes.Equal(r.upper, next.lower) }
 
-func (p *pending) key(w write) []byte   { return p.bytes[w.start:w.value:w.value] }
-func (p *pending) value(w write) []byte { return p.bytes[w.value:w.end:w.end] }
+func (p *pending) key(w write) []byte   { return p.keys[w.keyAt:w.keyEnd:w.keyEnd] }
+func (p *pending) value(w write) []byte { return p.values[w.valueAt:w.valueEnd:w.valueEnd] }
 
 // maxInserted is the most fresh writes that are placed one by one, which takes quadratic time.
 const maxInserted = 1000
@@ -46,7 +46,9 @@ const maxInserted = 1000
 func (p *pending) settle() {
 	if len(p.fresh) > maxInserted {
 		p.writes = append(p.writes, p.fresh...)
-		slices.SortFunc(p.writes, func(a, b write) int { return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.start, a.start)) })
+		slices.SortFunc(p.writes, func(a, b write) int {
+			return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.keyAt, a.keyAt))
+		})
 		p.writes, p.fresh = slices.CompactFunc(p.writes, func(a, b write) bool { return bytes.Equal(p.key(a), p.key(b)) }), nil
 	}
 	for _, w := range p.fresh {
@@ -81,16 +83,16 @@ func (p *pending) isCleared(key []byte) bool {
 }
 
 func (p *pending) set(key, value []byte) {
-	start := uint32(len(p.bytes))
-	p.bytes = append(append(p.bytes, key...), value...)
-	p.fresh = append(p.fresh, write{start, start + uint32(len(key)), uint32(len(p.bytes))})
+	keyAt, valueAt := uint32(len(p.keys)), uint32(len(p.values))
+	p.keys, p.values = append(p.keys, key...), append(p.values, value...)
+	p.fresh = append(p.fresh, write{keyAt, uint32(len(p.keys)), valueAt, uint32(len(p.values))})
 }
 
 func (p *pending) clear(r keyRange) {
 	from, to := p.span(r)
 	p.writes = slices.Delete(p.writes, from, to)
-	p.bytes = append(append(p.bytes, r.lower...), r.upper...)
-	kept := p.bytes[len(p.bytes)-len(r.lower)-len(r.upper):]
+	p.keys = append(append(p.keys, r.lower...), r.upper...)
+	kept := p.keys[len(p.keys)-len(r.lower)-len(r.upper):]
 	p.cleared = append(p.cleared, keyRange{kept[:len(r.lower)], kept[len(r.lower):]})
 }
 
@@ -108,4 +110,6 @@ func (p *pending) touches(r keyRange) bool {
 }
 
 // empty forgets the writes, and keeps their buffers.
-func (p *pending) empty() { *p = pending{bytes: p.bytes[:0], writes: p.writes[:0], fresh: p.fresh[:0]} }
+func (p *pending) empty() {
+	*p = pending{keys: p.keys[:0], values: p.values[:0], writes: p.writes[:0], fresh: p.fresh[:0]}
+}

@@ -35,16 +35,16 @@ func newRun(p *pending, keep bool) *run {
 	p.settle()
 	var keyBytes, valueBytes uint32
 	for _, w := range p.writes {
-		keyBytes, valueBytes = keyBytes+w.value-w.start, valueBytes+w.end-w.value
+		keyBytes, valueBytes = keyBytes+w.keyEnd-w.keyAt, valueBytes+w.valueEnd-w.valueAt
 	}
 	r := &run{keys: make([]byte, 0, keyBytes), entries: make([]entry, len(p.writes))}
-	values := p.bytes
+	values := p.values
 	if !keep {
 		values = make([]byte, 0, valueBytes)
 	}
 	for i, w := range p.writes {
 		r.keys = append(r.keys, p.key(w)...)
-		e := entry{keyEnd: uint32(len(r.keys)), valueAt: w.value, valueEnd: w.end}
+		e := entry{keyEnd: uint32(len(r.keys)), valueAt: w.valueAt, valueEnd: w.valueEnd}
 		if !keep {
 			e.valueAt = uint32(len(values))
 			values = append(values, p.value(w)...)

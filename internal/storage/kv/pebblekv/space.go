@@ -113,7 +113,7 @@ func (s *space) stored(key []byte) []byte {
 
 func (s *space) Set(key, value []byte) { s.pending.set(s.stored(key), value) }
 func (s *space) Delete(key []byte)     { s.pending.set(s.stored(key), nil) }
-func (s *space) Pending() int          { return len(s.pending.bytes) }
+func (s *space) Pending() int          { return len(s.pending.keys) + len(s.pending.values) }
 func (s *space) Close()                { s.pending = &pending{} }
 
 func (s *space) DeleteRange(lo, hi []byte) {
@@ -150,14 +150,14 @@ func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) 
 
 func (s *space) Commit() {
 	e, p := s.engine, s.pending
-	if len(p.bytes) == 0 {
+	if len(p.keys) == 0 {
 		return
 	}
 	if e.buffers.full() {
 		e.stalls.Add(1)
 		e.cfg.Log.Warn("the disk cannot keep up with writes")
 	}
-	large := cap(p.bytes) > maxIdleBytes
+	large := cap(p.keys)+cap(p.values) > maxIdleBytes
 	e.buffers.commit(s.buffer, newRun(p, large))
 	s.commits++
 	s.holes.fill(p)

@@ -120,7 +120,7 @@ func (s scrape) storage(from Sources) {
 	s.gauge("log_segments", "Files that the Raft log takes.", float64(log.Segments), nil)
 	s.gauge("log_backlog_bytes", "Bytes that wait for a sync.", float64(from.Logs.Backlog()), nil)
 	s.gauge("engine_disk_bytes", "Disk taken by records, entries and change logs.", float64(engine.DiskBytes), nil)
-	s.gauge("engine_memory_bytes", "Memory in the block cache and the memtables.", float64(engine.MemoryBytes), nil)
+	s.gauge("engine_memory_bytes", "Memory in the block cache and the write buffers.", float64(engine.MemoryBytes), nil)
 	s.gauge("engine_compaction_debt_bytes", "Bytes that compactions have yet to write.", float64(engine.CompactionDebt), nil)
 	s.gauge("engine_read_amplification", "Files that a read may have to look in.", float64(engine.ReadAmp), nil)
 	s.counter("engine_written_bytes", "Bytes written by flushes and compactions.", engine.WrittenBytes)

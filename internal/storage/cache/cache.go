@@ -19,8 +19,13 @@ const (
 	// They get larger as it fills, since the collector has to visit each.
 	pageBytes    = 8 << 10
 	maxPageBytes = 256 << 10
-	// Larger items would push out too many others.
-	maxItemBytes = pageBytes / 4
+	// A large item would push out too many others. So any cache takes items of the lesser size, and a large one
+	// takes those of which it could hold fewestItems, up to the greater size.
+	smallItemBytes, maxItemBytes = pageBytes / 4, 16 << 10
+	fewestItems                  = 256
+	// A new generation's map has room for at most so many keys, since clearing a larger one would hold up the lane.
+	// From there it grows in small steps.
+	maxPresized = 1 << 15
 )
 
 // Cache is bounded by two generations: when the young one is full, the old one
@@ -74,16 +79,16 @@ func (c *Cache) Get(key []byte) (value []byte, ok bool) {
 // Set copies a key's value.
 func (c *Cache) Set(key, value []byte) {
 	size := headerBytes + len(key) + len(value)
-	if size > maxItemBytes {
+	if size > smallItemBytes && size > min(c.size.Bytes()/fewestItems, maxItemBytes) {
 		c.Forget(key)
 		return
 	}
 	g := &c.young
 	if n := len(g.pages); n == 0 || len(g.pages[n-1])+size > cap(g.pages[n-1]) {
 		if n > 0 && g.bytes >= c.size.Bytes()/2 {
-			c.old, *g = *g, generation{places: make(map[uint64]place, len(g.places))}
+			c.old, *g = *g, generation{places: make(map[uint64]place, min(len(g.places), maxPresized))}
 		}
-		next := min(max(g.bytes/8/pageBytes, 1)*pageBytes, maxPageBytes)
+		next := min(max(g.bytes/8/pageBytes, 4*size/pageBytes, 1)*pageBytes, maxPageBytes)
 		g.pages, g.bytes = append(g.pages, make([]byte, 0, next)), g.bytes+next
 	}
 	last := len(g.pages) - 1

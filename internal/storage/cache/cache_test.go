@@ -56,3 +56,16 @@ func TestAKeyInUseOutlivesAStreamOfOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeCacheKeepsRecordsOfSeveralKilobytes(t *testing.T) {
+	for size, want := range map[int]bool{256 << 10: false, 8 << 20: true} {
+		cache := New(func() int { return size })
+		for _, length := range []int{2100, 15_000} {
+			value := bytes.Repeat([]byte{1}, length)
+			cache.Set([]byte("key"), value)
+			if got, ok := cache.Get([]byte("key")); ok != want || ok && !bytes.Equal(got, value) {
+				t.Errorf("a cache of %d bytes returns %d of %d", size, len(got), length)
+			}
+		}
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-// In a build with cgo the engine takes its blocks and memtables from the C library. Left to itself glibc keeps large blocks
+// In a build with cgo the engine takes its cached blocks from the C library. Left to itself glibc keeps large blocks
 // once they are freed, in each of many arenas, and so holds the engine's share several times over.
 // Without any C its settings can only be given in the environment with which a program starts.
 var mallocSettings = [][2]string{{"MALLOC_MMAP_THRESHOLD_", "131072"}, {"MALLOC_ARENA_MAX", "2"}}
@@ -51,9 +51,10 @@ func tuned(env []string) ([]string, error) {
 }
 
 // forRuntime is the memory that is left to the Go runtime, which does not see what malloc holds.
+// That is the block cache, which gets at most two thirds of the engine's share.
 func forRuntime(memory int64) int64 {
 	if usesMalloc {
-		return memory - Engine(memory)
+		return memory - Engine(memory)*2/3
 	}
 	return memory
 }

@@ -27,8 +27,6 @@ const (
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
-	// A larger cache would hold its lane up for over a millisecond when it makes a new map.
-	maxCache = 32 << 20
 	// programBytes is the code, which the runtime does not count.
 	programBytes = 32 << 20
 )
@@ -52,7 +50,7 @@ func Engine(memory int64) int64 { return memory * 2 / 5 }
 // Cache is what one of a node's replicas may keep of its latest reads. Mostly only
 // leaders keep any, so about a third of all the shares is used.
 func Cache(memory, replicas int64) int {
-	return int(min(memory/4/max(replicas, 1), memory/32, maxCache))
+	return int(min(memory/4/max(replicas, 1), memory/32))
 }
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.

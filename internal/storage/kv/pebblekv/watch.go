@@ -49,7 +49,7 @@ func (e *Engine) watch(cache *pebble.Cache) {
 		m := e.measure()
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
 		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
-		needed := minBlockCacheBytes + m.Total().TablesSize/blockCacheShare
+		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()*2/3)
 		release()
 		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		select {

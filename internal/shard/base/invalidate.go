@@ -12,7 +12,7 @@ import (
 )
 
 // A mark that comes before its commit sends every page that meets it to this shard, until the change has arrived.
-// So a write that changes only one index shard commits first, and sends its mark right behind its change: an
+// So a write that changes only one index shard commits first, and sends its mark with its change: an
 // invalidation. The change has then nearly always removed the entry already, and no page sees a mark.
 //
 // Until that is acknowledged, or the lease has run out, the index shard may still trust the old entry. So the change is
@@ -42,7 +42,7 @@ func (l *leader) preferInvalidation(w *write) {
 	showsElsewhere := func(m *wire.Mutation) bool { return m.Shard != leave.Shard && !l.showsNothingYet(m.Shard) }
 	if !slices.ContainsFunc(w.commit.Mutations, showsElsewhere) {
 		leave.Invalidates = true
-		w.invalidation, w.leaves = w.leaves[0], nil
+		w.invalidation, w.leaves = w.leaves[0], w.leaves[:0]
 	}
 }
 
@@ -59,8 +59,53 @@ func (l *leader) mayLeaseShadow() bool { return l.revealed() >= l.definedAt }
 
 // hide takes a change that has been applied, and keeps it from being seen until its invalidation has ended.
 func (l *leader) hide(h *hidden) {
-	l.locks.Hide(h.guard, h.invalidation.mutation.Version)
+	lsn := h.invalidation.mutation.Version
+	l.locks.Hide(h.guard, lsn)
+	if h.invalidation.feed.invalidating == lsn {
+		l.unacknowledged = append(l.unacknowledged, unacknowledged{h, lsn, l.term.Now()})
+		return
+	}
 	l.invalidate(h)
+}
+
+// As a rule the push of a change is also its invalidation, and the index shard tells when it has that. Either message
+// may be lost, or go to a replica that no longer leads. So a change that is still hidden at the first tick
+// after this time is invalidated by a call, which finds the leader.
+const acknowledgeWithin = 25 * time.Millisecond
+
+// unacknowledged is a hidden change for which only its push has been sent.
+type unacknowledged struct {
+	*hidden
+	lsn      api.LSN
+	pushedAt time.Duration
+}
+
+// acknowledged takes an index shard's answer to a push. One that was meant for an
+// earlier leader on this node may name a change that has been lost, and whose LSN another has now.
+func (l *leader) acknowledged(change *wire.Position) {
+	at := slices.IndexFunc(l.unacknowledged, func(u unacknowledged) bool { return u.lsn == change.Lsn })
+	if at >= 0 && change.Timeline == l.timeline {
+		h := l.unacknowledged[at].hidden
+		l.unacknowledged = slices.Delete(l.unacknowledged, at, at+1)
+		l.invalidated(h)
+	}
+}
+
+func (l *leader) callForOverdue(now time.Duration) {
+	l.callForUnacknowledged(func(u unacknowledged) bool { return now-u.pushedAt >= acknowledgeWithin })
+}
+
+func (l *leader) callForUnacknowledged(due func(unacknowledged) bool) {
+	var calls []*hidden
+	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(u unacknowledged) bool {
+		if due(u) {
+			calls = append(calls, u.hidden)
+		}
+		return due(u)
+	})
+	for _, h := range calls {
+		l.invalidate(h)
+	}
 }
 
 // invalidate needs to know nothing of the index shard's terms. The acknowledgement follows a barrier,
@@ -71,17 +116,23 @@ func (l *leader) invalidate(h *hidden) {
 		l.reveal(h)
 		return
 	}
-	mark := &wire.Intent{Key: e.Key, RecordAt: e.RecordAt, Attempt: e.Attempt, Mark: true, Committed: e.Version, Timeline: l.timelineOf(e.Version), Leader: l.timeline}
-	l.term.Call(e.Shard, &wire.Request{Op: &wire.Request_Intent{Intent: mark}}, markTimeout, func(reply *wire.Reply) {
+	req := l.intentRequest(e, e.Attempt)
+	mark := req.GetIntent()
+	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
+	l.term.Call(e.Shard, req, markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.invalidate(h) })
 			return
 		}
-		failpoint.Hit("mark-placed")
-		l.resumeGranting(f)
-		l.reveal(h)
+		l.invalidated(h)
 	})
+}
+
+func (l *leader) invalidated(h *hidden) {
+	failpoint.Hit("mark-placed")
+	l.resumeGranting(h.invalidation.feed)
+	l.reveal(h)
 }
 
 func (l *leader) reveal(h *hidden) {
@@ -114,16 +165,15 @@ func (l *leader) logRevealed(now time.Duration) {
 // They are all in the change log, which is never trimmed beyond a hidden one.
 func (l *leader) hideInherited() {
 	var inherited []*wire.Mutation
-	latest := map[string]api.LSN{} // by record. An earlier change has passed its latch on, and so was revealed.
 	l.scanChanges(max(l.state.Revealed, l.state.Trimmed), func(e *wire.Mutation) {
 		if e.Invalidates {
-			inherited, latest[string(e.Key[e.RecordAt:])] = append(inherited, e.CloneVT()), e.Version
+			inherited = append(inherited, e.CloneVT())
 		}
 	})
 	for _, e := range inherited {
 		key := e.Key[e.RecordAt:]
 		for _, b := range l.builds { // The leases of a build that is gone were waited out.
-			if latest[string(key)] == e.Version && slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
+			if slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
 				g := &locks.Guard{Key: key}
 				l.locks.Restore(g)
 				l.hide(&hidden{guard: g, invalidation: leaving{e, l.feedOf(b, e.Shard)}, revealed: func() { l.locks.Release(g) }})

@@ -105,6 +105,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 	case !l.hasAllOf(fetch):
 		invariant.Check(afterBarrier, "only a leader that has passed a barrier says that a change is lost")
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
+	case afterBarrier && !l.txns.Quiet() && l.delaysFetch(req, fetch):
 	default:
 		f := l.feedOf(b, req.From.Shard)
 		moved := f.subscriber != req.From
@@ -122,13 +123,17 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 
 // answerRefreshes takes an aggregator's fetches, after a barrier. It answers those that only renew a subscription.
 func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
+	if !l.txns.Quiet() && l.delaysRefreshes(req, all) {
+		return
+	}
 	var feeds wire.Pieces
 	var fetch wire.Fetch
 	for i, encoded := range all.Fetches {
 		fetch = wire.Fetch{}
 		wire.MustReread(&fetch, encoded)
 		from, b := shard.Address{Node: all.Nodes[i], Shard: all.Shards[i]}, l.build(fetch.Build)
-		if b == nil || l.inLimbo() || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) {
+		if b == nil || l.inLimbo() || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) ||
+			l.txns.Unsettled(from.Shard) {
 			feeds.Add((*wire.Feed)(nil))
 			continue
 		}
@@ -174,6 +179,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	default:
 		f.subscriber = from
 		f.pushed = 0
+		afterBarrier = afterBarrier && !l.txns.Unsettled(from.Shard)
 		if afterBarrier {
 			reply.Current, reply.Leader = true, l.timeline
 		}
@@ -241,7 +247,9 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 }
 
 // watermarkFor returns the resolved watermark that an index shard is told. It is valid until the next command is applied.
-func (m *machine) watermarkFor(api.ShardID) *wire.Attempt { return m.state.Resolved }
+func (m *machine) watermarkFor(index api.ShardID) *wire.Attempt {
+	return m.ledger.Watermark(index, m.state.Resolved)
+}
 
 func (l *leader) forgetRemovedBuilds() {
 	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool {

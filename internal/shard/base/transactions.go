@@ -143,6 +143,14 @@ func (l *leader) awaitsTransactions(table *api.Table) bool {
 	return true
 }
 
+func (l *leader) delaysFetch(req *shard.Request, fetch *wire.Fetch) bool {
+	return l.txns.DelaysFetch(req, []api.ShardID{req.From.Shard}, fetchPatience, func() { l.answerFetch(req, fetch, true) })
+}
+
+func (l *leader) delaysRefreshes(req *shard.Request, all *wire.Refreshes) bool {
+	return l.txns.DelaysFetch(req, all.Shards, refreshPatience, func() { l.answerRefreshes(req, all) })
+}
+
 func showsAll([]byte) bool { return true }
 
 // afterPrepared calls then once the branches that are prepared now have ended, and not with the result of a command.

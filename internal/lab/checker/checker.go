@@ -7,6 +7,7 @@
 // (keys.go, owners.go), and each page is compared with what its records may have
 // been and must have been while it was read (pages.go). An expiry is a delete that nobody sent (expiry.go).
 // A name that is dropped and created again is first split into its lifetimes (lifetimes.go). A change feed is compared with those versions (feeds.go).
+// The parts of a transaction are judged as single calls, and then together (cycles.go, transactions.go).
 // Wherever a history allows
 // two readings, the checker takes the one that is kinder to the store.
 package checker
@@ -40,6 +41,9 @@ const (
 	Progress Promise = "progress" // Enough succeeded.
 	Contract Promise = "contract" // Replies have the shape that the API gives them.
 )
+
+// Serializable is the promise that a transaction takes effect whole or not at all, at one instant of its call.
+const Serializable Promise = "serializable"
 
 // Options say what a history must show besides breaking no promise.
 type Options struct {
@@ -83,6 +87,8 @@ type Report struct {
 	Calls map[string]*Tally
 	// Keys and Values went to Porcupine. Open counts the writes whose outcome nobody ever learned.
 	Keys, Values, Rows, Changes, Open int
+	// Transactions counts those that were searched for cycles, transactional gets too.
+	Transactions int
 }
 
 // Err is nil if the history passed, and otherwise explains the first
@@ -114,6 +120,9 @@ func (r *Report) String() string {
 		text.WriteByte('\n')
 	}
 	fmt.Fprintf(&text, "checked %d keys, %d unique values, %d rows and %d changes; %d writes stayed unknown", r.Keys, r.Values, r.Rows, r.Changes, r.Open)
+	if r.Transactions > 0 {
+		fmt.Fprintf(&text, "\nsearched %d transactions for cycles", r.Transactions)
+	}
 	return text.String()
 }
 
@@ -123,14 +132,18 @@ type checker struct {
 	ops     []*history.Op // by the time sent
 	tables  []*table
 	indexes []*index
-	tokens  map[string]tokenWrite
+	tokens  map[string][]tokenWrite
 	reused  map[string]*history.Op // by request id
+	// These two are by transaction.
+	parts        map[string][]*history.Op
+	firstChanges map[string]history.Change
 }
 
 // History checks every promise. It does not change the history.
 func History(h *history.History, options Options) *Report {
 	options.Timeout = cmp.Or(options.Timeout, time.Minute)
-	c := &checker{Options: options, Report: &Report{Calls: map[string]*Tally{}}, tokens: map[string]tokenWrite{}}
+	c := &checker{Options: options, Report: &Report{Calls: map[string]*Tally{}}, tokens: map[string][]tokenWrite{}}
+	c.parts, c.firstChanges = map[string][]*history.Op{}, map[string]history.Change{}
 	c.ops = slices.SortedStableFunc(slices.Values(h.Ops), func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
 	if len(c.ops) > 0 {
 		c.Start = c.ops[0].Sent
@@ -145,8 +158,10 @@ func History(h *history.History, options Options) *Report {
 	c.sortOut()
 	for _, t := range c.tables {
 		c.checkKeys(t)
+		c.checkConserved(t)
 	}
 	c.checkWrittenOnce()
+	c.checkCycles()
 	c.checkOwners()
 	for _, x := range c.indexes {
 		c.checkPages(x)
@@ -174,6 +189,9 @@ func (c *checker) sortOut() {
 			c.violate(Contract, op, "%s", fault)
 			continue
 		}
+		if op.Transaction != "" {
+			c.parts[op.Transaction] = append(c.parts[op.Transaction], op)
+		}
 		t.add(op)
 		if x != nil {
 			x.add(op)
@@ -183,9 +201,9 @@ func (c *checker) sortOut() {
 
 func malformed(op *history.Op, t *table, x *index, reusedID bool) string {
 	switch op.Failure {
-	case "", history.Overloaded, history.Unavailable, history.Unknown:
+	case "", history.Overloaded, history.Unavailable, history.Unknown, history.Cancelled:
 	case history.Duplicate, history.ConditionFailed:
-		if !op.IsWrite() {
+		if !op.IsWrite() && op.Kind != history.KindCheck {
 			return "only a write can be refused so"
 		}
 	case history.NotCurrent:

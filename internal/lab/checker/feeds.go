@@ -38,6 +38,9 @@ func (c *checker) checkFeed(f *history.Feed) {
 			c.checkReplay(f, t, byLife, scan)
 		}
 	}
+	if t.Conserved != "" && f.FromEmpty() && f.Ended != 0 {
+		c.checkConservedCuts(f, t)
+	}
 	for _, x := range c.indexes {
 		if x.table == t && x.Unique && !x.Online && x.dropped == never && f.FromEmpty() && f.Ended != 0 {
 			c.checkCuts(f, x)
@@ -76,6 +79,8 @@ func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change
 		switch {
 		case has && !sameRecord(change.Record, s.Record):
 			c.violateFeed(f, change, "is wrong: version %d of %s is %v, and not %v", s.Version, l.key, s.Record, change.Record)
+		case has:
+			c.checkChangeOf(s.write, f, change)
 		case !has && s.Version != 0 && f.Ended != 0 && s.sure < f.Ended && (f.FromEmpty() || s.from > f.Started):
 			c.violateFeed(f, change, "has a gap: it lacks version %d of %s", s.Version, l.key)
 		}

@@ -147,6 +147,12 @@ func otherSteps(l *life) []step[register] {
 			absent(rd.op)
 		}
 	}
+	for _, w := range l.passed {
+		holds := func(r register) (register, bool) {
+			return r, r.holds(w) && (!w.IfAbsent || r.Record == nil) && passes(w.Condition, r.Record)
+		}
+		steps = append(steps, change(w.Sent, w.Done, holds, "passes a check", w))
+	}
 	for _, w := range l.refused {
 		switch w.Failure {
 		case history.NotFound:

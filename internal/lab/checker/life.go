@@ -41,6 +41,7 @@ type life struct {
 	states  []*state      // the versions that somebody saw, in order, after the absent state 0
 	acked   []*history.Op // tries of one write count as one here, and below
 	refused []*history.Op
+	passed  []*history.Op // checks in transactions that committed
 	open    []*history.Op // writes that nobody saw, which may take effect at any time or never
 }
 
@@ -82,7 +83,7 @@ func (t *table) add(op *history.Op) {
 	case op.Kind == history.KindPut:
 		l := t.life(op.Fields)
 		l.tries = append(l.tries, op)
-	case op.IsWrite():
+	case op.IsWrite(), op.Kind == history.KindCheck:
 		l := t.life(op.Key)
 		l.tries = append(l.tries, op)
 	case op.Kind == history.KindGet && op.Answered():
@@ -176,13 +177,15 @@ func (c *checker) joinTries(l *life) {
 		}
 	}
 	for _, w := range writes {
-		switch w.Failure {
-		case "":
+		switch isCheck := w.Kind == history.KindCheck; {
+		case w.Failure == "" && isCheck:
+			l.passed = append(l.passed, w)
+		case w.Failure == "":
 			l.acked = append(l.acked, w)
-		case history.Unknown:
-			l.open = append(l.open, w)
-		default:
+		case w.Failure != history.Unknown:
 			l.refused = append(l.refused, w)
+		case !isCheck:
+			l.open = append(l.open, w)
 		}
 	}
 }
@@ -212,7 +215,10 @@ func (c *checker) reconstruct(l *life) bool {
 	l.tighten()
 	for i, s := range l.states {
 		if s.write != nil && s.write.Token != "" {
-			c.tokens[s.write.Token] = tokenWrite{l, i}
+			if s.write.Transaction == "" { // Only the parts of a transaction share a token.
+				delete(c.tokens, s.write.Token)
+			}
+			c.tokens[s.write.Token] = append(c.tokens[s.write.Token], tokenWrite{l, i})
 		}
 	}
 	c.Open += len(l.open)

@@ -138,6 +138,9 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 		return false
 	})
 	for _, u := range wanted {
+		if c.wantedTwice(w, u) {
+			return
+		}
 		for _, other := range u.holders {
 			if other != l && other.may(w.Sent, w.Done, u.heldBy) {
 				taken = append(taken, u)
@@ -164,14 +167,16 @@ func (u *unique) steps(withOpen bool) []step[owners] {
 		relax := func(o owners) (owners, bool) { return owners{o.keys, false}, true }
 		steps = append(steps, change(at, at, relax, "need not be unique any more", nil))
 	}
+	var changes []ownerChange
 	for _, l := range u.holders {
 		blurred := never
 		if withOpen && len(l.open) > 0 {
 			blurred = l.open[0].Sent
 			steps = append(steps, u.openSteps(l)...)
 		}
-		steps = append(steps, u.changes(l, blurred)...)
+		changes = append(changes, u.changes(l, blurred)...)
 	}
+	steps = append(steps, joinTransfers(changes)...)
 	for i, s := range steps {
 		steps[i] = u.withExpiry(s)
 	}
@@ -181,8 +186,8 @@ func (u *unique) steps(withOpen bool) []step[owners] {
 // changes returns the steps at which a record gained or lost the value. From
 // the time `blurred` on, an open write may lie between any two of its states,
 // so each state says anew whether it has the value. So does one that may follow an expiry.
-func (u *unique) changes(l *life, blurred time.Duration) []step[owners] {
-	var steps []step[owners]
+func (u *unique) changes(l *life, blurred time.Duration) []ownerChange {
+	var steps []ownerChange
 	held, expired := false, false
 	for _, s := range l.states {
 		holds, exact := u.heldBy(s.Record), s.sure < blurred && !expired
@@ -191,7 +196,7 @@ func (u *unique) changes(l *life, blurred time.Duration) []step[owners] {
 				next, ok := o.set(l.key, holds)
 				return next, ok && (!exact || o.has(l.key) != holds)
 			}
-			steps = append(steps, change(s.from, s.sure, apply, verb(holds)+l.key, s.write))
+			steps = append(steps, ownerChange{change(s.from, s.sure, apply, verb(holds)+l.key, s.write), holds})
 		}
 		held, expired = holds, holds && l.mayExpire(s, never)
 	}

@@ -218,9 +218,12 @@ func (p *page) checkTokens() {
 		e, ok := p.x.match(p.Search, r)
 		return !ok || !p.covers(e.position) || p.nearCursor(e.position)
 	}
+	var writes []tokenWrite
 	for _, token := range p.Search.Tokens {
-		w, ok := p.c.tokens[token]
-		if !ok || w.life.states[w.state].write.Table != p.Table {
+		writes = append(writes, p.c.tokens[token]...)
+	}
+	for _, w := range writes {
+		if w.life.states[w.state].write.Table != p.Table {
 			continue
 		}
 		written, row := w.life.states[w.state], p.rows[w.life]

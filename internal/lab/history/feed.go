@@ -28,7 +28,8 @@ type Change struct {
 	Version api.LSN `json:"version"`
 	TimeUs  int64   `json:"time_us,omitempty"`
 	// Received is on the history's clock.
-	Received time.Duration `json:"received"`
+	Received    time.Duration `json:"received"`
+	Transaction string        `json:"transaction,omitempty"`
 }
 
 // FromEmpty reports whether the reader began with the empty table.
@@ -37,6 +38,7 @@ func (f *Feed) FromEmpty() bool { return !f.Snapshot && !f.Late }
 // Add records a page's changes.
 func (f *Feed) Add(changes []*api.Change, received time.Duration) {
 	for _, c := range changes {
-		f.Changes = append(f.Changes, Change{Decode(c.Key), Decode(c.Record), Decode(c.Old), c.Version, c.TimeUs, received})
+		change := Change{Decode(c.Key), Decode(c.Record), Decode(c.Old), c.Version, c.TimeUs, received, c.Transaction}
+		f.Changes = append(f.Changes, change)
 	}
 }

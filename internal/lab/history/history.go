@@ -30,6 +30,8 @@ type Table struct {
 	// so that they cannot make up for failures of the others.
 	Random bool    `json:"random,omitempty"`
 	Expiry *Expiry `json:"expiry,omitempty"`
+	// Conserved, if set, is a field that sums to 0 over all the records, before and after every transaction.
+	Conserved string `json:"conserved,omitempty"`
 }
 
 // Expiry says how a table's records expire. The history has their times as whole numbers.

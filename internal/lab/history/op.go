@@ -20,6 +20,7 @@ const (
 	KindPut    Kind = "put"
 	KindUpdate Kind = "update"
 	KindDelete Kind = "delete"
+	KindCheck  Kind = "check"
 	KindGet    Kind = "get"
 	KindScan   Kind = "scan"
 	KindQuery  Kind = "query"
@@ -42,6 +43,8 @@ const (
 	Unavailable     Failure = "unavailable"
 	// Unknown is also what a lost reply is recorded as.
 	Unknown Failure = "outcome_unknown"
+	// Cancelled is what became of a part whose transaction was refused for another part.
+	Cancelled Failure = "cancelled"
 )
 
 // Call says who made a call and when. Sent is read before the request leaves,
@@ -63,6 +66,8 @@ type Op struct {
 	Kind  Kind   `json:"kind"`
 	Table string `json:"table"`
 	Index string `json:"index,omitempty"`
+	// Transaction is the same for all the parts of all the tries of one, and for the parts of a transactional get.
+	Transaction string `json:"transaction,omitempty"`
 
 	// Key is nil for a put, whose Fields hold it.
 	Key             Record         `json:"key,omitempty"`
@@ -155,7 +160,7 @@ func Write(call Call, req *api.WriteRequest, reply *api.WriteReply, err error) *
 }
 
 // Untimely reports whether an error's message refuses a try for the time in its request id.
-func Untimely(message string) bool { return strings.HasPrefix(message, "the time in the request id") }
+func Untimely(message string) bool { return strings.Contains(message, "the time in the request id") }
 
 // Get records a read by key.
 func Get(call Call, req *api.GetRequest, reply *api.GetReply, err error) *Op {
@@ -234,7 +239,7 @@ func (op *Op) IsWrite() bool {
 // Answered reports whether the reply said something about the data.
 func (op *Op) Answered() bool {
 	switch op.Failure {
-	case "", Duplicate, ConditionFailed, Invalid:
+	case "", Duplicate, ConditionFailed, Invalid, Cancelled:
 		return true
 	case NotFound:
 		return op.Key != nil || op.IfVersion != nil

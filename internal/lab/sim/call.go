@@ -19,13 +19,15 @@ import (
 const margin = 100 * time.Millisecond
 
 // A recorder adds one try to the history. The request is as that try had it.
-type recorder func(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op
+type recorder func(call history.Call, req *wire.Request, reply *wire.Reply, err error) []*history.Op
 
 // call is the router.Request of one call.
 type call struct {
 	router.Call
 	client  *client
 	request *wire.Request
+	// homeKey is that of the part to whose shard a transaction goes, or nil.
+	homeKey *api.GetRequest
 	record  recorder // or nil
 	done    func(history.Call, *wire.Reply, error)
 
@@ -62,7 +64,8 @@ func (c *client) recordedCall(shard api.ShardID, req *wire.Request, record recor
 	}
 	k := &call{client: c, request: req.CloneVT(), record: record, done: done, began: c.stamp(), view: c.view, deadline: c.now + timeout + margin}
 	hedge := c.timeout == 0 && c.chance(30)
-	write := req.GetWrite()
+	k.homeKey, c.homeKey = c.homeKey, nil
+	write := writeIn(req)
 	k.Call = router.Call{
 		Request: k, Shard: shard, Timeout: timeout + margin, Margin: margin, Hedge: hedge && write == nil,
 		Write: write != nil, Retry: write.GetRetry(), First: c.first,
@@ -114,7 +117,10 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		t.request.NextHop = t.Node
 		c.stats.Forwarded++
 	}
-	if write := t.request.GetWrite(); write != nil {
+	if transaction := t.request.GetTransact(); transaction != nil {
+		transaction.Retry = t.Retry
+	}
+	if write := writeIn(t.request); write != nil {
 		write.Retry = t.Retry
 		c.noteSent(write)
 	}
@@ -199,13 +205,13 @@ func (k *call) note(t *try, reply *wire.Reply, err error) {
 	}
 	t.call.Done = k.client.now
 	span := t.call
-	if write := t.request.GetWrite(); write != nil && asRefusal(err).GetLogged() {
+	if write := writeIn(t.request); write != nil && asRefusal(err).GetLogged() {
 		span.Sent = k.client.loggedSince(write, span.Sent)
 	}
-	op := k.record(span, t.request, reply, err)
-	k.ops = append(k.ops, op)
+	ops := k.record(span, t.request, reply, err)
+	k.ops = append(k.ops, ops...)
 	if !t.withdrawn {
-		k.client.lastTry, k.client.lastShard = op, k.Shard
+		k.client.lastTry, k.client.lastShard = ops[0], k.Shard
 	}
 }
 

@@ -35,6 +35,8 @@ type client struct {
 	refused     bool
 	// first, unless 0, is the replica that its next call asks first.
 	first api.NodeID
+	// homeKey is that of its next call.
+	homeKey *api.GetRequest
 	// lastTry is the try that was last answered, or else the failure of the last call.
 	lastTry *history.Op
 	// lastShard is where that try went. A call that began at a parent may end at its child.
@@ -89,19 +91,19 @@ func (c *client) write(req *api.WriteRequest, done func(*api.WriteReply)) {
 
 // writeRecorder returns the recorder of a write, which notes when further tries are hopeless.
 func (c *client) writeRecorder(hopeless *bool) recorder {
-	return func(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op {
+	return func(call history.Call, req *wire.Request, reply *wire.Reply, err error) []*history.Op {
 		op, final := c.recordTry(call, req.GetWrite(), reply.GetWrite(), err)
 		*hopeless = *hopeless || final
-		return op
+		return []*history.Op{op}
 	}
 }
 
 // recordRead is the recorder of gets and queries.
-func (c *client) recordRead(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op {
+func (c *client) recordRead(call history.Call, req *wire.Request, reply *wire.Reply, err error) []*history.Op {
 	if get := req.GetGet(); get != nil {
-		return c.record(history.Get(call, get, reply.GetGet(), err))
+		return []*history.Op{c.record(history.Get(call, get, reply.GetGet(), err))}
 	}
-	return c.record(history.Query(call, req.GetQuery(), reply.GetQuery(), err))
+	return []*history.Op{c.record(history.Query(call, req.GetQuery(), reply.GetQuery(), err))}
 }
 
 func (c *client) get(req *api.GetRequest, done func(*api.GetReply)) {

@@ -56,7 +56,7 @@ func (l *workload) startFeeds() {
 	if !l.feeding {
 		return
 	}
-	for _, table := range []string{users, orders} {
+	for _, table := range l.plainTables() {
 		l.readFeed(table, api.ChangesRequest_OLDEST)
 		l.after(l.upTo(8*time.Second), func() { l.readFeed(table, api.ChangesRequest_SNAPSHOT) })
 	}

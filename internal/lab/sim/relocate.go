@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ func (k *call) home(view *topology.View) api.ShardID {
 }
 
 func (k *call) homeIn(table *api.Table) api.ShardID {
-	switch write, get, scan := k.request.GetWrite(), k.request.GetGet(), k.request.GetScan(); {
+	switch write, get, scan := k.request.GetWrite(), cmp.Or(k.homeKey, k.request.GetGet()), k.request.GetScan(); {
 	case table == nil:
 	case write != nil:
 		return schema.RecordShard(table, must(schema.WriteKey(table, write)))

@@ -402,7 +402,7 @@ type locator func(*api.Table) (api.ShardID, *api.Error)
 // call believes its own copy unless that refuses, which only the catalog's can do for good.
 func (v *visitor) call(req *wire.Request, locate locator, record recorder, done func(*wire.Reply, error)) {
 	began := v.now
-	sinceBegan := func(call history.Call, req *wire.Request, reply *wire.Reply, err error) *history.Op {
+	sinceBegan := func(call history.Call, req *wire.Request, reply *wire.Reply, err error) []*history.Op {
 		call.Sent = min(call.Sent, began) // Its shard was chosen then. A logged refusal may be older still.
 		return record(call, req, reply, err)
 	}

@@ -152,6 +152,8 @@ func (w *world) shardProblem(s *api.Shard, reports []*wire.Report) string {
 		return "does not hand over to its preferred leader"
 	case leader.Index.GetIntents() > uint64(*cmp.Or(w.claiming, new(0))):
 		return fmt.Sprint("keeps ", leader.Index.Intents, " intents")
+	case w.openTransactions(s.Id, leader.Term) > 0:
+		return "has transactions that do not end"
 	}
 	return ""
 }

@@ -76,6 +76,7 @@ type Stats struct {
 	Rich                                            RichStats
 	Reshards                                        ReshardStats
 	Feeds                                           FeedStats
+	Transactions                                    TransactionStats
 }
 
 // Add sums up two runs.
@@ -90,6 +91,7 @@ func (s *Stats) Add(t Stats) {
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
 		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows, s.GiveUps.plus(t.GiveUps),
 		s.Random.plus(t.Random), s.Rich.plus(t.Rich), s.Reshards.plus(t.Reshards), s.Feeds.plus(t.Feeds),
+		s.Transactions.plus(t.Transactions),
 	}
 }
 
@@ -256,6 +258,8 @@ type settings struct {
 	rich bool
 	// feeding gives the shop change feeds. It goes by the seed, so that the other schedules draw nothing for it.
 	feeding bool
+	// transacting adds clients that send transactions. It too goes by the seed.
+	transacting bool
 	// stamping has the tries of some writes differ in the times of their ids.
 	stamping bool
 	// shadowing has indexes resharded.
@@ -302,6 +306,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		twinBuilds:         seed%5 == 2,
 		rich:               seed%6 == 2,
 		feeding:            seed%7 == 5,
+		transacting:        seed%19 >= 14,
 		stamping:           seed%13 == 4,
 		shadowing:          seed%4 == 1,
 		hiding:             seed%100 == 45,
@@ -346,6 +351,9 @@ func (w *world) play(calm func(*workload)) {
 	load.createTables()
 	if calm == nil {
 		load.createRandomTables()
+	}
+	if calm == nil && w.transacting {
+		load.createAccounts()
 	}
 	if w.grown {
 		w.grow()

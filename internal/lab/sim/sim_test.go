@@ -96,8 +96,8 @@ func isOf(seed uint64, kinds string) bool {
 	w := newWorld(seed, Trace{})
 	w.drawResharding(seed)
 	is := map[string]bool{
-		"resharding": w.resharding != nil,
-		"deposing":   w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
+		"resharding": w.resharding != nil, "transacting": w.transacting, "feeding": w.feeding,
+		"deposing": w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
 		"shadowing": w.shadowing, "twins": w.twinBuilds, "expiring": w.retention > 0, "grown": w.grown, "checking": w.checks.SpanBytes > 0,
 		"demoting": 0 < w.absentAfter && w.absentAfter < time.Second, "upgrading": w.upgrading, "sharing": w.hotReads > 0,
 	}

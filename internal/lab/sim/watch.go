@@ -233,7 +233,7 @@ func (w *watched) Apply(command []byte) any {
 	} else if first && w.kind == api.Shard_INDEX && w.process.resharding != nil {
 		w.noteCutover(plain)
 	}
-	if commit, ok := result.(*wire.Commit); ok && first {
+	if commit, parts := commitIn(result); commit != nil && first {
 		w.noteCommit(commit)
 		if commit.Op == wire.Commit_DELETE && len(commit.Request) == 0 {
 			w.process.stats.Rich.Expiries++
@@ -244,9 +244,22 @@ func (w *watched) Apply(command []byte) any {
 		for _, id := range t.ancestors { // Whatever they say of the present is stale now.
 			w.process.truths[id].reached = max(w.process.truths[id].reached, t.reached)
 		}
-		t.noteWrite(commit)
+		for _, part := range parts {
+			t.noteWrite(part)
+		}
 	}
 	return result
+}
+
+// commitIn returns the commit that has an applied command's mutations, if any, and those that have its records.
+func commitIn(result any) (*wire.Commit, []*wire.Commit) {
+	switch applied := result.(type) {
+	case *wire.Commit:
+		return applied, []*wire.Commit{applied}
+	case *wire.TxnBranch:
+		return applied.Change, applied.Parts
+	}
+	return nil, nil
 }
 
 // noteWrite learns a version only from a commit that changes an index.
@@ -266,8 +279,9 @@ func (t *truth) noteWrite(c *wire.Commit) {
 
 func (w *watched) apply(command []byte) any {
 	result := w.Machine.Apply(command)
-	if commit, ok := result.(*wire.Commit); ok {
-		w.process.noteTaken(commit)
+	_, parts := commitIn(result)
+	for _, part := range parts {
+		w.process.noteTaken(part)
 	}
 	return result
 }

@@ -51,6 +51,8 @@ type workload struct {
 	stopped   bool
 	// building says that the random tables get new indexes.
 	building bool
+	// accountCount is 0 unless some clients send transactions.
+	accountCount int
 }
 
 func newWorkload(w *world) *workload {
@@ -124,6 +126,9 @@ func (l *workload) startClients() {
 	for _, t := range l.random {
 		t.startClients()
 	}
+	if l.accountCount > 0 {
+		l.startTransacting()
+	}
 	if l.chance(50) {
 		l.probe()
 	}
@@ -153,6 +158,9 @@ func (l *workload) start(within time.Duration) {
 	maybe(30, func() { l.spread(l.byCustomer) })
 	maybe(10, func() { l.dropIndex(oneOf(l.schedule, l.byCustomer, l.byHandle)) })
 	l.maybeReuseNames()
+	if l.accountCount > 0 {
+		maybe(50, l.replaceDrafts)
+	}
 	l.planIndexReshards(within)
 	l.planReshards(within)
 	for range oneOf(l.schedule, 0, 0, 1, 2) {
@@ -350,12 +358,20 @@ func (l *workload) search(x *shopIndex, match fields) *api.QueryRequest {
 	return req
 }
 
+// plainTables returns those of the history that are neither random nor dropped.
+func (l *workload) plainTables() []string {
+	if l.accountCount > 0 {
+		return []string{users, orders, accounts}
+	}
+	return []string{users, orders}
+}
+
 // audit reads every table and every value of every index.
 func (l *workload) audit() {
 	c := l.newClient("audit")
 	c.audit = true
 	finish := func() { l.running-- }
-	for _, table := range []string{users, orders} {
+	for _, table := range l.plainTables() {
 		l.running++
 		c.scan(table, finish)
 	}

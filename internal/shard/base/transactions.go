@@ -50,6 +50,9 @@ func (m *machine) applyTxn(c *wire.TxnCommand) any {
 	return nil
 }
 
+// OpenTransactions returns how many prepared branches and decisions the shard has.
+func (m *machine) OpenTransactions() int { return m.ledger.Open() }
+
 // fixLeastTime puts a branch after all that the shard has captured so far.
 func (m *machine) fixLeastTime(b *wire.TxnBranch) {
 	if m.capturing() {

@@ -86,7 +86,8 @@ func report(next http.HandlerFunc) http.HandlerFunc {
 }
 
 func isTableCall(r *http.Request) bool {
-	return strings.HasPrefix(r.URL.Path, "/v1/tables/") || dynamo.IsCall(r) && dynamo.IsShort(r)
+	return strings.HasPrefix(r.URL.Path, "/v1/tables/") || strings.HasPrefix(r.URL.Path, "/v1/transact") ||
+		dynamo.IsCall(r) && dynamo.IsShort(r)
 }
 
 type connKey struct{}

@@ -55,28 +55,34 @@ func (u *capacity) addWrite(t table, w *api.WriteRequest, reply *api.WriteReply)
 	}
 }
 
-type capacityUnits struct{ CapacityUnits float64 }
+type capacityUnits struct {
+	CapacityUnits float64
+	// Only the answer to a transaction says of which kind the units are.
+	ReadCapacityUnits  float64 `json:",omitzero"`
+	WriteCapacityUnits float64 `json:",omitzero"`
+}
 
 type consumedCapacity struct {
-	TableName              string
-	CapacityUnits          float64
+	TableName string
+	capacityUnits
 	Table                  *capacityUnits           `json:",omitempty"`
 	LocalSecondaryIndexes  map[string]capacityUnits `json:",omitempty"`
 	GlobalSecondaryIndexes map[string]capacityUnits `json:",omitempty"`
 }
 
 func (u *capacity) describe(t table, r metered) consumedCapacity {
-	shown := consumedCapacity{t.Name, u.table, &capacityUnits{u.table}, map[string]capacityUnits{}, map[string]capacityUnits{}}
+	ofTable := capacityUnits{CapacityUnits: u.table}
+	shown := consumedCapacity{t.Name, ofTable, &ofTable, map[string]capacityUnits{}, map[string]capacityUnits{}}
 	for name, used := range u.indexes {
 		shown.CapacityUnits += used
 		if t.index(name).Definition.Local {
-			shown.LocalSecondaryIndexes[name] = capacityUnits{used}
+			shown.LocalSecondaryIndexes[name] = capacityUnits{CapacityUnits: used}
 		} else {
-			shown.GlobalSecondaryIndexes[name] = capacityUnits{used}
+			shown.GlobalSecondaryIndexes[name] = capacityUnits{CapacityUnits: used}
 		}
 	}
 	if text(r.ReturnConsumedCapacity) != "INDEXES" {
-		return consumedCapacity{TableName: t.Name, CapacityUnits: shown.CapacityUnits}
+		return consumedCapacity{TableName: t.Name, capacityUnits: shown.capacityUnits}
 	}
 	return shown
 }

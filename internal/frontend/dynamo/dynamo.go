@@ -11,6 +11,7 @@
 //	items.go     GetItem, PutItem, UpdateItem and DeleteItem
 //	retries.go   how a write that is sent again takes effect once
 //	batches.go   BatchGetItem and BatchWriteItem
+//	transact.go  TransactWriteItems and TransactGetItems
 //	pages.go     Query and Scan
 //	keyrange.go  key conditions
 //	legacy.go    the parameters from before expressions
@@ -62,6 +63,8 @@ type Backend interface {
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
+	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
+	TransactGet(context.Context, *api.TransactGetRequest) (*api.TransactGetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 	Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error)
@@ -85,13 +88,16 @@ type operation struct {
 
 var operations = map[string]operation{
 	"GetItem":        {decoded((*call).getItem), dataTimeout, false},
-	"PutItem":        {decoded((*call).putItem), dataTimeout, true},
-	"UpdateItem":     {decoded((*call).updateItem), dataTimeout, true},
-	"DeleteItem":     {decoded((*call).deleteItem), dataTimeout, true},
+	"PutItem":        {decoded(written[*putItemRequest]), dataTimeout, true},
+	"UpdateItem":     {decoded(written[*updateItemRequest]), dataTimeout, true},
+	"DeleteItem":     {decoded(written[*deleteItemRequest]), dataTimeout, true},
 	"BatchGetItem":   {decoded((*call).batchGetItem), dataTimeout, false},
 	"BatchWriteItem": {decoded((*call).batchWriteItem), dataTimeout, true},
 	"Query":          {decoded((*call).query), dataTimeout, false},
 	"Scan":           {decoded((*call).scan), dataTimeout, false},
+
+	"TransactWriteItems": {decoded((*call).transactWriteItems), dataTimeout, true},
+	"TransactGetItems":   {decoded((*call).transactGetItems), dataTimeout, false},
 
 	"CreateTable":               {decoded((*call).createTable), alterTimeout, false},
 	"UpdateTable":               {decoded((*call).updateTable), alterTimeout, false},

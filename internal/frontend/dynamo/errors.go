@@ -16,6 +16,8 @@ import (
 type exception struct {
 	name, message string
 	item          record.Doc
+	// reasons has one for each part of a transaction that was cancelled. Their names are DynamoDB's codes.
+	reasons []exception
 }
 
 func (e *exception) Error() string { return e.name + ": " + e.message }
@@ -42,9 +44,7 @@ func BadSignature(cause error) error { return except("InvalidSignatureException"
 func unknownOperation(target string) error {
 	what := fmt.Sprintf("the operation %.64q", target)
 	switch {
-	case strings.Contains(target, "Transact"):
-		what = "transactions"
-	case strings.Contains(target, "Statement"):
+	case strings.Contains(target, "Execute"):
 		what = "PartiQL"
 	case strings.Contains(target, "Stream"):
 		what = "streams"
@@ -141,10 +141,14 @@ func refuse(w http.ResponseWriter, turns limits.Turns, err error) {
 		setLag(w.Header(), cause.LagMs)
 	}
 	body := attribute.AppendString(fmt.Appendf(nil, `{"__type":"%s#%s","message":`, namespace, e.name), e.message)
+	send(w, status, append(appendReasons(e.appendItem(body, turns), e.reasons, turns), '}'))
+}
+
+func (e *exception) appendItem(body []byte, turns limits.Turns) []byte {
 	if len(e.item) > 0 {
 		turns.Do(len(e.item), func() { body = attribute.AppendItem(append(body, `,"Item":`...), e.item) })
 	}
-	send(w, status, append(body, '}'))
+	return body
 }
 
 // first returns the first error that is not nil.

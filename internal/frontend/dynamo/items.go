@@ -35,16 +35,24 @@ type getItemRequest struct {
 	Key attribute.Item
 }
 
-func (c *call) getItem(r *getItemRequest) error {
+// check makes the checks that need no table.
+func (r *getItemRequest) check() (*expression.Projection, error) {
 	var k constraints
 	k.present(r.Key.Given, "key")
 	r.constrain(&k)
 	r.projecting.constrain(&k)
 	projection, err := r.parse()
-	if err := first(r.checkName(), k.err(), r.Key.Err, err); err != nil {
+	return projection, first(r.checkName(), k.err(), r.Key.Err, err)
+}
+
+func (r *getItemRequest) fits(t table) error { return checkKey(r.Key.Doc, t.keySchema()) }
+
+func (c *call) getItem(r *getItemRequest) error {
+	projection, err := r.check()
+	if err != nil {
 		return err
 	}
-	t, err := c.withTable(r.name(), func(t table) error { return checkKey(r.Key.Doc, t.keySchema()) })
+	t, err := c.withTable(r.name(), r.fits)
 	if err != nil {
 		return err
 	}
@@ -115,19 +123,33 @@ func (r *writing) setCondition(w *api.WriteRequest, s *expression.Scope) (err er
 	return first(err, s.CheckUsed())
 }
 
-// replace puts or deletes a whole item.
-func (c *call) replace(r *writing, w *api.WriteRequest, check func(table) error) error {
+// itemWrite is a write that has been translated, alone or as a part of a transaction.
+type itemWrite struct {
+	*writing
+	request *api.WriteRequest
+	// fits makes the checks that need the table.
+	fits func(table) error
+}
+
+// written makes an operation of a request that translates into one write.
+func written[Request interface{ translate() (itemWrite, error) }](c *call, r Request) error {
+	w, err := r.translate()
+	if err != nil {
+		return err
+	}
+	return c.write(w.writing, w.request, w.fits)
+}
+
+// ofWholeItem completes a write that has no expression but its condition.
+func (r *writing) ofWholeItem(w *api.WriteRequest, fits func(table) error) (itemWrite, error) {
 	if returns := text(r.ReturnValues); returns != "" && returns != "NONE" && returns != "ALL_OLD" {
-		return invalid("ReturnValues can only be ALL_OLD or NONE")
+		return itemWrite{}, invalid("ReturnValues can only be ALL_OLD or NONE")
 	}
 	s, err := r.scope(nil, nil)
 	if err == nil {
 		err = r.setCondition(w, s)
 	}
-	if err != nil {
-		return err
-	}
-	return c.write(r, w, check)
+	return itemWrite{r, w, fits}, err
 }
 
 func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) error {
@@ -186,11 +208,11 @@ type putItemRequest struct {
 	Item attribute.Item
 }
 
-func (c *call) putItem(r *putItemRequest) error {
+func (r *putItemRequest) translate() (itemWrite, error) {
 	if err := first(r.check(nil, r.Item, "item"), checkItemSize(r.Item.Doc)); err != nil {
-		return err
+		return itemWrite{}, err
 	}
-	return c.replace(&r.writing, &api.WriteRequest{Fields: r.Item.Doc}, func(t table) error { return t.checkItem(r.Item.Doc) })
+	return r.ofWholeItem(&api.WriteRequest{Fields: r.Item.Doc}, func(t table) error { return t.checkItem(r.Item.Doc) })
 }
 
 func checkItemSize(item record.Doc) error {
@@ -205,12 +227,12 @@ type deleteItemRequest struct {
 	Key attribute.Item
 }
 
-func (c *call) deleteItem(r *deleteItemRequest) error {
+func (r *deleteItemRequest) translate() (itemWrite, error) {
 	if err := r.check(nil, r.Key, "key"); err != nil {
-		return err
+		return itemWrite{}, err
 	}
 	w := &api.WriteRequest{Op: api.WriteRequest_DELETE, Key: r.Key.Doc}
-	return c.replace(&r.writing, w, func(t table) error { return checkKey(r.Key.Doc, t.keySchema()) })
+	return r.ofWholeItem(w, func(t table) error { return checkKey(r.Key.Doc, t.keySchema()) })
 }
 
 type updateItemRequest struct {
@@ -224,14 +246,14 @@ func (r *updateItemRequest) expressionBytes() int {
 	return parsedBytes(r.ConditionExpression, r.UpdateExpression)
 }
 
-func (c *call) updateItem(r *updateItemRequest) error {
+func (r *updateItemRequest) translate() (itemWrite, error) {
 	var k constraints
 	for name, u := range sorted(r.AttributeUpdates) {
 		k.oneOf(u.Action, "attributeUpdates."+name+".member.action", "ADD", "DELETE", "PUT")
 	}
 	s, err := r.scope([]parameter{{"UpdateExpression", r.UpdateExpression != nil}}, []parameter{{"AttributeUpdates", r.AttributeUpdates != nil}})
 	if err := first(r.check(k, r.Key, "key"), err); err != nil {
-		return err
+		return itemWrite{}, err
 	}
 	w := &api.WriteRequest{Op: api.WriteRequest_UPDATE, Key: r.Key.Doc}
 	if r.UpdateExpression != nil {
@@ -240,11 +262,12 @@ func (c *call) updateItem(r *updateItemRequest) error {
 		w.Actions, err = legacyActions(r.AttributeUpdates)
 	}
 	if err := first(err, r.setCondition(w, s)); err != nil {
-		return err
+		return itemWrite{}, err
 	}
 	// An item that is absent is made, unless the update would only take things out of it.
 	w.Upsert = w.Actions == nil || slices.ContainsFunc(w.Actions, func(a *api.Action) bool { return a.Op == api.Action_SET || a.Op == api.Action_ADD })
-	return c.write(&r.writing, w, func(t table) error { return first(checkKey(r.Key.Doc, t.keySchema()), t.checkActions(w.Actions)) })
+	fits := func(t table) error { return first(checkKey(r.Key.Doc, t.keySchema()), t.checkActions(w.Actions)) }
+	return itemWrite{&r.writing, w, fits}, nil
 }
 
 // checkActions makes those checks of an update that need no record.

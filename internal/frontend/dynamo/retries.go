@@ -1,6 +1,7 @@
 package dynamo
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"net/http"
 	"strings"
@@ -34,6 +35,11 @@ func stamp(r *http.Request, now time.Time, retention time.Duration) ([]byte, err
 	if err != nil {
 		return nil, nil //nolint:nilerr // The header is optional.
 	}
+	return stampAs(invocation, r, now, retention)
+}
+
+// stampAs returns the request id for a try of the call that some random bytes stand for.
+func stampAs(invocation [16]byte, r *http.Request, now time.Time, retention time.Duration) ([]byte, error) {
 	switch err := sigv4.CheckTime(r, now, schema.MaxStampError(retention)); {
 	case err == nil:
 		signed, _ := sigv4.SignedAt(r) // That has just been checked.
@@ -43,6 +49,16 @@ func stamp(r *http.Request, now time.Time, retention time.Duration) ([]byte, err
 	default:
 		return nil, BadSignature(err)
 	}
+}
+
+// stampByToken has a ClientRequestToken stand for the call, so that the application's own retries are known too.
+func (c *call) stampByToken(token string) (err error) {
+	digest, now := sha256.Sum256([]byte(token)), c.backend.ClusterTime()
+	c.requestID = schema.StampRequestID(now, [16]byte(digest[:])).Bytes()
+	if _, unsigned := sigv4.SignedAt(c.request); unsigned == nil {
+		c.requestID, err = stampAs([16]byte(digest[:]), c.request, now, c.backend.RequestRetention())
+	}
+	return err
 }
 
 // identify gives a write its call's id.

@@ -101,7 +101,15 @@ func (s *State) AppendHolders(holders []Holder, value []byte) []Holder {
 // Rivals returns the holders that stand in a claim's way. A record never collides with itself,
 // nor with one that lets the value go in the same transaction.
 func (s *State) Rivals(claim *wire.Intent) []Holder {
-	return slices.DeleteFunc(s.Holders(claim.Key[:claim.RecordAt]), func(h Holder) bool {
+	value := claim.Key[:claim.RecordAt]
+	holders := s.Holders(value)
+	for i, h := range holders {
+		// A value has room for one claim, so an earlier one of the giver must end first, though its entry is no rival.
+		if bytes.Equal(h.Key, claim.Giver) {
+			holders[i].Claim = bytes.Equal(h.Key, s.ClaimOn(value).GetKey())
+		}
+	}
+	return slices.DeleteFunc(holders, func(h Holder) bool {
 		return bytes.Equal(h.Key, claim.Key) || !h.Claim && bytes.Equal(h.Key, claim.Giver)
 	})
 }

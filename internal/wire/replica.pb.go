@@ -458,6 +458,8 @@ type Group struct {
 	Removed *api.Member `protobuf:"bytes,5,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The last of `voters`, if it has been absent for long, or else 0. Raft takes it for a learner until it is promoted again.
 	Demoted api.ReplicaID `protobuf:"varint,6,opt,name=demoted,proto3" json:"demoted,omitempty"`
+	// While that one is demoted, the catalog may grant a tie-break.
+	TieBreaks bool `protobuf:"varint,175,opt,name=tie_breaks,json=tieBreaks,proto3" json:"tie_breaks,omitempty"`
 	// The last change altered who votes, so a majority of those who voted before may still have acted since.
 	Unsealed bool `protobuf:"varint,7,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
 	// The last few replicas that were removed, voters or not. The catalog may still list them, but none can vote again.
@@ -541,6 +543,13 @@ func (x *Group) GetDemoted() api.ReplicaID {
 		return x.Demoted
 	}
 	return 0
+}
+
+func (x *Group) GetTieBreaks() bool {
+	if x != nil {
+		return x.TieBreaks
+	}
+	return false
 }
 
 func (x *Group) GetUnsealed() bool {
@@ -796,8 +805,11 @@ type GroupChange struct {
 	Member           *api.Member            `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	PlacementVersion uint64                 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// A membership.Change.
-	Kind    uint32   `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Kind uint32 `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	// A promotion by a tie-break may have this too, since it must be its term's first change.
 	Restart *Restart `protobuf:"bytes,4,opt,name=restart,proto3" json:"restart,omitempty"`
+	// With a demotion: the catalog may grant a tie-break while it lasts.
+	TieBreaks bool `protobuf:"varint,175,opt,name=tie_breaks,json=tieBreaks,proto3" json:"tie_breaks,omitempty"`
 	// The voter whose place a promoted member takes, or 0.
 	Outgoing      api.ReplicaID `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -860,6 +872,13 @@ func (x *GroupChange) GetRestart() *Restart {
 		return x.Restart
 	}
 	return nil
+}
+
+func (x *GroupChange) GetTieBreaks() bool {
+	if x != nil {
+		return x.TieBreaks
+	}
+	return false
 }
 
 func (x *GroupChange) GetOutgoing() api.ReplicaID {
@@ -1882,7 +1901,9 @@ type RejoinAnswer struct {
 	// Its node's directory is a copy that has neither been adopted nor caught up.
 	Copied bool `protobuf:"varint,105,opt,name=copied,proto3" json:"copied,omitempty"`
 	// It went on from doubt by presuming a power cut, and no leader has added to its log since.
-	Presumed      bool `protobuf:"varint,106,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	Presumed bool `protobuf:"varint,106,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	// It holds a tie-break, so the demoted voter needs no answer from the other voter.
+	ForBothVoters bool `protobuf:"varint,175,opt,name=for_both_voters,json=forBothVoters,proto3" json:"for_both_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2053,6 +2074,13 @@ func (x *RejoinAnswer) GetCopied() bool {
 func (x *RejoinAnswer) GetPresumed() bool {
 	if x != nil {
 		return x.Presumed
+	}
+	return false
+}
+
+func (x *RejoinAnswer) GetForBothVoters() bool {
+	if x != nil {
+		return x.ForBothVoters
 	}
 	return false
 }
@@ -2510,14 +2538,16 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
 	"\tfollowers\x18\x02 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\tfollowers\x12\x1f\n" +
 	"\vvector_hash\x18\x03 \x01(\x06R\n" +
-	"vectorHash\"\xd5\x03\n" +
+	"vectorHash\"\xf5\x03\n" +
 	"\x05Group\x12-\n" +
 	"\x06voters\x18\x01 \x03(\v2\x15.ledgerline.v1.MemberR\x06voters\x121\n" +
 	"\blearners\x18\x02 \x03(\v2\x15.ledgerline.v1.MemberR\blearners\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x04 \x01(\x04R\x10placementVersion\x12/\n" +
 	"\aremoved\x18\x05 \x01(\v2\x15.ledgerline.v1.MemberR\aremoved\x12'\n" +
-	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1a\n" +
+	"\ademoted\x18\x06 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\ademoted\x12\x1e\n" +
+	"\n" +
+	"tie_breaks\x18\xaf\x01 \x01(\bR\ttieBreaks\x12\x1a\n" +
 	"\bunsealed\x18\a \x01(\bR\bunsealed\x12%\n" +
 	"\x06former\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06former\x124\n" +
 	"\brestarts\x18\t \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12)\n" +
@@ -2538,12 +2568,14 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04toldJ\x04\bH\x10I\"h\n" +
 	"\tInformant\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x122\n" +
-	"\alineage\x18\x02 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xdc\x01\n" +
+	"\alineage\x18\x02 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\"\xfc\x01\n" +
 	"\vGroupChange\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.ledgerline.v1.MemberR\x06member\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x122\n" +
-	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\x12)\n" +
+	"\arestart\x18\x04 \x01(\v2\x18.ledgerline.wire.RestartR\arestart\x12\x1e\n" +
+	"\n" +
+	"tie_breaks\x18\xaf\x01 \x01(\bR\ttieBreaks\x12)\n" +
 	"\boutgoing\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\boutgoing\"\xda\x02\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
@@ -2636,7 +2668,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x124\n" +
 	"\tterm_ends\x18\f \x03(\v2\x17.ledgerline.wire.LogEndR\btermEnds\x122\n" +
 	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
-	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\x96\x06\n" +
+	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xbf\x06\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -2660,7 +2692,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\x122\n" +
 	"\alineage\x18\x10 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12\x16\n" +
 	"\x06copied\x18i \x01(\bR\x06copied\x12\x1a\n" +
-	"\bpresumed\x18j \x01(\bR\bpresumed\"\xad\x02\n" +
+	"\bpresumed\x18j \x01(\bR\bpresumed\x12'\n" +
+	"\x0ffor_both_voters\x18\xaf\x01 \x01(\bR\rforBothVoters\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +

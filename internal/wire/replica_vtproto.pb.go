@@ -157,6 +157,7 @@ func (m *Group) CloneVT() *Group {
 	r.Index = m.Index
 	r.PlacementVersion = m.PlacementVersion
 	r.Demoted = m.Demoted
+	r.TieBreaks = m.TieBreaks
 	r.Unsealed = m.Unsealed
 	r.Outgoing = m.Outgoing
 	r.Incoming = m.Incoming
@@ -302,6 +303,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	r.PlacementVersion = m.PlacementVersion
 	r.Kind = m.Kind
 	r.Restart = m.Restart.CloneVT()
+	r.TieBreaks = m.TieBreaks
 	r.Outgoing = m.Outgoing
 	if rhs := m.Member; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Member }); ok {
@@ -665,6 +667,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Lineage = m.Lineage.CloneVT()
 	r.Copied = m.Copied
 	r.Presumed = m.Presumed
+	r.ForBothVoters = m.ForBothVoters
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1117,6 +1120,9 @@ func (this *Group) EqualVT(that *Group) bool {
 	if this.Incoming != that.Incoming {
 		return false
 	}
+	if this.TieBreaks != that.TieBreaks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1282,6 +1288,9 @@ func (this *GroupChange) EqualVT(that *GroupChange) bool {
 		return false
 	}
 	if this.Outgoing != that.Outgoing {
+		return false
+	}
+	if this.TieBreaks != that.TieBreaks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1925,6 +1934,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 	if this.Presumed != that.Presumed {
 		return false
 	}
+	if this.ForBothVoters != that.ForBothVoters {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2508,6 +2520,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TieBreaks {
+		i--
+		if m.TieBreaks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Incoming != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
 		i--
@@ -2888,6 +2912,18 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TieBreaks {
+		i--
+		if m.TieBreaks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Outgoing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
@@ -3965,6 +4001,18 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForBothVoters {
+		i--
+		if m.ForBothVoters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Presumed {
 		i--
 		if m.Presumed {
@@ -4765,6 +4813,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.Incoming != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
 	}
+	if m.TieBreaks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4874,6 +4925,9 @@ func (m *GroupChange) SizeVT() (n int) {
 	}
 	if m.Outgoing != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
+	}
+	if m.TieBreaks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5361,6 +5415,9 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Presumed {
+		n += 3
+	}
+	if m.ForBothVoters {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6791,6 +6848,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TieBreaks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TieBreaks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7465,6 +7542,26 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TieBreaks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TieBreaks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10614,6 +10711,26 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Presumed = bool(v != 0)
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForBothVoters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForBothVoters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,6 +54,8 @@ type Report struct {
 	OtherHistory []api.NodeID `protobuf:"varint,41,rep,packed,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// The node of the voter that the leader's group has demoted, or 0.
 	Demoted api.NodeID `protobuf:"varint,24,opt,name=demoted,proto3" json:"demoted,omitempty"`
+	// The replica could go on with the demoted voter, if the catalog granted this.
+	WantedTieBreak *api.TieBreak `protobuf:"bytes,175,opt,name=wanted_tie_break,json=wantedTieBreak,proto3" json:"wanted_tie_break,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
 	Load *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
 	// The nodes whose replicas have been copied more slowly than the shard is written, and have not caught up since.
@@ -209,6 +211,13 @@ func (x *Report) GetDemoted() api.NodeID {
 		return x.Demoted
 	}
 	return 0
+}
+
+func (x *Report) GetWantedTieBreak() *api.TieBreak {
+	if x != nil {
+		return x.WantedTieBreak
+	}
+	return nil
 }
 
 func (x *Report) GetLoad() uint32 {
@@ -647,7 +656,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xd4\a\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x98\b\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -667,7 +676,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\rother_history\x18) \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fotherHistory\x12$\n" +
 	"\ademoted\x18\x18 \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\ademoted\x12\x17\n" +
+	"\xca\xf3\x18\x06NodeIDR\ademoted\x12B\n" +
+	"\x10wanted_tie_break\x18\xaf\x01 \x01(\v2\x17.ledgerline.v1.TieBreakR\x0ewantedTieBreak\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +
 	"\x11copied_too_slowly\x185 \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x0fcopiedTooSlowly\x12\x14\n" +
@@ -739,28 +749,30 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*ScanReport)(nil),      // 2: ledgerline.wire.ScanReport
 	(*IndexReport)(nil),     // 3: ledgerline.wire.IndexReport
 	(*api.Consistency)(nil), // 4: ledgerline.v1.Consistency
-	(*api.Progress)(nil),    // 5: ledgerline.v1.Progress
-	(*api.TimeSpan)(nil),    // 6: ledgerline.v1.TimeSpan
-	(*api.Unindexable)(nil), // 7: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 8: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 9: ledgerline.v1.Spread
+	(*api.TieBreak)(nil),    // 5: ledgerline.v1.TieBreak
+	(*api.Progress)(nil),    // 6: ledgerline.v1.Progress
+	(*api.TimeSpan)(nil),    // 7: ledgerline.v1.TimeSpan
+	(*api.Unindexable)(nil), // 8: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 9: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 10: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
 	3,  // 1: ledgerline.wire.Report.index:type_name -> ledgerline.wire.IndexReport
 	4,  // 2: ledgerline.wire.Report.consistency:type_name -> ledgerline.v1.Consistency
-	5,  // 3: ledgerline.wire.Report.progress:type_name -> ledgerline.v1.Progress
-	2,  // 4: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
-	6,  // 5: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
-	7,  // 6: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	8,  // 7: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	9,  // 8: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	9,  // 9: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 3: ledgerline.wire.Report.wanted_tie_break:type_name -> ledgerline.v1.TieBreak
+	6,  // 4: ledgerline.wire.Report.progress:type_name -> ledgerline.v1.Progress
+	2,  // 5: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
+	7,  // 6: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
+	8,  // 7: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	9,  // 8: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	10, // 9: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	10, // 10: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

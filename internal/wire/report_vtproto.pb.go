@@ -73,6 +73,13 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.OtherHistory = tmpContainer
 	}
+	if rhs := m.WantedTieBreak; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TieBreak }); ok {
+			r.WantedTieBreak = vtpb.CloneVT()
+		} else {
+			r.WantedTieBreak = proto.Clone(rhs).(*api.TieBreak)
+		}
+	}
 	if rhs := m.Load; rhs != nil {
 		tmpVal := *rhs
 		r.Load = &tmpVal
@@ -404,6 +411,13 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.Stale != that.Stale {
 		return false
 	}
+	if equal, ok := interface{}(this.WantedTieBreak).(interface{ EqualVT(*api.TieBreak) bool }); ok {
+		if !equal.EqualVT(that.WantedTieBreak) {
+			return false
+		}
+	} else if !proto.Equal(this.WantedTieBreak, that.WantedTieBreak) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -703,6 +717,30 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WantedTieBreak != nil {
+		if vtmsg, ok := interface{}(m.WantedTieBreak).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.WantedTieBreak)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.Stale {
 		i--
@@ -1596,6 +1634,16 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Stale {
 		n += 3
+	}
+	if m.WantedTieBreak != nil {
+		if size, ok := interface{}(m.WantedTieBreak).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.WantedTieBreak)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2748,6 +2796,50 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 175:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedTieBreak", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WantedTieBreak == nil {
+				m.WantedTieBreak = &api.TieBreak{}
+			}
+			if unmarshal, ok := interface{}(m.WantedTieBreak).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WantedTieBreak); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,9 @@ func aimAt(machines int, losses ...func(*workload)) *aim {
 
 // aimOf returns nil if a seed's losses are to be drawn.
 func aimOf(seed uint64) *aim {
+	if seed%50 == 6 {
+		return tieAim()
+	}
 	switch seed % 25 {
 	case 13: // Any two of three machines share every shard.
 		return aimAt(3, (*workload).damageTwoLogs, (*workload).damageDisk, (*workload).damageTwoLogs)

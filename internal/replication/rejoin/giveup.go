@@ -57,6 +57,7 @@ func (m *Machine) giveUpEach(lost []*api.Member) {
 // regroup goes on without the voters that were given up, even if they were the majority.
 func (m *Machine) regroup() {
 	m.do.RetireRaft()
+	m.tieBrokenAt = 0
 	if m.mustRecover(m.facts(), m.Unapplied()) {
 		m.RecoverAgain()
 	} else {
@@ -91,9 +92,9 @@ func (m *Machine) hasUnsavedGiveUp(other peer) bool {
 }
 
 // ShelveIfTorn reports whether it has shelved a replica that has just been loaded, and put an empty one in its place.
-// The node has started with a view, and its log says that it had saved one of version lastSaved.
-func (m *Machine) ShelveIfTorn(view *topology.View, lastSaved uint64) bool {
-	if !m.isTorn(view, lastSaved) {
+// It takes the view that the node has started with.
+func (m *Machine) ShelveIfTorn(view *topology.View) bool {
+	if !m.isTorn(view) {
 		return false
 	}
 	m.logger.Error("this replica has a give-up that its node's copy of the catalog lacks, as if the directory " +
@@ -111,8 +112,8 @@ func (m *Machine) ShelveIfTorn(view *topology.View, lastSaved uint64) bool {
 //
 // Two kinds of replica do not wait for the view. One that is itself given up withdraws at once, so a power cut can
 // tear it too. To shelve it costs nothing. The catalog's replicas have rules of their own.
-func (m *Machine) isTorn(view *topology.View, lastSaved uint64) bool {
-	heardEarly := view.Version < lastSaved || m.phase == GivenUp
+func (m *Machine) isTorn(view *topology.View) bool {
+	heardEarly := view.Version < m.lastSavedView || m.phase == GivenUp
 	if !heardEarly || m.ofCatalog() || m.disk().Current {
 		return false
 	}
@@ -123,7 +124,11 @@ func (m *Machine) isTorn(view *topology.View, lastSaved uint64) bool {
 
 // VotersOf returns the voters of a group that count, which must not be changed. Those that were given up do not.
 // Nor does one that is demoted, or has only just been removed, unless it is the last that is left.
+// A tie-break makes a demoted one count.
 func (s *State) VotersOf(g *wire.Group) []*api.Member {
+	if s.CountsDemoted(g) {
+		return s.WithoutGivenUp(g.Voters)
+	}
 	if voting := s.WithoutGivenUp(g.Voting()); len(voting) > 0 {
 		return voting
 	}

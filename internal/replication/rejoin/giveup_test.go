@@ -103,25 +103,24 @@ func TestAReplicaThatIsFoundStaleLeavesRaftWhileItWaitsForItsView(t *testing.T) 
 
 // The view has version 1, and the log a give-up of version 2. To shelve a sound replica could cost a last copy.
 func TestWhichReplicasAreTorn(t *testing.T) {
-	var lastSaved uint64
 	for name, c := range map[string]struct {
 		change func(*rig)
 		torn   bool
 	}{
 		"the log has seen a later view": {func(*rig) {}, true},
-		"the view is the latest saved":  {func(r *rig) { lastSaved = 1 }, false},
+		"the view is the latest saved":  {func(r *rig) { r.lastSavedView = 1 }, false},
 		"the disk is current":           {func(r *rig) { r.meta.NormalIn = rigIncarnation }, false},
 		"the view has the give-up":      {func(r *rig) { r.fake.saved.Shard(r.record.Shard).Members[2].GivenUp = true }, false},
 		"it is the catalog's":           {func(r *rig) { r.record.Shard = api.CatalogShard }, false},
 		"it withdrew before the save": {func(r *rig) {
-			lastSaved = 1
+			r.lastSavedView = 1
 			r.markGivenUp(r.self, 2)
 		}, true},
 	} {
 		r := ofThree()
-		r.meta.NormalIn, lastSaved = 0, 2
+		r.meta.NormalIn, r.lastSavedView = 0, 2
 		r.markGivenUp(3, 2)
-		if c.change(r); r.isTorn(r.fake.saved, lastSaved) != c.torn {
+		if c.change(r); r.isTorn(r.fake.saved) != c.torn {
 			t.Errorf("if %s, it is torn: %t", name, !c.torn)
 		}
 	}

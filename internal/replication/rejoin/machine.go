@@ -103,6 +103,8 @@ type Config struct {
 	NodeID      api.NodeID
 	Address     string
 	Incarnation uint64
+	// LastSavedView is the version of the newest view that an earlier run has saved. Damage may have taken that view.
+	LastSavedView uint64
 
 	Record *Record
 	Node   Node
@@ -115,14 +117,15 @@ type Config struct {
 // news of give-ups and of the replica's listing. It lives until the replica is closed.
 type Machine struct {
 	*State
-	nodeID      api.NodeID
-	address     string
-	incarnation uint64
-	record      *Record
-	node        Node
-	log         Log
-	do          Actions
-	logger      *slog.Logger
+	nodeID        api.NodeID
+	address       string
+	incarnation   uint64
+	lastSavedView uint64
+	record        *Record
+	node          Node
+	log           Log
+	do            Actions
+	logger        *slog.Logger
 
 	// These pace the questions, and the vectors that are sent to replicas that have another.
 	askAt, tellAt time.Duration
@@ -145,7 +148,7 @@ type Machine struct {
 func New(c Config) *Machine {
 	return &Machine{
 		State: resume(c.Self, c.Record.stored.Vector), nodeID: c.NodeID, address: c.Address, incarnation: c.Incarnation,
-		record: c.Record, node: c.Node, log: c.Log, do: c.Do, logger: c.Logger,
+		lastSavedView: c.LastSavedView, record: c.Record, node: c.Node, log: c.Log, do: c.Do, logger: c.Logger,
 	}
 }
 
@@ -278,8 +281,9 @@ func (m *Machine) facts() Facts {
 		Node: m.nodeID, Group: m.log.Applied().Group, Last: m.log.Last(), Led: m.log.Led(), Copied: m.node.Copied(),
 		Plan: plan, PlanIsHearsay: plan.GetVersion() > view.Version, PlanMayBeOld: m.planMayBeOld(),
 		// An index is rebuilt from its table, and the catalog goes on from the nodes' copies.
-		Derived: m.record.Kind != api.Shard_BASE || view.Table(plan.GetTable()).GetDropping(),
-		Lost:    m.isLost, Down: m.seemsDown,
+		Derived:        m.record.Kind != api.Shard_BASE || view.Table(plan.GetTable()).GetDropping(),
+		KnowsTieBreaks: m.viewHasOwnTieBreaks(),
+		Lost:           m.isLost, Down: m.seemsDown,
 	}
 }
 

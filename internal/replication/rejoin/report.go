@@ -12,7 +12,7 @@ import (
 // Asking reports whether the replica is recovering, and waits for no node that is down.
 func (m *Machine) Asking() bool {
 	down := func(member *api.Member) bool { return m.node.Peer(member.Node).Down }
-	return m.phase == Recovering && !slices.ContainsFunc(m.waitingFor(m.facts()), down)
+	return m.phase == Recovering && !slices.ContainsFunc(m.awaited(m.facts()), down)
 }
 
 // ReportStale returns nil unless the replica has lately been found stale. It then waits for the catalog,
@@ -41,7 +41,7 @@ func (m *Machine) ReportWaiting() *wire.Report {
 	if report.InDoubt && m.ofCatalog() {
 		report.WaitingFor, report.Answered = slices.Clone(m.node.Standing().Unheard), m.answerers(facts)
 	}
-	for _, member := range m.WithoutGivenUp(m.waitingFor(facts)) {
+	for _, member := range m.WithoutGivenUp(m.awaited(facts)) {
 		report.WaitingFor = append(report.WaitingFor, member.Node)
 	}
 	for _, node := range report.WaitingFor {
@@ -54,7 +54,9 @@ func (m *Machine) ReportWaiting() *wire.Report {
 	if len(report.WaitingFor) == 0 && m.phase != Recovering && !stuck {
 		return nil
 	}
-	if m.record.Damaged() && !report.InDoubt {
+	// No give-up is called for while it waits only for the catalog.
+	onlyForCatalog := report.InDoubt || len(m.awaited(facts)) == 0 && len(m.waitingFor(facts)) > 0
+	if m.record.Damaged() && !onlyForCatalog {
 		report.WaitingDamaged = m.listedAs(facts.Plan)
 	}
 	return report

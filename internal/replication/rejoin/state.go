@@ -46,6 +46,8 @@ type State struct {
 	// presumedAt is the end of the furthest log when this process last went on from an unwitnessed recovery, or nil if
 	// it never did.
 	presumedAt *Position
+	// tieBrokenAt is the index of the group whose demoted voter this replica counts, or 0.
+	tieBrokenAt uint64
 }
 
 // resume returns the state of a replica that is known to have forgotten nothing.
@@ -92,7 +94,7 @@ func (s *State) recover(start Start) {
 	if s.phase == GivenUp {
 		return
 	}
-	s.phase = Recovering
+	s.phase, s.tieBrokenAt = Recovering, 0
 	s.recovery = &recovery{
 		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
 		discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},

@@ -266,6 +266,9 @@ func (s *State) mustFetch(a *wire.RejoinAnswer, f Facts) bool {
 	if a.GetUnled() == nil || s.phase != Recovering || !votes || !later(f.Last, s.target()).Before(PositionOf(a.Unled)) {
 		return false
 	}
+	if contains(voters, a.From) || a.From == group.Demoted && s.mayHaveCountedDemoted(f) {
+		return true // A tie-break lets it help to commit entries before it has applied its promotion.
+	}
 	return a.From == group.Removed.GetReplica() || s.unwitnessed(f) || 2*s.givenUpAmong(voters) >= len(voters)
 }
 

@@ -29,7 +29,7 @@ func (s *Set) hasSavedView() bool { return s.saved != nil && s.saved.Version >= 
 // shelveIfTorn reports whether a replica that has just been loaded was copied at another time than its node's view.
 func (s *Set) shelveIfTorn(shard api.ShardID, view *topology.View) bool {
 	r := s.byShard[shard]
-	if r == nil || !r.rejoin.ShelveIfTorn(view, s.SavedView) {
+	if r == nil || !r.rejoin.ShelveIfTorn(view) {
 		return false
 	}
 	s.Logs.Submit(nil)

@@ -112,6 +112,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if r.holdUntilApplied(from, w) {
 			return
 		}
+		r.reviewTieBreak()
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough
@@ -261,7 +262,9 @@ func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
 // may have logged. It has to fetch those entries, as one that recovers does, since nobody is left to send them.
 func (r *replica) leftWithRemoved(refusal *wire.RaftMessage) bool {
 	voters := r.voters()
-	return refusal.Voteless && r.normal() && r.leader == 0 && refusal.Commit > r.raft.BasicStatus().GetCommit() &&
+	// After a tie-break, a voter that has yet to apply its promotion may have such entries too.
+	lacks := refusal.Commit > r.raft.BasicStatus().GetCommit() || r.applied.Group.Unsealed
+	return refusal.Voteless && r.normal() && r.leader == 0 && lacks &&
 		len(voters) < len(r.applied.Group.Voting()) && membership.Find(voters, refusal.From) != nil
 }
 
@@ -365,6 +368,7 @@ func (r *replica) campaign() {
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
+	r.reviewTieBreak()
 	longest := maxCampaignWait
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term

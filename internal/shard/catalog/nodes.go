@@ -28,7 +28,10 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 			l.change(func(e *edit) { relocate(e, n, settingsAt(e.format, heartbeat.Moved)) })
 		}
 		if fresh && heartbeat.Incarnation != n.Incarnation {
-			l.change(func(e *edit) { e.node(n.Id).Incarnation = heartbeat.Incarnation })
+			l.change(func(e *edit) { noteIncarnation(e.node(n.Id), heartbeat.Incarnation) })
+		}
+		if fresh {
+			l.change(func(e *edit) { grantTieBreaks(e, heartbeat) })
 		}
 		if fresh && n.GivenUp {
 			l.change(func(e *edit) { e.node(n.Id).GivenUp = false })

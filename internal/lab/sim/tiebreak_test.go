@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// tie is a shard that has demoted one machine, which is off, and has since taken a write. The catalog is elsewhere.
+type tie struct {
+	*world
+	id                        api.ShardID
+	demoted, leader, follower *machine
+	// backup is the demoted machine's disk from before its last write.
+	backup *disk
+}
+
+func newTie(t *testing.T) *tie {
+	for seed := uint64(1); ; seed++ {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(6) })
+		id := w.makeOneShard()
+		holders := w.holders(id)
+		if slices.ContainsFunc(w.holders(api.CatalogShard), func(m *machine) bool { return slices.Contains(holders, m) }) {
+			if seed == 20 {
+				t.Fatal("the shard always shares a machine with the catalog")
+			}
+			continue
+		}
+		tied := &tie{world: w, id: id, demoted: holders[0], backup: holders[0].copyDisk()}
+		tied.mustWrite("at first")
+		tied.demoted.crash(true)
+		w.sleep(shard.DefaultAbsentAfter + 2*time.Second)
+		tied.mustWrite("during the outage")
+		tied.leader, tied.follower = holders[1], holders[2]
+		if w.truths[id].leader().machine != tied.leader {
+			tied.leader, tied.follower = tied.follower, tied.leader
+		}
+		return tied
+	}
+}
+
+func (w *tie) writes() bool {
+	_, err := w.putOnce(w.trueTime(), w.rand.Uint64()>>1, false)
+	return err == nil
+}
+
+func (w *tie) mustWrite(when string) {
+	if !w.writes() && !w.writes() && !w.writes() {
+		w.fail("the shard takes no write %s", when)
+	}
+}
+
+func (w *tie) waitsFor(m *machine) bool {
+	return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool {
+		return r.Shard == w.id && slices.Contains(r.WaitingFor, m.disk.node)
+	})
+}
+
+func TestADeathDuringAnOutageNeedsNoOperatorOnceThatIsOver(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		for _, restored := range []bool{false, true} {
+			t.Run(fmt.Sprintf("the leader dies: %t, and an old disk returns: %t", leaderDies, restored), func(t *testing.T) {
+				w := newTie(t)
+				dead, survivor := w.follower, w.leader
+				if leaderDies {
+					dead, survivor = survivor, dead
+				}
+				dead.crash(true)
+				w.sleep(3 * time.Second)
+				if w.writes() {
+					w.fail("a write is acknowledged with one copy")
+				}
+				if restored {
+					w.demoted.disk = w.backup
+				}
+				w.demoted.boot()
+				w.mustWrite("after the outage")
+
+				dead.boot()
+				w.serves("once the dead machine is back after all")
+				w.sleep(3 * time.Second)
+				survivor.crash(true)
+				if w.mustWrite("without the survivor"); dead.hasShelved(w.id) {
+					w.fail("the replica that was silent is shelved")
+				}
+			})
+		}
+	}
+}
+
+// The third replica was only paused, and has heard nothing. By its answer alone the old disk would go on with it.
+func TestAVoterThatHasForgottenItsTieBreakWaitsForTheDemotedOne(t *testing.T) {
+	t.Parallel()
+	for _, reachesCatalog := range []bool{true, false} {
+		t.Run(fmt.Sprint("it reaches the catalog: ", reachesCatalog), func(t *testing.T) {
+			w := newTie(t)
+			chosen, third := w.follower, w.leader
+			backup := chosen.copyDisk()
+			third.crash(false)
+			w.sleep(2 * time.Second)
+			w.demoted.boot()
+			w.mustWrite("by the tie-break")
+
+			w.demoted.crash(false)
+			chosen.crash(true)
+			chosen.disk = backup
+			mend := func() {}
+			if !reachesCatalog {
+				mend = w.cutOffTogether([]*machine{chosen, third})
+			}
+			chosen.boot()
+			third.boot()
+			if w.sleep(5 * time.Second); w.writes() {
+				w.fail("the shard goes on without a write that it has acknowledged")
+			}
+			if w.waitsFor(w.demoted) != reachesCatalog {
+				w.fail("the reports do not show what the shard waits for: %v", w.reports())
+			}
+			mend()
+			w.demoted.boot()
+			w.mustWrite("once all are back")
+		})
+	}
+}
+
+func TestTheCatalogAnswersInPlaceOfADemotedVoter(t *testing.T) {
+	t.Parallel()
+	w := newTie(t)
+	for _, m := range []*machine{w.leader, w.follower} {
+		m.reboot()
+		w.mustWrite("after a reboot beside the demoted voter")
+	}
+}
+
+// The demoted machine goes again just as the tie-break is granted, and the other voter comes back.
+func TestATieBreakThatWasNotUsedHoldsNoLaterRebootUp(t *testing.T) {
+	t.Parallel()
+	w := newTie(t)
+	w.leader.crash(false)
+	w.sleep(2 * time.Second)
+	w.demoted.parted = w.id
+	w.demoted.boot()
+	w.await("the tie-break", func() bool { return w.view.Shard(w.id).TieBreak != nil })
+	w.demoted.crash(true)
+	w.leader.boot()
+	w.sleep(shard.DefaultAbsentAfter + 3*time.Second)
+	w.follower.reboot()
+	w.mustWrite("after the reboot")
+}
+
+// The survivor's disk may be an old copy, and only the dead machine would have the writes since.
+func TestASurvivorThatHasRebootedGetsNoTieBreak(t *testing.T) {
+	t.Parallel()
+	w := newTie(t)
+	w.leader.crash(true)
+	w.follower.reboot()
+	w.demoted.boot()
+	if w.sleep(10 * time.Second); w.writes() || !w.waitsFor(w.leader) || w.view.Shard(w.id).TieBreak != nil {
+		w.fail("the shard does not wait for the dead machine")
+	}
+}

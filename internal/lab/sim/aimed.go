@@ -28,7 +28,7 @@ func aimAt(machines int, losses ...func(*workload)) *aim {
 
 // aimOf returns nil if a seed's losses are to be drawn.
 func aimOf(seed uint64) *aim {
-	if seed%50 == 6 {
+	if seed%50 == 24 {
 		return tieAim()
 	}
 	switch seed % 25 {

@@ -48,3 +48,27 @@ func (n *nemesis) cloneAndWake() (string, func()) {
 		n.damaged = time.Now()
 	}
 }
+
+// dieDuringOutage has one of a shard's machines off until it is demoted, and then takes the power from a second for the
+// rest of the round. The first returns, and the shard can go on only by a tie-break.
+func (n *nemesis) dieDuringOutage() (string, func()) {
+	shard, nodes := n.shard(api.Shard_BASE, api.Shard_INDEX)
+	if !n.damaged.IsZero() || len(nodes) != 3 {
+		return "", nil
+	}
+	n.damaged = time.Now() // No disk may be lost meanwhile.
+	n.aim.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	returner, dead, survivor := nodes[0], nodes[1], nodes[2]
+	n.Arm("wait-before-demotion skip", dead, survivor) // Or the catalog would move the replicas away just as soon.
+	n.Cluster.PowerOff(returner)
+	time.Sleep(3 * time.Second)
+	n.Disarm(dead, survivor)
+	n.Cluster.PowerOff(dead)
+	time.Sleep(time.Duration(n.aim.IntN(1500)) * time.Millisecond)
+	n.Revive(returner)
+	n.doubts.rebooted, n.doubts.demoted = append(n.doubts.rebooted, returner, dead), true
+	n.hold += 3 * time.Second
+	did := fmt.Sprintf("had %s off until shard %d demoted it, and brought it back once %s had lost power",
+		name(returner), shard, name(dead))
+	return did, n.reviveDamaged(dead)
+}

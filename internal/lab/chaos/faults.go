@@ -53,6 +53,7 @@ var faults = []fault{
 	{"reshard-index", 4, (*nemesis).reshardIndex},
 	{"reshard-table", 5, (*nemesis).reshardTable},
 	{"long-absence", 1, (*nemesis).longAbsence},
+	{"failpoint-tie-break", 2, (*nemesis).dieDuringOutage},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -61,7 +62,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion",
 }
 
 func (n *nemesis) leader() int {

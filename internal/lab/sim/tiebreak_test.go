@@ -50,9 +50,12 @@ func (w *tie) writes() bool {
 }
 
 func (w *tie) mustWrite(when string) {
-	if !w.writes() && !w.writes() && !w.writes() {
-		w.fail("the shard takes no write %s", when)
+	for range 3 { // Each try waits for two seconds.
+		if w.writes() {
+			return
+		}
 	}
+	w.fail("the shard takes no write %s", when)
 }
 
 func (w *tie) waitsFor(m *machine) bool {

@@ -160,7 +160,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 
 // tuneRuntime fits the Go runtime to a node that has the process to itself.
 func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
-	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes+2)) // The node's own lane and the syncer wait too.
+	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes))
 	touchPages := memory.UseHugePages(cfg.MemoryBytes)
 	memory.PaceCollector(cfg.MemoryBytes)
 	go touchPages(ctx) // It ends with the process.

@@ -22,10 +22,10 @@ type laggingHost struct {
 	change *api.Delta
 }
 
-func (h *laggingHost) View() *topology.View           { return h.view }
-func (*laggingHost) Receive(api.NodeID, []byte) error { return nil }
-func (*laggingHost) Disconnected(api.NodeID)          {}
-func (*laggingHost) Met(api.NodeID)                   {}
+func (h *laggingHost) View() *topology.View                  { return h.view }
+func (*laggingHost) ReceiveOn(int, api.NodeID, []byte) error { return nil }
+func (*laggingHost) Disconnected(api.NodeID)                 {}
+func (*laggingHost) Met(api.NodeID)                          {}
 
 func (h *laggingHost) CallFor(_ shardrpc.Parent, _ api.ShardID, _ *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	if h.change == nil {
@@ -57,7 +57,7 @@ func TestARevocationNamesNodesByTheLatestCatalog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			log, dialer := slog.New(slog.DiscardHandler), &transport.Dialer{}
-			links, err := transport.New(&wire.Identity{Node: &api.Node{}}, dialer, log)
+			links, err := transport.New(&wire.Identity{Node: &api.Node{}}, 1, dialer, log)
 			must(t, err)
 			defer links.Close()
 			s := New(Config{Transport: links, Dialer: dialer, Certs: own, Dir: t.TempDir(), Log: log, Memory: quota.NewPool(testMemory)})

@@ -24,7 +24,9 @@ func (s *Server) serveNative(conn *transport.ClientConn) {
 	defer end(nil)
 	conn.EndWhenRevoked(ctx, end)
 	session, refusal := s.admitSession(ctx, conn, &hello)
-	if conn.SendHandshake(&api.NativeReply{Error: refusal}) == nil && refusal == nil {
+	welcome := &api.NativeReply{Error: refusal, Lanes: uint32(s.Transport.Lanes())}
+	if conn.SendHandshake(welcome) == nil && refusal == nil {
+		conn.Near(hello.Shard)
 		native.Serve(ctx, conn, session)
 	}
 }

@@ -42,8 +42,8 @@ func runLoop(t *testing.T, s *Server) {
 	t.Cleanup(loop.Wait)
 	loop.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Microsecond) {
-			s.Transport.Poll()
-			s.Transport.Flush()
+			s.Transport.Sockets(0).Poll()
+			s.Transport.Sockets(0).Flush()
 		}
 	})
 }

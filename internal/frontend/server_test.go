@@ -87,7 +87,7 @@ func listenAndServe(t *testing.T) (*Server, [2]string) {
 
 func serveWith(t *testing.T, memory *quota.Pool) (*Server, [2]string) {
 	log := slog.New(slog.DiscardHandler)
-	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, &transport.Dialer{}, log)
+	links, err := transport.New(&wire.Identity{Node: &api.Node{}}, 1, &transport.Dialer{}, log)
 	must(t, err)
 	s := New(Config{Transport: links, Log: log, Memory: memory})
 	var listeners [2]net.Listener

@@ -38,7 +38,7 @@ type session struct {
 	Config
 	outbox *outbox.Queue
 	// enqueue has a reply of some size written into the outbox.
-	enqueue func(size int, fill func(message []byte))
+	enqueue func(from api.ShardID, size int, fill func(message []byte))
 	end     context.CancelCauseFunc
 
 	// buffered is charged with the replies that are not yet sent, and a large message that is coming in.
@@ -75,6 +75,7 @@ type unsentReply struct {
 type request struct {
 	session     *session
 	id          uint64
+	shard       api.ShardID
 	size        int
 	write, full bool
 	account     quota.Account
@@ -85,7 +86,7 @@ type request struct {
 	cancelled atomic.Bool
 }
 
-func newSession(cfg Config, out *outbox.Queue, enqueue func(int, func([]byte)), end context.CancelCauseFunc) *session {
+func newSession(cfg Config, out *outbox.Queue, enqueue func(api.ShardID, int, func([]byte)), end context.CancelCauseFunc) *session {
 	return &session{Config: cfg, outbox: out, enqueue: enqueue, end: end, buffered: cfg.Memory.For(cfg.Account), open: map[uint64]*request{}}
 }
 
@@ -167,14 +168,14 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 		s.cancel(native.Id)
 		s.charge(limits.PingCost(size))
 	default:
-		_ = s.put(&api.NativeReply{Id: native.Id}, 0)
+		_ = s.put(&api.NativeReply{Id: native.Id}, 0, 0)
 		s.charge(limits.PingCost(size))
 	}
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
 	write := native.Write != nil || native.Load != nil
-	r := &request{session: s, id: native.Id, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
+	r := &request{session: s, id: native.Id, shard: native.Shard, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
 	}
@@ -243,12 +244,12 @@ func (r *request) respond(reply *wire.Reply) {
 	if waits {
 		s.slowUntil.Store(new(time.Now().Add(limits.MaxDebt)))
 	}
-	r.timer.Stop(s.put(reply.Native(r.id), r.account))
+	r.timer.Stop(s.put(reply.Native(r.id), r.shard, r.account))
 }
 
 // turnAway refuses a request that no shard has seen.
 func (s *session) turnAway(id uint64, size int, err *api.Error) {
-	_ = s.put(&api.NativeReply{Id: id, Error: err}, 0)
+	_ = s.put(&api.NativeReply{Id: id, Error: err}, 0, 0)
 	if s.charge(limits.RefusalCost(size)) {
 		s.waitAtLeast(slowPause)
 	}
@@ -304,7 +305,7 @@ func (s *session) takeWait() time.Duration {
 }
 
 // put serializes a reply straight into the next batch, and returns the error that the client is told.
-func (s *session) put(reply *api.NativeReply, account quota.Account) *api.Error {
+func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Account) *api.Error {
 	if s.gone.Load() {
 		return reply.Error
 	}
@@ -316,7 +317,7 @@ func (s *session) put(reply *api.NativeReply, account quota.Account) *api.Error 
 			own = new(s.Memory.For(account))
 		}
 		if !cmp.Or(own, &s.buffered).Grow(queued) {
-			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, account)
+			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
 	} else if !s.buffered.Overdraw(queued) && s.outbox.Bytes() > backlogBytes {
 		// The replies are freed at once, since their sender may be stuck.
@@ -324,7 +325,7 @@ func (s *session) put(reply *api.NativeReply, account quota.Account) *api.Error 
 		s.leave()
 		return reply.Error
 	}
-	s.enqueue(size, func(message []byte) {
+	s.enqueue(from, size, func(message []byte) {
 		_, _ = reply.MarshalToSizedBufferVT(message) // It cannot fail.
 		s.queued += queued
 		if own != nil {

@@ -24,7 +24,7 @@ func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, _ func() bool, respond
 	h.held = append(h.held, respond)
 }
 
-func testSession(host Host, enqueue func(size int, fill func([]byte))) *session {
+func testSession(host Host, enqueue func(api.ShardID, int, func([]byte))) *session {
 	cfg := Config{Host: host, Requests: metrics.NewRequests(), Throttle: &limits.Throttle{}, Caller: auth.Caller{Trusted: true}}
 	return newSession(cfg, outbox.New(), enqueue, nil)
 }
@@ -35,7 +35,7 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 		query := bytes.Repeat([]byte{10<<3 | 2, 0}, conditions)
 		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, query)
 		var reply api.NativeReply
-		s := testSession(nil, func(size int, fill func([]byte)) {
+		s := testSession(nil, func(_ api.ShardID, size int, fill func([]byte)) {
 			data := make([]byte, size)
 			fill(data)
 			_ = reply.UnmarshalVTUnsafe(data)
@@ -59,7 +59,7 @@ func FuzzNativeRequest(f *testing.F) {
 			return
 		}
 		replies := 0
-		if err := testSession(host, func(int, func([]byte)) { replies++ }).receive(message); err != nil {
+		if err := testSession(host, func(api.ShardID, int, func([]byte)) { replies++ }).receive(message); err != nil {
 			t.Fatal(err)
 		}
 		for _, respond := range host.held {

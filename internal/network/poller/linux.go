@@ -210,7 +210,8 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	}
 	_ = c.Close()
 	c.read, c.ended = read, make(chan error, 1)
-	if err := p.watchFor(c, unix.EPOLL_CTL_ADD, unix.EPOLLIN); err != nil {
+	c.resuming = true // The handshake may have left the first message in a buffer.
+	if err := p.watchFor(c, unix.EPOLL_CTL_ADD, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
 		c.closed = true
 		return errors.Join(err, unix.Close(c.fd))
 	}

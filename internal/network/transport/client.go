@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"sync"
-	"sync/atomic"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
@@ -15,7 +15,7 @@ import (
 const clientReadsPerPoll = 8
 
 // ClientConn is the framed connection of a client that routes by itself.
-// The node's loop reads and writes it along with the peers'.
+// One lane's loop reads it, and any may write it.
 type ClientConn struct {
 	*framed.Conn
 	// TLS is nil on a plain connection.
@@ -24,8 +24,8 @@ type ClientConn struct {
 	// Ingress must be admitted before Serve.
 	Ingress *ingress.Conn
 
-	t         *Transport
-	unflushed atomic.Bool
+	t      *Transport
+	reader *Sockets
 }
 
 func (t *Transport) acceptClient(in *ingress.Conn, serving *tls.Config, serve func(*ClientConn)) {
@@ -35,14 +35,25 @@ func (t *Transport) acceptClient(in *ingress.Conn, serving *tls.Config, serve fu
 		return
 	}
 	t.heedRevocations(conn)
-	serve(&ClientConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t})
+	reader := t.sockets[t.clients.Add(1)%uint64(len(t.sockets))]
+	serve(&ClientConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t, reader: reader})
+}
+
+// Near has the connection read by the lane of a shard, unless that is 0. It must precede Serve.
+func (c *ClientConn) Near(shard api.ShardID) { c.reader = c.socketsOf(shard) }
+
+func (c *ClientConn) socketsOf(shard api.ShardID) *Sockets {
+	if shard == 0 {
+		return c.reader
+	}
+	return c.t.sockets[api.LaneOf(shard, len(c.t.sockets))]
 }
 
 // Serve follows the handshake. It has the loop call read, as a poller does, until
 // that or the connection fails or the context ends.
 func (c *ClientConn) Serve(ctx context.Context, read func() error) error {
 	c.Socket().ReadsPerPoll = clientReadsPerPoll
-	wait, err := c.t.poller.Serve(c.Socket(), read)
+	wait, err := c.reader.Serve(c.Socket(), read)
 	if err != nil {
 		return err
 	}
@@ -58,16 +69,15 @@ func (c *ClientConn) Serve(ctx context.Context, read func() error) error {
 	return wait(ctx)
 }
 
-// Put queues a message for the next Flush.
-func (c *ClientConn) Put(size int, fill func(message []byte)) {
+// Put queues a message. The lane of the shard that it comes from writes
+// it, so that no other need wake for that. For shard 0 the reader's does.
+func (c *ClientConn) Put(from api.ShardID, size int, fill func(message []byte)) {
 	framed.Put(c.Outbox, size, fill)
-	if c.unflushed.CompareAndSwap(false, true) {
-		c.t.flushSoon(c)
-	}
+	c.socketsOf(from).flushSoon(c)
 }
 
 func (c *ClientConn) flush() {
-	if c.unflushed.Store(false); !c.TryDrain(c.Outbox) {
+	if c.Outbox.Bytes() > 0 && !c.TryDrain(c.Outbox) {
 		c.Outbox.Wake()
 	}
 }

@@ -15,15 +15,9 @@ func (t *Transport) Retransmissions() int64 {
 	var all, worst poller.Segments
 	links := 0
 	for _, p := range t.peers.Range {
-		c := p.(*peer).current.Load()
-		if c == nil {
+		since, open := p.(*peer).countSegments()
+		if !open {
 			continue
-		}
-		now := c.Segments()
-		since := poller.Segments{Sent: now.Sent - c.counted.Sent, Resent: now.Resent - c.counted.Resent}
-		c.counted = now
-		if now.Sent == 0 {
-			continue // It has been closed.
 		}
 		all.Sent, all.Resent = all.Sent+since.Sent, all.Resent+since.Resent
 		if since.Resent > worst.Resent {
@@ -39,4 +33,22 @@ func (t *Transport) Retransmissions() int64 {
 		return 0
 	}
 	return max(1e6*resent/sent, 1)
+}
+
+// countSegments returns what all links to the peer have sent since the last call, and whether any is open.
+func (p *peer) countSegments() (since poller.Segments, open bool) {
+	count := func(c *connection) {
+		if now := c.Segments(); now.Sent != 0 { // Otherwise it has been closed.
+			since.Sent += now.Sent - c.counted.Sent
+			since.Resent += now.Resent - c.counted.Resent
+			c.counted, open = now, true
+		}
+	}
+	if c := p.current.Load(); c != nil {
+		count(c)
+	}
+	for link := range p.eachSide {
+		count(link.connection)
+	}
+	return since, open
 }

@@ -17,7 +17,10 @@ type peer struct {
 	id api.NodeID
 
 	outbox *outbox.Queue
-	pacing
+	// lanes is how many the peer had at the last handshake.
+	lanes atomic.Uint32
+	// sides has a slot for each of this node's lanes. The first stays empty, since it stands for the main link.
+	sides []sideSlot
 	// current is the connection that frames are sent by, and offered the peer's last dial. Either may be nil.
 	current, offered atomic.Pointer[connection]
 	// sending is set while a goroutine runs the sender, which alone uses chosenAt.
@@ -33,8 +36,8 @@ type peer struct {
 
 	incoming struct {
 		sync.Mutex
-		// newest is the highest number of a connection that has delivered a frame.
-		newest uint64
+		// newest is the highest number of a connection of the main link that has delivered a frame.
+		newest atomic.Uint64
 	}
 }
 
@@ -46,7 +49,8 @@ type sighting struct {
 }
 
 func newPeer(t *Transport, id api.NodeID) *peer {
-	return &peer{t: t, id: id, outbox: outbox.New(), seenUp: make(chan struct{}, 1)}
+	sides := make([]sideSlot, len(t.sockets))
+	return &peer{t: t, id: id, outbox: outbox.New(), sides: sides, seenUp: make(chan struct{}, 1)}
 }
 
 func (p *peer) flush() {

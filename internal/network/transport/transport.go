@@ -1,12 +1,13 @@
-// Package transport holds the connections that a node's loop reads and writes: the
+// Package transport holds the connections that a node's loops read and write: the
 // links to its peers, and those of its clients. A link carries frames both ways, over
-// one connection at a time, which either node may have made.
+// one connection at a time, which either node may have made. Each lane has its own
+// Sockets, and may have links of its own beside the main one (side.go).
 //
 // Of the links, it promises the host that
 //   - Send never blocks, and a frame may be lost;
 //   - a frame comes from the node that it is said to come from, and goes only to
 //     the store that the catalog lists for the node that it was sent to;
-//   - the frames that arrive from a peer do so in order, also across connections;
+//   - the frames that arrive by one link do so in order, also across connections;
 //   - a frame arrives after the revocations that its sender knew of;
 //   - it is told at once when a connection breaks or cannot be made.
 //
@@ -20,11 +21,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -32,8 +31,8 @@ import (
 // Host is what a transport needs of the replica host.
 type Host interface {
 	View() *topology.View
-	// Receive keeps the frame. It must not block.
-	Receive(from api.NodeID, frame []byte) error
+	// ReceiveOn keeps a frame that a lane's loop has read. It must not block.
+	ReceiveOn(lane int, from api.NodeID, frame []byte) error
 	Disconnected(node api.NodeID)
 	// Met is told of a node of this cluster that the view does not list.
 	Met(node api.NodeID)
@@ -55,26 +54,40 @@ type Transport struct {
 	callers chan *wire.Identity
 	tooOld  chan error
 	// numbers orders the connections.
-	numbers   atomic.Uint64
-	peers     sync.Map // api.NodeID to *peer
-	poller    *poller.Poller
-	unflushed unflushed
+	numbers atomic.Uint64
+	peers   sync.Map   // api.NodeID to *peer
+	sockets []*Sockets // by lane
+	// clients counts their connections, in order to deal those out to the lanes.
+	clients atomic.Uint64
 }
 
 // New returns a transport that tells callers who it is, but takes no frames
 // until it has a host.
-func New(self *wire.Identity, dialer *Dialer, log *slog.Logger) (*Transport, error) {
-	sockets, err := poller.New()
-	if err != nil {
-		return nil, err
-	}
-	t := &Transport{poller: sockets, dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), callers: make(chan *wire.Identity, 1)}
+func New(self *wire.Identity, lanes int, dialer *Dialer, log *slog.Logger) (*Transport, error) {
+	t := &Transport{dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), callers: make(chan *wire.Identity, 1)}
 	t.refused = func(net.Addr, error) {}
 	t.mayLink = func(context.Context, *api.Node) error { return nil }
 	t.tooOld = make(chan error, 1)
 	t.self.Store(self)
+	for lane := range lanes {
+		s, err := newSockets(t, lane)
+		if err != nil {
+			t.Close()
+			return nil, err
+		}
+		t.sockets = append(t.sockets, s)
+	}
 	return t, nil
 }
+
+// Lanes returns how many the node has.
+func (t *Transport) Lanes() int { return len(t.sockets) }
+
+// Sockets returns a lane's part of the transport.
+func (t *Transport) Sockets(lane int) *Sockets { return t.sockets[lane] }
+
+// Queued returns how many bytes wait to be sent to a peer.
+func (t *Transport) Queued(to api.NodeID) int { return t.peer(to).queued() }
 
 // OnRefusal has a function told of each caller whose handshake fails. It must precede Divert.
 func (t *Transport) OnRefusal(tell func(from net.Addr, err error)) { t.refused = tell }
@@ -100,20 +113,10 @@ func (t *Transport) HangUp() { t.crew.Stop() }
 // Close hangs up, and must follow the host's last Poll.
 func (t *Transport) Close() {
 	t.HangUp()
-	t.poller.Close()
+	for _, s := range t.sockets {
+		s.Close()
+	}
 }
-
-// Poll gives the host the frames that have arrived, and never blocks.
-func (t *Transport) Poll() { t.poller.Poll() }
-
-// Readable returns a channel that is signalled once Poll has something to do.
-func (t *Transport) Readable() <-chan struct{} { return t.poller.Readable() }
-
-// Await waits in the kernel until Poll has something to do, or Interrupt is called, or for a short timeout.
-func (t *Transport) Await(timeout time.Duration) { t.poller.Await(timeout) }
-
-// Interrupt ends the present Await, or else the next.
-func (t *Transport) Interrupt() { t.poller.Interrupt() }
 
 // Learn notes where a node has said that it is, for the catalog may not know of it yet,
 // or may list where it used to be. It reports whether that is another node of this cluster.

@@ -36,6 +36,8 @@ type end struct {
 	revoked      revoked
 	mu           sync.Mutex
 	received     []uint64
+	// readers holds the lane that has read each of them.
+	readers []int
 }
 
 func (e *end) View() *topology.View    { return e.view.Load() }
@@ -43,11 +45,12 @@ func (e *end) Disconnected(api.NodeID) { e.disconnected.Add(1) }
 
 func (e *end) Met(api.NodeID) {}
 
-func (e *end) Receive(_ api.NodeID, frame []byte) error {
+func (e *end) ReceiveOn(lane int, _ api.NodeID, frame []byte) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for number := range slices.Chunk(frame, 8) {
 		e.received = append(e.received, binary.BigEndian.Uint64(number))
+		e.readers = append(e.readers, lane)
 	}
 	return nil
 }
@@ -60,6 +63,10 @@ func (e *end) numbers() []uint64 {
 
 func (e *end) knows(nodes ...*api.Node) {
 	e.view.Store(new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Nodes: nodes}))
+}
+
+func (e *end) Send(to api.NodeID, frame []byte, patience time.Duration) {
+	e.Sockets(0).Send(to, frame, patience)
 }
 
 func (e *end) send(to *end, number uint64) {
@@ -76,12 +83,16 @@ func (e *end) reach(t *testing.T, to *end, number uint64) {
 }
 
 func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
+	return startLanes(t, cluster, node, 1, dialer)
+}
+
+func startLanes(t *testing.T, cluster uint64, node *api.Node, lanes int, dialer *Dialer) *end {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	node.Address = l.Addr().String()
-	transport, err := New(&wire.Identity{Cluster: cluster, Node: node}, dialer, slog.New(slog.DiscardHandler))
+	transport, err := New(&wire.Identity{Cluster: cluster, Node: node}, lanes, dialer, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,32 +103,36 @@ func start(t *testing.T, cluster uint64, node *api.Node, dialer *Dialer) *end {
 		e.Attach(e)
 	}
 	e.Divert(ingress.NewRegistry(ingress.Limits{Strangers: connectionLimit}).Listen(l), nil, nil)
-	stopping, stopped := make(chan struct{}), make(chan struct{})
-	go func() { // It stands in for the node's loop.
-		defer close(stopped)
-		for {
-			e.Poll()
-			e.Flush()
-			select {
-			case <-e.Readable():
-			case <-time.After(time.Millisecond):
-			case <-stopping:
-				return
+	stopping := make(chan struct{})
+	var loops sync.WaitGroup
+	for _, s := range e.sockets {
+		loops.Go(func() {
+			for {
+				s.Poll()
+				s.Flush()
+				select {
+				case <-s.Readable():
+				case <-time.After(time.Millisecond):
+				case <-stopping:
+					return
+				}
 			}
-		}
-	}()
+		})
+	}
 	e.stop = sync.OnceFunc(func() {
 		close(stopping)
-		<-stopped
+		loops.Wait()
 		e.Close()
 	})
 	t.Cleanup(e.stop)
 	return e
 }
 
-func pair(t *testing.T, dialer *Dialer) (a, b *end) {
-	a = start(t, cluster, &api.Node{Id: 1, Name: "a", Store: 11}, dialer)
-	b = start(t, cluster, &api.Node{Id: 2, Name: "b", Store: 22}, &Dialer{})
+func pair(t *testing.T, dialer *Dialer) (a, b *end) { return pairWithLanes(t, 1, 1, dialer) }
+
+func pairWithLanes(t *testing.T, lanesOfA, lanesOfB int, dialer *Dialer) (a, b *end) {
+	a = startLanes(t, cluster, &api.Node{Id: 1, Name: "a", Store: 11}, lanesOfA, dialer)
+	b = startLanes(t, cluster, &api.Node{Id: 2, Name: "b", Store: 22}, lanesOfB, &Dialer{})
 	a.knows(a.node, b.node)
 	b.knows(a.node, b.node)
 	return a, b

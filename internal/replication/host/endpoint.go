@@ -36,11 +36,12 @@ const (
 // endpoint is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node, unless that grows large.
 type endpoint struct {
-	host   *Host
-	lane   *sched.Lane
-	caller *shardrpc.Caller
-	view   *topology.View
-	peers  map[api.NodeID]liveness.Peer
+	host    *Host
+	lane    *sched.Lane
+	network Network
+	caller  *shardrpc.Caller
+	view    *topology.View
+	peers   map[api.NodeID]liveness.Peer
 
 	// serve takes requests, and other takes what is neither request nor reply.
 	serve func(shard api.ShardID, req *shard.Request)
@@ -84,9 +85,11 @@ func (d *batch) reset() {
 	}
 }
 
-func newEndpoint(h *Host, owner sched.Owner) *endpoint {
+func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
-	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
+	loop, network := h.loopOf(lane)
+	p.network = network
+	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
 	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
 	return p
@@ -164,7 +167,7 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 
 func (p *endpoint) send(d *batch) {
 	if d.node != 0 {
-		d.frame = p.host.send(d.node, d.frame, d.patience)
+		d.frame = p.sendFrame(d.node, d.frame, d.patience)
 	}
 	d.reset()
 }
@@ -175,7 +178,7 @@ func (p *endpoint) flush() {
 	}
 	p.filled = p.filled[:0]
 	if len(p.local) > 0 {
-		p.host.distribute(p.host.cfg.Node, p.local)
+		p.host.distribute(p, p.host.cfg.Node, p.local)
 		p.local = nil
 	}
 }

@@ -14,8 +14,9 @@ import (
 // and the version of its sender's catalog, and one from outside this node's history carries only what the agents need to compare theirs.
 // As a rule this node is merely behind, and catches up within a round trip.
 
-// send stamps a frame and sends it. It returns the buffer, which may have grown.
-func (h *Host) send(to api.NodeID, frame []byte, patience time.Duration) []byte {
+// sendFrame stamps a frame and sends it. It returns the buffer, which may have grown. Any goroutine may call it.
+func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration) []byte {
+	h := p.host
 	history := h.View().History()
 	if era := history.Era(); era != 0 {
 		frame = protowire.AppendFixed64(protowire.AppendTag(frame, 2, protowire.Fixed64Type), era)
@@ -24,7 +25,11 @@ func (h *Host) send(to api.NodeID, frame []byte, patience time.Duration) []byte 
 	if h.absences.Lasts() {
 		frame = protowire.AppendVarint(protowire.AppendTag(frame, 100, protowire.VarintType), 1)
 	}
-	h.cfg.Network.Send(to, frame, patience)
+	if h.links.Detoured(to) {
+		h.links.Send(to, frame, patience)
+	} else {
+		p.network.Send(to, frame, patience)
+	}
 	return frame
 }
 

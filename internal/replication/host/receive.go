@@ -99,7 +99,10 @@ func (w *worker) admit(req *wire.Request) *api.Error {
 }
 
 // Receive takes a frame from a peer, and keeps it.
-func (h *Host) Receive(from api.NodeID, data []byte) error {
+func (h *Host) Receive(from api.NodeID, data []byte) error { return h.ReceiveOn(0, from, data) }
+
+// ReceiveOn is Receive for a frame that a worker's loop has read. The answers to its rounds go back by the same loop.
+func (h *Host) ReceiveOn(lane int, from api.NodeID, data []byte) error {
 	var frame wire.Frame
 	if err := frame.UnmarshalVTUnsafe(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
@@ -112,7 +115,7 @@ func (h *Host) Receive(from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	h.distribute(from, h.fence(from, &frame))
+	h.distribute(h.workers[lane].endpoint, from, h.fence(from, &frame))
 	return nil
 }
 
@@ -128,8 +131,8 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 }
 
 // distribute posts envelopes to their lanes, at most two posts for each lane.
-func (h *Host) distribute(from api.NodeID, envelopes []*wire.Envelope) {
-	left := h.answerRounds(from, envelopes)
+func (h *Host) distribute(reader *endpoint, from api.NodeID, envelopes []*wire.Envelope) {
+	left := h.answerRounds(reader, from, envelopes)
 	for _, p := range h.endpoints {
 		urgent, plain := false, false
 		for _, e := range left {
@@ -177,7 +180,7 @@ func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
 }
 
 // answerRounds returns the envelopes that are left, with the answers among them if they are for this node.
-func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire.Envelope {
+func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire.Envelope) []*wire.Envelope {
 	frame := bufpool.Pool.Get(answerBytes)
 	defer bufpool.Pool.Put(frame)
 	answers := (*frame)[:0]
@@ -196,7 +199,7 @@ func (h *Host) answerRounds(from api.NodeID, envelopes []*wire.Envelope) []*wire
 		}
 	}
 	if len(answers) > 0 {
-		h.send(from, answers, 0)
+		reader.sendFrame(from, answers, 0)
 	}
 	return left
 }

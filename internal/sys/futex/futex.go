@@ -2,8 +2,8 @@
 //
 // A channel would have the runtime wake a thread to look for the goroutine, wait
 // 50 µs in case the ringer's own thread takes it, and then wake a second thread to
-// look for more. A node does that thousands of times a second, for its syncer and
-// its lanes. So on Linux the waiter keeps its thread, and waits in the kernel. Only if no
+// look for more. A node does that thousands of times a second, as for its syncer.
+// So on Linux the waiter keeps its thread, and waits in the kernel. Only if no
 // ring comes for some milliseconds does it park like any goroutine.
 //
 // That needs threads to spare. On one core it also costs more than it saves, so
@@ -15,13 +15,14 @@ import "runtime"
 // fewThreads is the most that a process can have and still spare none.
 const fewThreads = 3
 
-// Threads returns what GOMAXPROCS should be, with so many goroutines that wait at bells.
-// Two more are for the loop and for compactions, which would otherwise hold up every request for a time slice.
-func Threads(cores, waiters int) int {
-	if cores == 1 {
+// Threads returns what GOMAXPROCS should be with so many loops, each of which keeps a processor while it waits.
+// The rest are for the syncer, which waits at a bell, and for the engine's writer, compactions and all else.
+// Without those, a request could wait for a whole time slice of the runtime's.
+func Threads(cores, loops int) int {
+	if cores == 1 && loops == 1 {
 		return fewThreads
 	}
-	return max(cores, waiters+2)
+	return max(cores, loops+4)
 }
 
 // Bell has one waiter. It remembers one ring.

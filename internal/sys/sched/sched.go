@@ -1,6 +1,6 @@
 // Package sched is the event loop that a node's replicas run on.
 //
-// A node has about one lane for two cores, and each replica belongs to one. A
+// Each of a node's replicas belongs to one of its lanes. A
 // lane works in turns: it runs everything that was posted, then the timers that
 // are due, then its owner's flush, which sends and stores what the turn produced.
 // So the busier a lane is, the larger its batches grow, with no delay added to
@@ -8,7 +8,7 @@
 // yields to them between its other events.
 //
 // Code on a lane needs no locks, and is deterministic given the order of posts
-// and the clock. The Loop gives a node's lanes their turns (loop.go).
+// and the clock. A Loop gives it its turns (loop.go).
 package sched
 
 import (
@@ -17,8 +17,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"github.com/ledgerline/ledgerline/internal/sys/futex"
 )
 
 // Clock tells the time.
@@ -32,8 +30,8 @@ type Clock interface {
 // Lane is one event loop. Only Post, PostUrgent, Backlog and Delay may be called from outside it.
 type Lane struct {
 	Clock
-	// Aloof keeps other lanes' events out of this one's turns, so that it goes on however long one of those blocks.
-	Aloof bool
+	// Vital lets this lane take its turns in the middle of the long turns of others on its loop.
+	Vital bool
 
 	rand    *rand.Rand
 	offload func(work func())
@@ -44,14 +42,8 @@ type Lane struct {
 
 	posted, urgent queue
 	loop           *Loop
-	// away is set while some goroutine has the lane. Others then leave it alone.
-	away    atomic.Bool
-	handOff futex.Bell
-	// offeredAt is when handOff was first rung for the next turn, or 0.
-	offeredAt atomic.Int64
-	// driven is set while the loop's own goroutine has it.
-	driven    bool
-	cost      atomic.Int64 // of a turn, lately
+	// inTurn is set while some goroutine has the lane. Others then leave it alone.
+	inTurn    atomic.Bool
 	yieldAt   time.Duration
 	nextTimer atomic.Int64
 
@@ -70,7 +62,7 @@ type Owner interface {
 
 // NewLane adds a lane. Offload must run work without holding up its caller's turn for long.
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
-	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner, handOff: futex.New()}
+	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
 	l.Reads, l.Writes = Share{lane: l, post: l.PostUrgent, limit: readTime}, Share{lane: l, post: l.Post, limit: writeTime}
 	l.nextTimer.Store(math.MaxInt64)
 	p.lanes = append(p.lanes, l)

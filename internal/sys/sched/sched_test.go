@@ -45,8 +45,8 @@ func TestATurnRunsPostsThenDueTimersThenFlushesOnce(t *testing.T) {
 	d.clock.now = 2
 	d.turn(t, "a", "b", "first", "second", "third", "flush")
 	d.turn(t)
-	if d.loop.nextTimer() != 3 || d.Backlog() != 0 {
-		t.Errorf("next timer %v, backlog %d", d.loop.nextTimer(), d.Backlog())
+	if d.loop.nextTimer(d.Now()) != 3 || d.Backlog() != 0 {
+		t.Errorf("next timer %v, backlog %d", d.loop.nextTimer(d.Now()), d.Backlog())
 	}
 }
 
@@ -64,8 +64,8 @@ func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
 	d.Every(10, d.note("tick"))
 	d.clock.now = 47
 	d.turn(t, "tick", "flush")
-	if d.loop.nextTimer() != 50 {
-		t.Errorf("the next tick is at %d", d.loop.nextTimer())
+	if d.loop.nextTimer(d.Now()) != 50 {
+		t.Errorf("the next tick is at %d", d.loop.nextTimer(d.Now()))
 	}
 }
 

@@ -30,9 +30,12 @@ type sleeper struct {
 
 // rouse sees to it that another cycle follows.
 func (p *Loop) rouse() {
+	if p.state.Load() == roused {
+		return
+	}
 	switch p.state.Swap(roused) {
 	case awaiting:
-		p.sockets.Interrupt()
+		p.Sockets.Interrupt()
 	case parked:
 		select {
 		case p.wake <- struct{}{}:
@@ -42,16 +45,15 @@ func (p *Loop) rouse() {
 }
 
 // sleep returns once there may be work, and at once if the loop has been roused in this cycle.
-func (p *Loop) sleep(timeout time.Duration, alarm *time.Timer) {
-	start := p.clock.Now()
+func (p *Loop) sleep(start, timeout time.Duration, alarm *time.Timer) {
 	switch short := p.usualSleep < shortSleep/2; {
 	case short && p.state.CompareAndSwap(awake, awaiting):
-		p.sockets.Await(min(timeout, shortSleep))
+		p.Sockets.Await(min(timeout, shortSleep))
 	case !short && p.state.CompareAndSwap(awake, parked):
 		alarm.Reset(timeout)
 		select {
 		case <-p.wake:
-		case <-p.sockets.Readable():
+		case <-p.Sockets.Readable():
 		case <-alarm.C:
 		}
 	default:

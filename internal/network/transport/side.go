@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/network/outbox"
+)
+
+// Two nodes begin with one main link, which the first lane reads at both ends, and by which all lanes send. A lane that
+// has much to say to a peer gets a side link, which is read by the same lane of that peer. Since a shard is on the same
+// lane everywhere, its Raft messages then never cross cores.
+//
+// A lane sends everything by its own link, also what is for another lane of the peer. That is handed over there, which
+// is cheaper than a packet of its own. So two nodes have at most as many links as the smaller has lanes, and
+// the many pairs of a large cluster that say little have one.
+//
+// A side link is only a short cut. While there is none, frames go by the main link, and its loss is told to nobody.
+
+// A lane gets a side link once it has written to a peer so often within demandWindow. Ticks alone stay below that.
+const (
+	sideWrites   = 64
+	demandWindow = time.Second
+)
+
+// demand counts a lane's writes to a peer's main link.
+type demand struct {
+	writes int
+	since  time.Duration
+}
+
+// countWrite reports whether this write shows that a side link is wanted. It does so at most once in a window.
+func (d *demand) countWrite(now time.Duration) bool {
+	if now-d.since > demandWindow {
+		*d = demand{since: now}
+	}
+	d.writes++
+	return d.writes == sideWrites
+}
+
+// sideSlot is the place for one side link.
+type sideSlot struct {
+	current atomic.Pointer[sideLink]
+	// dialled is set from this node's dial until the end of that connection.
+	dialled atomic.Bool
+}
+
+// sideLink is one connection. What its outbox holds when it ends is lost.
+type sideLink struct {
+	*connection
+	outbox *outbox.Queue
+}
+
+func (l *sideLink) flush() {
+	if !l.TryDrain(l.outbox) {
+		l.outbox.Wake()
+	}
+}
+
+// links returns how many links there may be with a node that has so many lanes, the main one included.
+func (t *Transport) links(peerLanes uint32) int { return max(min(len(t.sockets), int(peerLanes)), 1) }
+
+// sideOf returns the number of a lane's link to the peer. The main link is 0.
+// Lanes hold ranges of the shards' hashes, so neighbouring lanes share a link if the peer has fewer.
+func (p *peer) sideOf(lane int) int { return lane * p.t.links(p.lanes.Load()) / len(p.t.sockets) }
+
+// readerOf returns the first of the lanes that send by a link to a node with so many lanes.
+func (t *Transport) readerOf(side int, peerLanes uint32) *Sockets {
+	links := t.links(peerLanes)
+	return t.sockets[(side*len(t.sockets)+links-1)/links]
+}
+
+// openSide dials a side link in the background. Only the node with the lower id does, so that both send by one
+// connection. It sees the need as well as the other would, since nearly every message has an answer.
+func (p *peer) openSide(side int) {
+	slot := &p.sides[side]
+	if side == 0 || p.t.Identity().Node.Id > p.id || p.current.Load() == nil || slot.dialled.Swap(true) {
+		return
+	}
+	p.t.crew.Go(func() {
+		defer slot.dialled.Store(false)
+		c, err := p.dial(p.locate(), side)
+		if err == nil {
+			err = p.sendBySide(c)
+		}
+		p.t.log.Debug("a side link has ended", "peer", p.id, "side", side, "reason", err)
+	})
+}
+
+// sendBySide has the lanes use a side link until it breaks, falls idle or is replaced.
+func (p *peer) sendBySide(c *connection) error {
+	slot, link := &p.sides[c.side], &sideLink{c, outbox.New()}
+	if old := slot.current.Swap(link); old != nil {
+		old.hangUp(errSuperseded)
+	}
+	err := c.pump(link.outbox)
+	slot.current.CompareAndSwap(link, nil)
+	c.hangUp(err)
+	return context.Cause(c.life)
+}
+
+// eachSide yields the side links that are open.
+func (p *peer) eachSide(yield func(*sideLink) bool) {
+	for i := range p.sides {
+		if link := p.sides[i].current.Load(); link != nil && !yield(link) {
+			return
+		}
+	}
+}
+
+// hangUpSides follows the loss of the main link. Whatever broke that has probably
+// broken them too, and a quiet one would take long to find that out by itself.
+func (p *peer) hangUpSides(why error) {
+	for link := range p.eachSide {
+		link.hangUp(why)
+	}
+}
+
+// queued returns how many bytes wait in all of the links.
+func (p *peer) queued() int {
+	bytes := p.outbox.Bytes()
+	for link := range p.eachSide {
+		bytes += link.outbox.Bytes()
+	}
+	return bytes
+}

@@ -26,7 +26,7 @@ type Sockets struct {
 
 	mu     sync.Mutex
 	queued func()
-	routes map[api.NodeID]*route
+	routes map[[2]int]*route
 	// These have had something queued since they were last written.
 	waitingClients []*ClientConn
 	waitingRoutes  []*route
@@ -35,6 +35,7 @@ type Sockets struct {
 // route is one lane's way to one peer. It is under the lock of the lane's Sockets.
 type route struct {
 	peer *peer
+	lane int
 	// way is the peer itself or one of its side links, whichever the last frame was queued for.
 	way              flusher
 	waiting          bool
@@ -49,7 +50,7 @@ var epoch = time.Now()
 
 func newSockets(t *Transport, lane int) (*Sockets, error) {
 	polled, err := poller.New()
-	return &Sockets{Poller: polled, t: t, lane: lane, queued: func() {}, routes: map[api.NodeID]*route{}}, err
+	return &Sockets{Poller: polled, t: t, lane: lane, queued: func() {}, routes: map[[2]int]*route{}}, err
 }
 
 // OnQueued has a function called whenever Flush has more to do. It must not block.
@@ -61,15 +62,20 @@ func (s *Sockets) OnQueued(queued func()) {
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
 func (s *Sockets) Send(to api.NodeID, frame []byte, patience time.Duration) {
+	s.SendToLane(s.lane, to, frame, patience)
+}
+
+// SendToLane is Send by the link of another lane.
+func (s *Sockets) SendToLane(lane int, to api.NodeID, frame []byte, patience time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := s.routes[to]
+	r := s.routes[[2]int{int(to), lane}]
 	if r == nil {
-		r = &route{peer: s.t.peer(to)}
-		s.routes[to] = r
+		r = &route{lane: lane, peer: s.t.peer(to)}
+		s.routes[[2]int{int(to), lane}] = r
 	}
 	way, queue := flusher(r.peer), r.peer.outbox
-	if side := r.peer.sides[r.peer.sideOf(s.lane)].current.Load(); side != nil {
+	if side := r.peer.sides[r.peer.sideOf(r.lane)].current.Load(); side != nil {
 		way, queue = side, side.outbox
 	}
 	if r.waiting && way != r.way {
@@ -129,7 +135,7 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, next time.Duration) {
 			return false
 		}
 		if r.way == flusher(r.peer) && r.countWrite(now) {
-			r.peer.openSide(r.peer.sideOf(s.lane))
+			r.peer.openSide(r.peer.sideOf(r.lane))
 		}
 		r.waiting, r.flushedAt = false, now
 		due = append(due, r.way)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ type endpoint struct {
 	serve func(shard api.ShardID, req *shard.Request)
 	other func(from api.NodeID, e *wire.Envelope)
 
-	batches map[api.NodeID]*batch
+	batches map[[2]int]*batch
 	filled  []*batch
 	local   []*wire.Envelope
 	// answered has the bytes of large answers to reads in this tick, by node.
@@ -57,6 +58,7 @@ type endpoint struct {
 // batch is the frame that a turn is filling for one node.
 type batch struct {
 	node  api.NodeID
+	lane  int
 	frame []byte
 	// patience is the least of any envelope in it.
 	patience time.Duration
@@ -86,7 +88,7 @@ func (d *batch) reset() {
 }
 
 func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
-	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
+	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[[2]int]*batch{}, answered: map[api.NodeID]int{}}
 	loop, network := h.loopOf(lane)
 	p.network = network
 	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
@@ -128,10 +130,14 @@ func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
 	if size > smallBytes && e.GetRequest().GetAccount() != 0 && p.queued(node) > fullLinkBytes {
 		return // As if it were lost. The room that is left is for the cluster's own work.
 	}
-	d := p.batches[node]
+	lane := -1
+	if byDestination {
+		lane = api.LaneOf(e.ToShard, len(p.host.workers))
+	}
+	d := p.batches[[2]int{int(node), lane}]
 	if d == nil {
-		d = &batch{node: node}
-		p.batches[node] = d
+		d = &batch{node: node, lane: lane}
+		p.batches[[2]int{int(node), lane}] = d
 	}
 	patience := patienceOf(e)
 	if len(d.frame) == 0 {
@@ -167,7 +173,7 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 
 func (p *endpoint) send(d *batch) {
 	if d.node != 0 {
-		d.frame = p.sendFrame(d.node, d.frame, d.patience)
+		d.frame = p.sendFrame(d.lane, d.node, d.frame, d.patience)
 	}
 	d.reset()
 }
@@ -254,3 +260,5 @@ func (p *endpoint) take(from api.NodeID, e *wire.Envelope) {
 		p.serve(e.ToShard, req)
 	}
 }
+
+var byDestination = os.Getenv("X_DEST") != ""

@@ -15,7 +15,7 @@ import (
 // As a rule this node is merely behind, and catches up within a round trip.
 
 // sendFrame stamps a frame and sends it. It returns the buffer, which may have grown. Any goroutine may call it.
-func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration) []byte {
+func (p *endpoint) sendFrame(lane int, to api.NodeID, frame []byte, patience time.Duration) []byte {
 	h := p.host
 	history := h.View().History()
 	if era := history.Era(); era != 0 {
@@ -27,6 +27,10 @@ func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration
 	}
 	if h.links.Detoured(to) {
 		h.links.Send(to, frame, patience)
+	} else if lane >= 0 {
+		p.network.(interface {
+			SendToLane(int, api.NodeID, []byte, time.Duration)
+		}).SendToLane(lane, to, frame, patience)
 	} else {
 		p.network.Send(to, frame, patience)
 	}

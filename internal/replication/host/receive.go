@@ -199,7 +199,7 @@ func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire
 		}
 	}
 	if len(answers) > 0 {
-		reader.sendFrame(from, answers, 0)
+		reader.sendFrame(-1, from, answers, 0)
 	}
 	return left
 }

@@ -62,7 +62,9 @@ func (l *leader) outrunLostVersions(reports []*wire.Report) {
 	}
 }
 
-func (l *leader) gaveUp() bool { return shard.GiveUpCount(l.term.Number()) > shard.GiveUpCount(l.ahead.Version) }
+func (l *leader) gaveUp() bool {
+	return shard.GiveUpCount(l.term.Number()) > shard.GiveUpCount(l.ahead.Version)
+}
 
 func (l *leader) beginEra(from *topology.View) { l.beginEraBeyond(from, 0) }
 

@@ -26,9 +26,7 @@ import (
 const (
 	// A busy loop starts a cycle at most this often. Twice as long saves about an
 	// eighth of its CPU, and adds to every hop of a lookup.
-	cycle = 100 * time.Microsecond
 	// A turn goes on for this long before it yields to urgent events.
-	slice = 150 * time.Microsecond
 	// A loop is busy once so many cycles have come at over half of the full pace.
 	burstCycles = 16
 	// A busy loop that finds nothing to do so many times in a row goes to sleep.

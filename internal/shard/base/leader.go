@@ -21,7 +21,8 @@ type leader struct {
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
 
-	locks locks.Table
+	locks    locks.Table
+	forecast forecast
 	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
 	largeBytes int
 	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
@@ -39,6 +40,10 @@ type leader struct {
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
 	lapses lapses
+	wakes  wakes
+	// unacknowledged is in order of LSN. Each of its changes holds a latch.
+	unacknowledged []unacknowledged
+	outgoing       outgoing
 
 	// fullDisk is the fullest of this shard's disks, as of the last tick. After
 	// indexDisksFullUntil, every index shard's report of a full disk has run out.
@@ -72,10 +77,8 @@ type leader struct {
 	// taken is nil until takenIDs has been worked out.
 	taken *wire.IdTimes
 
-	// Scratch, so that a write allocates little.
-	command  []byte
-	proposal wire.BaseCommand
-	old      wire.Stored
+	// command is scratch for encoding a proposal.
+	command []byte
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
@@ -98,6 +101,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		l.beginReconciling()
 	}
 	l.vouchIfRebooted()
+	l.wakes.logEnd = m.state.LogEnd
 	l.inheritLapses()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
@@ -108,6 +112,10 @@ func newLeader(m *machine, term shard.Term) *leader {
 
 func (l *leader) Serve(req *shard.Request) {
 	switch {
+	case req.GetInvalidated() != nil:
+		l.acknowledged(req.GetInvalidated())
+		req.Reply(nil)
+		return
 	case l.table == nil:
 		l.early = append(l.early, req)
 		return
@@ -166,9 +174,10 @@ func (l *leader) Tick() {
 	l.forgetAbsent(now)
 	l.giveTurns()
 	l.sweep()
-	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
+	l.callForOverdue(now)
 	l.logLapses(now)
+	l.wakeIndexShards(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 	l.expireRecords()
@@ -193,7 +202,21 @@ func (l *leader) Report(r *wire.Report) {
 	}
 }
 
+// propose logs any command but a write's commit. Done may be nil.
 func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
+	l.forecast.others.proposed++
+	defines := c.Define != nil
+	l.encodeAndPropose(c, func(result any) {
+		if l.forecast.others.applied++; defines {
+			l.forecast.doubtAll()
+		}
+		if done != nil {
+			done(result)
+		}
+	})
+}
+
+func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	if c.Commit != nil && l.timelineOf(l.state.Lsn) != l.timeline {
 		c.Commit.Timeline = l.timeline
 	}

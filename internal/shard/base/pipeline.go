@@ -112,8 +112,9 @@ func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
 	return a, true
 }
 
+// isAnotherTryOf leaves out the times in the ids, in which the tries of a stamped write differ.
 func (w *write) isAnotherTryOf(other *write) bool {
-	return len(w.request) > 0 && bytes.Equal(w.request, other.request)
+	return len(w.request) > 0 && len(other.request) > 0 && bytes.Equal(w.request[timeBytes:], other.request[timeBytes:])
 }
 
 // leavesPlainRecord reports whether readProposed tells all that the next write needs to know of a commit.

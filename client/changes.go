@@ -62,6 +62,8 @@ type Change struct {
 	Version          uint64
 	// Time is its commit time, and zero in a snapshot.
 	Time time.Time
+	// Transaction is the request id of the transaction that made it, if one did. All its changes have one Time.
+	Transaction string
 }
 
 // ChangePage is some changes, in order for each key.
@@ -95,7 +97,7 @@ func (t Table) Watch(ctx context.Context, w Watch) iter.Seq2[ChangePage, error] 
 func changePage(reply *api.ChangesReply) ChangePage {
 	page := ChangePage{Cursor: reply.GetCursor(), More: reply.GetMore(), Lag: time.Duration(reply.GetLagMs()) * time.Millisecond, InSnapshot: reply.GetInSnapshot()}
 	for _, c := range reply.GetChanges() {
-		change := Change{Key: c.Key, Record: c.Record, Old: c.Old, Version: uint64(c.Version)}
+		change := Change{Key: c.Key, Record: c.Record, Old: c.Old, Version: uint64(c.Version), Transaction: c.Transaction}
 		if c.TimeUs != 0 {
 			change.Time = time.UnixMicro(c.TimeUs)
 		}

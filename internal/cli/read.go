@@ -58,11 +58,15 @@ func getCommand() *cobra.Command {
 			if result.Err != nil {
 				return result.Err
 			}
-			return r.show(row(result.Row), func() {
-				r.record(result.Record)
-				r.say("(version %d)", result.Version)
-			})
+			return r.showRow(result.Row)
 		})
+	})
+}
+
+func (r *remote) showRow(found client.Row) error {
+	return r.show(row(found), func() {
+		r.record(found.Record)
+		r.say("(version %d)", found.Version)
 	})
 }
 

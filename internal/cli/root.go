@@ -60,6 +60,8 @@ func rootCommand() *cobra.Command {
 		putCommand(),
 		updateCommand(),
 		deleteCommand(),
+		transactCommand(),
+		transactGetCommand(),
 		scanCommand(),
 		queryCommand(),
 		watchCommand(),

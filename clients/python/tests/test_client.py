@@ -105,6 +105,34 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
+    def test_a_transaction_takes_effect_whole_and_once(self) -> None:
+        self.table.keep_changes(60)
+        self.table.load([{"id": 1, "n": 1}, {"id": 2, "n": 0}])
+        transfer = [
+            (self.name, ledgerline.Update({"id": 2}, add={"n": 1})),
+            (self.name, ledgerline.Update({"id": 1}, add={"n": -1}, condition=("n", "gte", 1))),
+            (self.name, ledgerline.Check({"id": 3}, if_absent=True)),
+        ]
+        with losing_replies(2) as address:
+            session = self.connect(address).session()
+            results = session.transact(transfer)
+        self.assertEqual([r and r.record for r in results], [{"id": 2, "n": 1}, {"id": 1, "n": 0}, None])
+        self.assertTrue(session.token)
+
+        async def overdraw() -> list[ledgerline.Row | None]:
+            async with ledgerline.AsyncClient(ADDRESSES, timeout=15) as db:
+                with self.assertRaises(ledgerline.ConditionFailed) as refusal:
+                    await db.transact(transfer)
+                self.assertEqual(refusal.exception.item, 1)
+                return await db.transact_get((self.name, {"id": n}) for n in (2, 1, 3))
+
+        self.assertEqual([row and row.record for row in asyncio.run(overdraw())], [r and r.record for r in results])
+        changes: list[ledgerline.Change] = []
+        pages = self.table.watch()
+        while len(changes) < 2:
+            changes += [change for change in next(pages).changes if change.transaction]
+        self.assertEqual(len({(change.transaction, change.time_us) for change in changes}), 1)
+
     def test_keeps_to_its_cluster(self) -> None:
         self.assertRegex(self.db.cluster or "", "^[0-9a-f]{16}$")
         with ledgerline.Client(ADDRESSES, cluster=self.db.cluster) as same:

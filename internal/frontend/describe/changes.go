@@ -46,6 +46,8 @@ type Change struct {
 	Record  *record.Doc `json:"record"`
 	Old     *record.Doc `json:"old"`
 	TimeUS  *int64      `json:"time_us"`
+	// Transaction is the request id of the transaction that made the change, if one did.
+	Transaction string `json:"transaction,omitzero"`
 }
 
 // NewChanges describes a page.
@@ -53,6 +55,7 @@ func NewChanges(page *api.ChangesReply) Changes {
 	shown := Changes{Cursor: page.GetCursor(), More: page.GetMore(), LagMS: page.GetLagMs(), InSnapshot: page.GetInSnapshot()}
 	for _, c := range page.GetChanges() {
 		change := Change{Key: c.Key, Version: c.Version, Record: docOrNil(c.Record), Old: docOrNil(c.Old)}
+		change.Transaction = c.Transaction
 		if c.TimeUs != 0 {
 			change.TimeUS = &c.TimeUs
 		}

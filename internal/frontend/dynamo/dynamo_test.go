@@ -86,6 +86,30 @@ func (f *fake) BatchGet(_ context.Context, batch *api.BatchGetRequest) (*api.Bat
 	return reply, nil
 }
 
+func (f *fake) tables(string) (*api.Table, *api.Error) { return f.table, nil }
+
+func (f *fake) Transact(_ context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+	if _, refusal := schema.PlaceWrites(f.tables, req); refusal != nil {
+		return nil, refusal
+	}
+	reply := &api.TransactReply{}
+	for i, w := range req.Writes {
+		if refusal := f.failure(append(w.Key, w.Fields...)); refusal != nil {
+			return nil, refusal.OfPart(i)
+		}
+		reply.Results = append(reply.Results, &api.WriteReply{})
+	}
+	return reply, nil
+}
+
+func (f *fake) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	if _, refusal := schema.PlaceGets(f.tables, req); refusal != nil {
+		return nil, refusal
+	}
+	reply, err := f.BatchGet(ctx, &api.BatchGetRequest{Gets: req.Gets})
+	return &api.TransactGetReply{Results: reply.Results}, err
+}
+
 func (f *fake) Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error) {
 	return &api.ScanReply{Records: [][]byte{f.item}}, nil
 }
@@ -132,6 +156,13 @@ func batchOf(sks ...string) string {
 	return `{"RequestItems":{"orders":[` + strings.Join(sks, ",") + `]}}`
 }
 
+func transactionOf(action string, sks ...string) string {
+	for i, sk := range sks {
+		sks[i] = `{"` + action + `":{"TableName":"orders","Key":` + key(sk) + `}}`
+	}
+	return `{"ReturnConsumedCapacity":"TOTAL","TransactItems":[` + strings.Join(sks, ",") + `]}`
+}
+
 // Each answer is a part of the reply.
 var calls = []struct{ operation, body, answer string }{
 	{"CreateTable", createOrders, `"TableStatus":"ACTIVE"`},
@@ -157,6 +188,16 @@ var calls = []struct{ operation, body, answer string }{
 	{"Scan", `{"TableName":"orders","AttributesToGet":["sk",""]}`, "Empty attribute name"},
 	{"TagResource", `{"ResourceArn":"arn:aws:dynamodb:a:1:table/orders","Tags":[{"Key":"a","Value":"b!c"}]}`, "only letters"},
 	{"Scan", `{"TableName":"orders","Segment":0,"TotalSegments":2,"ScanFilter":{"gone":{"ComparisonOperator":"NOT_CONTAINS","AttributeValueList":[{"S":"a"}]}}}`, `{"Count":0,"ScannedCount":1,`},
+
+	{"TransactWriteItems", transactionOf("Delete", "1", "6"), `"CapacityUnits":4,"WriteCapacityUnits":4}`},
+	{"TransactWriteItems", transactionOf("Delete", "1", "1"), "multiple operations on one item"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "2"), "ThrottlingException"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "3"), "InternalServerError"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "4"), `:[{"Code":"None"},{"Code":"ConditionalCheckFailed",`},
+	{"TransactWriteItems", transactionOf("ConditionCheck", "1"), "'conditionExpression' failed"},
+	{"TransactWriteItems", transactionOf("Get", "1"), "can only contain one of"},
+	{"TransactGetItems", transactionOf("Get", "5", "1"), `{"Responses":[{},{"Item":` + key("1") + `}],`},
+	{"TransactGetItems", `{"TransactItems":[{"Get":{"TableName":"orders","Key":{}}}]}`, "reasons [ValidationError]"},
 
 	// What did nothing comes back to be sent again. What is in doubt must not, for the caller's next batch has another id.
 	{"BatchWriteItem", batchOf("1", "2", "5"), `{"UnprocessedItems":{"orders":[{"DeleteRequest":{"Key":` + key("2") + `}}]}}`},

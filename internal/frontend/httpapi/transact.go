@@ -36,8 +36,32 @@ type transactedGet struct {
 	Key   record.Doc `json:"key"`
 }
 
+func (w transactedWrite) elements() int {
+	return batchedWrite{w.Put, w.Update, w.Delete}.elements() + batchedWrite{Delete: w.Check}.elements()
+}
+
+func (transactedGet) elements() int { return 0 }
+
+// ParseTransaction reads the list that is the `writes` of a transaction's body.
+func ParseTransaction(text []byte) (*api.TransactRequest, error) {
+	var b transactBody
+	if err := json.Unmarshal(text, &b.Writes, strictly); err != nil {
+		return nil, explain(err)
+	}
+	return b.request()
+}
+
+// ParseTransactGet reads the list that is the `gets` of a transactional get's body.
+func ParseTransactGet(text []byte) (*api.TransactGetRequest, error) {
+	var b transactGetBody
+	if err := json.Unmarshal(text, &b.Gets, strictly); err != nil {
+		return nil, explain(err)
+	}
+	return b.request()
+}
+
 // parts only counts those beyond the most that a transaction may have, since they would take far more memory than their JSON.
-type parts[Part any] struct {
+type parts[Part interface{ elements() int }] struct {
 	first []Part
 	count int
 }
@@ -47,14 +71,16 @@ func (p *parts[Part]) UnmarshalJSONFrom(d *jsontext.Decoder) error {
 		return json.UnmarshalDecode(d, &p.first)
 	}
 	_, err := d.ReadToken()
-	for ; err == nil && d.PeekKind() != ']'; p.count++ {
+	for elements := 0; err == nil && d.PeekKind() != ']'; p.count++ {
 		if p.count >= api.MaxTransaction {
 			err = d.SkipValue()
 			continue
 		}
 		var part Part
 		err = json.UnmarshalDecode(d, &part)
-		p.first = append(p.first, part)
+		if p.first, elements = append(p.first, part), elements+part.elements(); elements > maxBatchNodes {
+			return invalid("a transaction's conditions and actions may have at most %d parts together", maxBatchNodes)
+		}
 	}
 	if err == nil {
 		_, err = d.ReadToken()
@@ -81,17 +107,29 @@ func (w transactedWrite) request() (*api.WriteRequest, error) {
 	return write.request(t, false)
 }
 
-func (s server) transact(ctx context.Context, _ target, b transactBody) (transactReply, error) {
+func (b transactBody) request() (*api.TransactRequest, error) {
 	if refusal := schema.CheckParts(b.Writes.count); refusal != nil {
-		return transactReply{}, refusal
+		return nil, refusal
 	}
-	req, nodes := &api.TransactRequest{RequestId: []byte(b.RequestID), Retry: b.Retry}, 0
+	req := &api.TransactRequest{RequestId: []byte(b.RequestID), Retry: b.Retry}
 	for i, part := range b.Writes.first {
 		w, err := part.request()
 		if err != nil {
-			return transactReply{}, public(err, api.Error_INVALID).OfPart(i)
+			return nil, public(err, api.Error_INVALID).OfPart(i)
 		}
-		req.Writes, nodes = append(req.Writes, w), nodes+partsOf(w)
+		req.Writes = append(req.Writes, w)
+	}
+	return req, nil
+}
+
+func (s server) transact(ctx context.Context, _ target, b transactBody) (transactReply, error) {
+	req, err := b.request()
+	if err != nil {
+		return transactReply{}, err
+	}
+	nodes := 0
+	for _, w := range req.Writes {
+		nodes += partsOf(w)
 	}
 	if err := reserveParts(ctx, nodes, b.Retry); err != nil {
 		return transactReply{}, err
@@ -103,16 +141,24 @@ func (s server) transact(ctx context.Context, _ target, b transactBody) (transac
 	return transactReply{reply}, nil
 }
 
-func (s server) transactGet(ctx context.Context, _ target, b transactGetBody) (batchGetReply, error) {
+func (b transactGetBody) request() (*api.TransactGetRequest, error) {
 	if refusal := schema.CheckParts(b.Gets.count); refusal != nil {
-		return batchGetReply{}, refusal
+		return nil, refusal
 	}
 	req := &api.TransactGetRequest{}
 	for i, get := range b.Gets.first {
 		if get.Table == "" {
-			return batchGetReply{}, public(missing("table"), api.Error_INVALID).OfPart(i)
+			return nil, public(missing("table"), api.Error_INVALID).OfPart(i)
 		}
 		req.Gets = append(req.Gets, &api.GetRequest{Table: get.Table, Key: get.Key})
+	}
+	return req, nil
+}
+
+func (s server) transactGet(ctx context.Context, _ target, b transactGetBody) (batchGetReply, error) {
+	req, err := b.request()
+	if err != nil {
+		return batchGetReply{}, err
 	}
 	reply, err := s.backend.TransactGet(ctx, req)
 	return batchGetReply{&api.BatchGetReply{Results: reply.GetResults()}}, err

@@ -277,6 +277,14 @@ func clipRecords(reply *api.NativeReply) {
 	case reply.Get != nil:
 		reply.Get.Record = slices.Clip(reply.Get.Record)
 	}
+	for _, result := range reply.Transact.GetResults() {
+		result.Record, result.Old = slices.Clip(result.Record), slices.Clip(result.Old)
+	}
+	for _, result := range reply.TransactGet.GetResults() {
+		if result.Reply != nil {
+			result.Reply.Record = slices.Clip(result.Reply.Record)
+		}
+	}
 	for _, records := range [...][][]byte{reply.Query.GetRecords(), reply.Scan.GetRecords()} {
 		for i := range records {
 			records[i] = slices.Clip(records[i])

@@ -22,7 +22,7 @@ from ._errors import (
 from ._json import StoredSet
 from ._results import Change, Changes, Page, Row, Written
 from ._tokens import merge_tokens
-from ._writes import ANY_VERSION, Delete, Put, Update, Write, new_request_id
+from ._writes import ANY_VERSION, Check, Delete, Put, Update, Write, new_request_id
 
 __all__ = [
     "ANY_VERSION",
@@ -32,6 +32,7 @@ __all__ = [
     "AsyncTable",
     "Change",
     "Changes",
+    "Check",
     "Client",
     "ConditionFailed",
     "CursorExpired",

@@ -5,18 +5,19 @@ from __future__ import annotations
 import asyncio
 import functools
 import ssl
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Concatenate, ParamSpec, cast
 from urllib.parse import urlsplit
 
 from ._calls import ClientCalls
 from ._errors import Error, OutcomeUnknown, Unavailable
-from ._results import Changes, Row
+from ._results import Changes, Row, Written
 from ._session import Tokens
 from ._source import IndexCalls, SourceCalls
 from ._steps import Exchange, Pause, Response, Steps, T
 from ._table import TableCalls
-from ._writes import Fields
+from ._transactions import transact, transact_get
+from ._writes import Fields, Write
 
 P = ParamSpec("P")
 
@@ -69,6 +70,19 @@ class AsyncClient(ClientCalls):
 
     async def status(self) -> dict[str, Any]:
         return await self._run(self._status())
+
+    async def transact(
+        self, parts: Iterable[tuple[str, Write]], *, request_id: str | None = None, retry: bool = False
+    ) -> list[Written | None]:
+        """Makes all of up to 100 writes and checks at one instant, or none. Each comes with the name of its table.
+
+        It returns a result for each, which for a Check is None. An error's item says which part has caused it.
+        """
+        return await self._run(transact(self, None, parts, request_id, retry))
+
+    async def transact_get(self, keys: Iterable[tuple[str, Fields]]) -> list[Row | None]:
+        """Reads up to 100 records at one instant, each by its table's name and its key. One that is absent is None."""
+        return await self._run(transact_get(self, keys))
 
     async def _run(self, steps: Steps[T]) -> T:
         """A call's time starts with its first step, and so once it has its turn."""
@@ -167,6 +181,12 @@ class AsyncSession(Tokens):
 
     def table(self, name: str) -> AsyncTable:
         return AsyncTable(self._client, self, name)
+
+    async def transact(
+        self, parts: Iterable[tuple[str, Write]], *, request_id: str | None = None, retry: bool = False
+    ) -> list[Written | None]:
+        """Is the client's transact, after which the session's queries reflect the whole transaction."""
+        return await self._client._run(transact(self._client, self, parts, request_id, retry))
 
 
 class _Source(SourceCalls):

@@ -12,6 +12,8 @@ class Error(Exception):
     """Seconds to wait before trying again."""
     cluster_time_ms: int | None = None
     """The cluster's time, if a write was refused for the time in its request id."""
+    item: int | None = None
+    """Which part of a transaction has caused the error, counted from 0."""
 
 
 class Invalid(Error):
@@ -113,4 +115,5 @@ def from_reply(detail: dict[str, Any]) -> Error:
         error.record, error.version = detail.get("record"), detail.get("version")
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
     error.cluster_time_ms = detail.get("cluster_time_ms")
+    error.item = detail.get("item")
     return error

@@ -46,6 +46,8 @@ class Change:
     """None for a create, and in a snapshot."""
     time_us: int | None
     """The commit time, in microseconds since 1970. None in a snapshot."""
+    transaction: str | None = None
+    """The request id of the transaction that made it, if one did. All of its changes have one commit time."""
 
 
 @dataclass(frozen=True)

@@ -95,7 +95,10 @@ class TableCalls(BatchCalls):
             wait_ms=int(wait * 1000),
             consumer=consumer,
         )
-        changes = [Change(c["key"], c["version"], c["record"], c["old"], c["time_us"]) for c in reply["changes"]]
+        changes = [
+            Change(c["key"], c["version"], c["record"], c["old"], c["time_us"], c.get("transaction"))
+            for c in reply["changes"]
+        ]
         return Changes(changes, reply["cursor"], reply["more"], reply["lag_ms"], reply["in_snapshot"])
 
     def _watch(self, cursor: str | None, last: Changes | None, options: Mapping[str, Any]) -> Steps[Changes]:

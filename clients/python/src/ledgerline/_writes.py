@@ -101,6 +101,14 @@ class Delete(Write):
     key: Fields
 
 
+@dataclass
+class Check(Write):
+    """A part of a transaction that changes nothing, but whose condition, if_version or if_absent must hold."""
+
+    op = "check"
+    key: Fields
+
+
 def spell(condition: Any) -> object:
     if isinstance(condition, Mapping):
         return {name: spell(v) if name in ("and", "or", "not") else v for name, v in condition.items()}

@@ -63,6 +63,20 @@ paths:
       summary: Make many writes, in no order and with a result for each
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BatchWrite"}}}}
       responses: *results
+  /v1/transact:
+    post:
+      operationId: transact
+      summary: Make several writes at one instant, or none of them
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transact"}}}}
+      responses:
+        "200": {description: It has committed, content: {application/json: {schema: {$ref: "#/components/schemas/Transacted"}}}}
+        default: *error
+  /v1/transact_get:
+    post:
+      operationId: transactGet
+      summary: Read several records at one instant
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TransactGet"}}}}
+      responses: *results
   /v1/tables/{table}/scan:
     parameters: *table
     post:
@@ -316,6 +330,44 @@ components:
         timeout_ms: *count
       examples:
         - writes: [{put: {record: {id: 4}}}, {update: {key: {id: 1}, add: {views: 1}}}, {delete: {key: {id: 5}}}]
+    Transact:
+      type: object
+      additionalProperties: false
+      required: [writes]
+      properties:
+        writes:
+          type: array
+          minItems: 1
+          maxItems: 100
+          items:
+            type: object
+            description: It has a table and one of the other four. A check has a key and conditions, as a delete does.
+            additionalProperties: false
+            required: [table]
+            properties:
+              table: {type: string}
+              put: *optionalObject
+              update: *optionalObject
+              delete: *optionalObject
+              check: *optionalObject
+        request_id: {type: [string, "null"], description: "A UUID of version 7, for the whole transaction."}
+        retry: *retry
+        timeout_ms: *count
+      examples:
+        - writes: [{table: orders, put: {record: {id: 6}}}, {table: orders, check: {key: {id: 7}, if_absent: true}}]
+    TransactGet:
+      type: object
+      additionalProperties: false
+      required: [gets]
+      properties:
+        gets:
+          type: array
+          minItems: 1
+          maxItems: 100
+          items: {type: object, additionalProperties: false, required: [table, key], properties: {table: {type: string}, key: *key}}
+        timeout_ms: *count
+      examples:
+        - gets: [{table: orders, key: {id: 6}}, {table: orders, key: {id: 7}}]
     Scan:
       type: object
       additionalProperties: false
@@ -501,6 +553,7 @@ components:
               record: {type: [object, "null"], description: Null for a delete.}
               old: {type: [object, "null"], description: "Null for a create, and in a snapshot."}
               time_us: {type: [integer, "null"], description: "The commit time, in microseconds since 1970. Null in a snapshot."}
+              transaction: {type: string, description: "The request id of the transaction that made it, if one did."}
         cursor: {type: string, minLength: 1}
         more: {type: boolean, description: Further changes may be there already.}
         lag_ms: {type: integer, minimum: 0, description: At most so old is the oldest of those.}
@@ -535,6 +588,16 @@ components:
       properties:
         results: {type: array, items: {anyOf: [{$ref: "#/components/schemas/Written"}, {$ref: "#/components/schemas/Row"}, {$ref: "#/components/schemas/Error"}]}}
         token: {type: string, description: For all the writes that succeeded.}
+    Transacted:
+      type: object
+      required: [results, tokens]
+      properties:
+        results:
+          type: array
+          description: One for each write, in their order. That of a check is empty.
+          items: {anyOf: [{$ref: "#/components/schemas/Written"}, {type: object, maxProperties: 0}]}
+        tokens: {type: object, description: One for each table that was written., additionalProperties: {type: string}}
+        cut: {type: boolean, description: Some records are left out since those before them have passed 6 MiB.}
     Row:
       type: object
       required: [record]
@@ -686,6 +749,8 @@ components:
             message: {type: string, minLength: 1}
             record: {$ref: "#/components/schemas/Record", description: With return_on_failure.}
             version: *integer
+            item: {type: integer, description: "The part of a transaction that caused it, counted from 0."}
+            others: {type: array, items: {type: object}, description: The refusals of further parts that were found.}
             retry_after_ms: *integer
             cluster_time_ms: *integer
             lag_ms: *integer

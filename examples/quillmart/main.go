@@ -1,4 +1,4 @@
-// Quillmart is a small shop on Ledgerline: sign-up, login and a merchant's page.
+// Quillmart is a small shop on Ledgerline: sign-up, login, a checkout and a merchant's page.
 // It has no passwords, and is only here to be read.
 //
 //	ledgerline dev &
@@ -7,6 +7,8 @@
 //	curl localhost:8080/login -d email=ADA@example.com
 //	curl -c jar localhost:8080/merchants/4/orders -d total=1990
 //	curl -b jar localhost:8080/merchants/4/orders
+//	curl localhost:8080/merchants/4/items -d sku=pen -d price=250 -d left=1
+//	curl localhost:8080/checkout -d sku=pen -d account=ID
 package main
 
 import (
@@ -46,6 +48,7 @@ func createSchema(ctx context.Context, db *client.Client) error {
 	return errors.Join(
 		accounts.Create(ctx, client.TableSpec{Key: []string{"id"}}),
 		orders.Create(ctx, client.TableSpec{Key: []string{"id"}}),
+		db.Table("shop_items").Create(ctx, client.TableSpec{Key: []string{"sku"}}),
 		byEmail.Create(ctx, client.IndexSpec{Partition: []string{"email"}, Unique: true, CaseInsensitive: true}),
 		byMerchant.Create(ctx, client.IndexSpec{
 			Partition: []string{"merchant"}, Sort: []string{"created_at"},

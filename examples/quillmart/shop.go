@@ -15,6 +15,7 @@ type account struct {
 	ID    string `json:"id"`
 	Email string `json:"email"`
 	Name  string `json:"name"`
+	Owes  int    `json:"owes"`
 }
 
 type order struct {
@@ -34,6 +35,8 @@ func (s shop) handler() http.Handler {
 	mux.Handle("POST /merchants/{merchant}/orders", s.page(placeOrder))
 	mux.Handle("GET /merchants/{merchant}/orders", s.page(openOrders))
 	mux.Handle("POST /orders/{id}/close", s.page(closeOrder))
+	mux.Handle("POST /merchants/{merchant}/items", s.page(offerItem))
+	mux.Handle("POST /checkout", s.page(checkOut))
 	return mux
 }
 
@@ -89,6 +92,8 @@ func (s shop) page(serve func(*client.Session, *http.Request) (any, error)) http
 		switch {
 		case errors.Is(err, client.ErrDuplicate):
 			http.Error(w, "That email is taken.", http.StatusConflict)
+		case errors.Is(err, errSoldOut):
+			http.Error(w, err.Error(), http.StatusConflict)
 		case errors.Is(err, client.ErrNotFound):
 			http.NotFound(w, r)
 		case errors.Is(err, client.ErrInvalid):

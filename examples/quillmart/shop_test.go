@@ -47,7 +47,7 @@ func TestShop(t *testing.T) {
 		}
 		return string(body)
 	}
-	visit("POST", "/signup?email=ada@example.com&name=Ada", http.StatusOK, "Ada")
+	ada := strings.Split(visit("POST", "/signup?email=ada@example.com&name=Ada", http.StatusOK, "Ada"), `"`)[3]
 	visit("POST", "/signup?email=ADA@example.com", http.StatusConflict, "taken")
 	visit("POST", "/login?email=Ada@example.com", http.StatusOK, `"name":"Ada"`)
 	visit("POST", "/login?email=grace@example.com", http.StatusNotFound, "")
@@ -55,4 +55,11 @@ func TestShop(t *testing.T) {
 	visit("GET", "/merchants/4/orders", http.StatusOK, id)
 	visit("POST", "/orders/"+id+"/close", http.StatusOK, "closed")
 	visit("GET", "/merchants/4/orders", http.StatusOK, `"orders":[]`)
+
+	visit("POST", "/merchants/4/items?sku=pen&price=250&left=1", http.StatusOK, "pen")
+	visit("POST", "/checkout?sku=pen&account=nobody", http.StatusNotFound, "")
+	visit("POST", "/checkout?sku=pen&account="+ada, http.StatusOK, "open")
+	visit("POST", "/checkout?sku=pen&account="+ada, http.StatusConflict, "sold out")
+	visit("GET", "/merchants/4/orders", http.StatusOK, `"total":250}]`)
+	visit("POST", "/login?email=ada@example.com", http.StatusOK, `"owes":250`)
 }

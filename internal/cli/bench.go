@@ -33,6 +33,7 @@ A wrong answer fails the run.`,
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
 		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(), reshardScenario(),
 		newScenario("backup", "Back up and restore, idle and under the mix, and time a change feed").command((*bench.Cluster).Backup),
+		checkoutCommand(),
 		churnCommand(), overloadCommand(), largeCommand(), indexesCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
@@ -123,6 +124,18 @@ func hotCommand() *cobra.Command {
 	cmd.PreRun = func(*cobra.Command, []string) {
 		s.cluster.NodeFlags = []string{fmt.Sprintf("--index-rate-limit=%.0f", *limit*s.options.Rate)}
 	}
+	return cmd
+}
+
+func checkoutCommand() *cobra.Command {
+	s := newScenario("checkout", "Run transactions of three records at --rate, on items of which a few are wanted most")
+	s.options.Rate, s.options.Audit = 20_000, false
+	s.options.Size.Orders = 1000 // The main job's tables lie idle.
+	var stock bench.Stock
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Checkout(ctx, stock) })
+	cmd.Flags().Int64Var(&stock.Items, "items", 100_000, "how many items there are; with 1, every checkout wants the same")
+	cmd.Flags().Float64Var(&stock.Skew, "item-skew", 0.9, "the Zipf exponent of items; 0 is uniform")
+	cmd.Flags().IntVar(&stock.Shards, "checkout-shards", 16, "shards of each of the three tables")
 	return cmd
 }
 

@@ -62,6 +62,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
+	"txn-prepared", "txn-deciding", "txn-decided",
 	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion",
 }
 

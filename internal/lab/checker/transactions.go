@@ -34,8 +34,8 @@ func (c *checker) checkConserved(t *table) {
 		for _, row := range scan.Rows {
 			sum += t.amount(row.Record)
 		}
-		if scan.Audit && sum != 0 {
-			c.violate(Serializable, scan, "in the end %s sums to %d", t.Conserved, sum)
+		if (scan.Audit || scan.Restored) && sum != 0 {
+			c.violate(Serializable, scan, "%s sums to %d", t.Conserved, sum)
 		}
 	}
 }

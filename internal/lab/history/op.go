@@ -98,6 +98,8 @@ type Op struct {
 	LagMs  *uint32 `json:"lag_ms,omitempty"`
 	// StoppedEarly says that a page has examined as much as one may.
 	StoppedEarly bool `json:"stopped_early,omitempty"`
+	// Restored says that a scan is of a backup's cut, which has all of a transaction or none.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Search is what a query asked of its index.

@@ -106,7 +106,10 @@ func (w *Workload) Audit(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the cluster did not stay settled: %w", err)
 	}
-	scans := map[string]*history.Op{w.Accounts: auditor.Scan(w.Accounts, 1000), w.Orders: auditor.Scan(w.Orders, 1000)}
+	scans := map[string]*history.Op{}
+	for _, table := range w.tables() {
+		scans[table] = auditor.Scan(table, 1000)
+	}
 	var work errgroup.Group
 	work.SetLimit(auditors)
 	work.Go(func() error { return w.auditReplicas(ctx) })

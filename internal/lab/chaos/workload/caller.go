@@ -14,6 +14,8 @@ type Store interface {
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
 	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
+	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
+	TransactGet(context.Context, *api.TransactGetRequest) (*api.TransactGetReply, error)
 }
 
 // Caller is one client whose every call goes into a history. A call is bounded
@@ -30,6 +32,25 @@ type Caller struct {
 // Write sends one try of a write.
 func (c *Caller) Write(req *api.WriteRequest) *history.Op {
 	return recorded(c, c.Store.Write, history.Write, req)
+}
+
+// Transact sends one try of a transaction, and returns what became of each part.
+func (c *Caller) Transact(req *api.TransactRequest) []*history.Op {
+	call, reply, err := timed(c, c.Store.Transact, req)
+	return c.recordAll(history.Transact(call, req, reply, err))
+}
+
+// TransactGet reads some records at one instant. No other call may have the id.
+func (c *Caller) TransactGet(id string, req *api.TransactGetRequest) []*history.Op {
+	call, reply, err := timed(c, c.Store.TransactGet, req)
+	return c.recordAll(history.TransactGet(call, id, req, reply, err))
+}
+
+func (c *Caller) recordAll(ops []*history.Op) []*history.Op {
+	for _, op := range ops {
+		c.Record(op)
+	}
+	return ops
 }
 
 // Get reads a record.

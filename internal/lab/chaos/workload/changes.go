@@ -104,7 +104,7 @@ func (f *Followers) backUp(ctx context.Context) {
 		if cancel(); err != nil {
 			f.Note("a cut of the backup has failed: %v", err)
 		} else if n%3 == 1 {
-			f.troubles = f.restore(context.WithoutCancel(ctx), []string{f.Accounts, f.Orders}[n/3%2], made)
+			f.troubles = f.restore(context.WithoutCancel(ctx), f.tables()[n/3%len(f.tables())], made)
 		} else if n%3 == 2 { // The next restore then begins from folded records, and a file that has changes on both sides.
 			_, f.troubles = backup.Prune(context.WithoutCancel(ctx), f.place, time.UnixMicro(made.atUs).Add(-time.Second))
 		}
@@ -151,7 +151,9 @@ func (f *Followers) restore(ctx context.Context, table string, made cut) error {
 		return fmt.Errorf("restore %s: %w", name, err)
 	}
 	f.Note("restored %s", name)
-	f.recorder.Op(history.Scan(made.Call, table, pages, nil))
+	scan := history.Scan(made.Call, table, pages, nil)
+	scan.Restored = true
+	f.recorder.Op(scan)
 	return errors.Join(f.checkBuilds(ctx, table, name, failedBuild), f.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: name}}))
 }
 

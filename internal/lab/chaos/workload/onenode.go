@@ -48,6 +48,14 @@ func (n oneNode) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryRe
 	return plain(n.records.Query(ctx, req))
 }
 
+func (n oneNode) Transact(ctx context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+	return plain(n.records.Transact(ctx, req))
+}
+
+func (n oneNode) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	return plain(n.records.TransactGet(ctx, req))
+}
+
 func (n oneNode) batchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
 	return plain(n.records.BatchWrite(ctx, req))
 }

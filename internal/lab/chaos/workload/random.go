@@ -153,7 +153,7 @@ func (t *randomTable) batch(k *worker) {
 	for i, op := range k.batchWrite(node, writes) {
 		if req := writes.Writes[i]; op.Failure == history.Unknown || op.Failure == "" && k.chance(10) {
 			req.Retry = true
-			k.doubts = append(k.doubts, doubt{req, op.Sent})
+			k.doubts = append(k.doubts, doubt{req: req, sent: op.Sent})
 		}
 	}
 	k.batchGet(node, gets)

@@ -143,7 +143,7 @@ func (t *Trial) call(k *worker) {
 			k.acknowledged = append(k.acknowledged[max(0, len(k.acknowledged)-maxRepeatable):], req)
 		case history.Unknown:
 			req.Retry = true
-			k.doubts = append(k.doubts, doubt{req, op.Sent})
+			k.doubts = append(k.doubts, doubt{req: req, sent: op.Sent})
 		default:
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/lab/randgen"
 )
 
 // The indexes that are there from the start.
@@ -24,14 +25,17 @@ type record = history.Record
 // schema is one run's tables and indexes.
 type schema struct {
 	Accounts, Orders string
-	shards           int
-	first            []*api.CreateIndex
+	// Wallets exists only in a run that has clients.
+	Wallets string
+	shards  int
+	first   []*api.CreateIndex
 	// pageable are the first indexes of Orders.
 	pageable []*history.Index
 }
 
 func newSchema(seed uint64, shards int) schema {
 	s := schema{Accounts: fmt.Sprint("accounts_", seed), Orders: fmt.Sprint("orders_", seed), shards: shards}
+	s.Wallets = fmt.Sprint("wallets_", seed)
 	s.first = []*api.CreateIndex{
 		s.index(s.Accounts, ByEmail, 16, &api.IndexDefinition{Partition: []string{"email"}, Unique: true, CaseInsensitive: true}),
 		s.index(s.Accounts, ByHandle, 8, &api.IndexDefinition{Partition: []string{"handle"}, Unique: true}),
@@ -74,6 +78,14 @@ func describe(create *api.CreateIndex) *history.Index {
 	return &x
 }
 
+// tables returns those of the shop.
+func (w *Workload) tables() []string {
+	if w.Clients == 0 {
+		return []string{w.Accounts, w.Orders}
+	}
+	return []string{w.Accounts, w.Wallets, w.Orders}
+}
+
 // create makes the tables and the first indexes, unless another part has.
 func (w *Workload) create(ctx context.Context) error {
 	if w.Replicas != 0 {
@@ -81,11 +93,10 @@ func (w *Workload) create(ctx context.Context) error {
 			return fmt.Errorf("set the catalog's replicas: %w", err)
 		}
 	}
-	for _, t := range []*api.CreateTable{
-		{Name: w.Accounts, Key: []string{"id"}, Shards: w.share(30), Replicas: w.Replicas},
-		{Name: w.Orders, Key: []string{"id"}, Shards: w.share(270), Replicas: w.Replicas},
-	} {
-		w.recorder.Table(history.Table{Name: t.Name, Key: t.Key})
+	shares, conserved := map[string]int{w.Accounts: 30, w.Orders: 270, w.Wallets: 4}, map[string]string{w.Wallets: randgen.Balance}
+	for _, name := range w.tables() {
+		t := &api.CreateTable{Name: name, Key: []string{"id"}, Shards: w.share(shares[name]), Replicas: w.Replicas}
+		w.recorder.Table(history.Table{Name: t.Name, Key: t.Key, Conserved: conserved[name]})
 		if err := w.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: t}}); err != nil {
 			return fmt.Errorf("create table %s: %w", t.Name, err)
 		}

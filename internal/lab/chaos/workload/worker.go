@@ -40,9 +40,11 @@ type worker struct {
 	account record
 }
 
+// doubt has a write, or else a transaction.
 type doubt struct {
-	req  *api.WriteRequest
-	sent time.Duration
+	transaction *api.TransactRequest
+	req         *api.WriteRequest
+	sent        time.Duration
 }
 
 type heldUpTry struct {
@@ -56,17 +58,21 @@ var mix = []struct {
 	share int
 	work  func(*worker)
 }{
-	{16, (*worker).login},
+	{14, (*worker).login},
 	{4, (*worker).signUp},
-	{10, (*worker).fightOverAccount},
+	{8, (*worker).fightOverAccount},
 	{2, (*worker).crossEmails},
-	{15, (*worker).createOrder},
-	{11, (*worker).closeOrder},
+	{13, (*worker).createOrder},
+	{10, (*worker).closeOrder},
 	{6, (*worker).updateOrder},
 	{6, (*worker).moveOrder},
-	{10, (*worker).fightOverOrder},
+	{8, (*worker).fightOverOrder},
 	{6, (*worker).read},
-	{14, (*worker).list},
+	{13, (*worker).list},
+	{4, (*worker).transfer},
+	{2, (*worker).countMoney},
+	{2, (*worker).swapEmails},
+	{2, (*worker).replaceOrders},
 }
 
 func (k *worker) run(ctx context.Context) {
@@ -140,14 +146,14 @@ func (k *worker) write(req *api.WriteRequest) *history.Op {
 		req.RequestId = []byte(uuid.UUID(req.RequestId).String())
 	}
 	if req.Op == api.WriteRequest_PUT && len(k.heldUp) < maxHeldUp && k.chance(5) {
-		k.heldUp = append(k.heldUp, &heldUpTry{doubt: doubt{req.CloneVT(), k.now()}})
+		k.heldUp = append(k.heldUp, &heldUpTry{doubt: doubt{req: req.CloneVT(), sent: k.now()}})
 		req.Retry = true
 	}
 	op := k.try(req)
 	abandon := op.Failure == history.Unknown && k.chance(3) && k.abandoned.Add(1) <= maxAbandoned
 	if (op.Failure == history.Unknown && !abandon) || (op.Failure == "" && k.chance(3)) {
 		req.Retry = true
-		k.doubts = append(k.doubts, doubt{req, op.Sent})
+		k.doubts = append(k.doubts, doubt{req: req, sent: op.Sent})
 	}
 	if op.Failure == "" && op.Key != nil && k.chance(3) {
 		// An application may use one id for two writes by mistake. The second must not pass for the first.
@@ -170,9 +176,16 @@ func (k *worker) try(req *api.WriteRequest) *history.Op {
 func (k *worker) retry() {
 	d := k.doubts[0]
 	k.doubts = k.doubts[1:]
-	if k.now()-d.sent < retryWindow && k.try(d.req).Failure == history.Unknown {
+	if k.now()-d.sent < retryWindow && k.tryAgain(d).Failure == history.Unknown {
 		k.doubts = append(k.doubts, d)
 	}
+}
+
+func (k *worker) tryAgain(d doubt) *history.Op {
+	if d.transaction != nil {
+		return k.Transact(d.transaction)[0]
+	}
+	return k.try(d.req)
 }
 
 func (k *worker) resolve() {

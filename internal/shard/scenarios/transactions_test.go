@@ -1,0 +1,176 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+func resolution(r *wire.Request) bool { return r.GetTxnResolution() != nil }
+func txnStep(r *wire.Request) bool    { return r.GetTxnStep() != nil }
+
+// transact sends the transaction of some number to the shard of a record.
+func (s *scenario) transact(home string, number uint64, parts ...*api.WriteRequest) *call {
+	return s.tryTransaction(home, number, false, parts...)
+}
+
+func (s *scenario) tryTransaction(home string, number uint64, retry bool, parts ...*api.WriteRequest) *call {
+	req := &api.TransactRequest{Writes: parts, RequestId: schema.NewRequestID(time.UnixMilli(1), number).Bytes(), Retry: retry}
+	for _, part := range parts {
+		part.Table = s.table.Name
+	}
+	return s.submit(s.home(home), &wire.Request{Op: &wire.Request_Transact{Transact: req}})
+}
+
+func addOne(id string) *api.WriteRequest {
+	add := &api.Action{Op: api.Action_ADD, Path: &api.Path{Dotted: "n"}, Operand: &api.Operand{Value: record.Int(1)}}
+	return &api.WriteRequest{Op: api.WriteRequest_UPDATE, Key: keyOf(id), Actions: []*api.Action{add}, Upsert: true}
+}
+
+func checkAbsent(id string) *api.WriteRequest {
+	return &api.WriteRequest{Op: api.WriteRequest_CHECK, Key: keyOf(id), IfAbsent: true}
+}
+
+// counts checks how often a get finds its record incremented.
+func (c *call) counts(want int64) {
+	c.t.Helper()
+	c.expect(c.code() == ok || c.code() == api.Error_NOT_FOUND, "got %v", c.reply)
+	value, _ := record.Doc(c.reply.GetGet().GetRecord()).Get("n")
+	n, _ := value.Int()
+	c.expect(n == want, "the count is %d, want %d", n, want)
+}
+
+func TestATransactionTakesEffectOnceWhicheverShardsGetItsTries(t *testing.T) {
+	s := begin(t)
+	var tries []*call
+	for _, home := range words("ann bob cat") {
+		tries = append(tries, s.tryTransaction(home, 1, true, addOne("ann"), addOne("bob"), checkAbsent("cat")))
+	}
+	for _, try := range tries {
+		got, want := try.succeeds().reply.GetTransact().Results, tries[0].reply.GetTransact().Results
+		s.expect(got[0].EqualVT(want[0]) && got[1].EqualVT(want[1]), "one try got %v, and another %v", got, want)
+	}
+	s.get("ann").counts(1)
+	s.get("bob").counts(1)
+}
+
+func TestTheRefusalOfARetryStopsALateTryAtAnotherShard(t *testing.T) {
+	s := begin(t)
+	s.put("bob", `"n":7`).succeeds()
+	refused := s.tryTransaction("ann", 1, true, addOne("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
+	s.expect(refused.reply.Error.GetItem() == 1, "the refusal is %v", refused.reply.Error)
+	s.delete("bob").succeeds()
+	s.transact("bob", 1, addOne("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
+	s.get("ann").counts(0)
+}
+
+func TestAPreparedRecordIsNeitherReadNorWrittenUntilItIsResolved(t *testing.T) {
+	s := begin(t)
+	held := s.Hold(sent(resolution))
+	both := s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	held.Await()
+	s.get("ann").counts(1)
+	s.home("bob").FailOver()
+	read := s.get("bob").waits(moment)
+	write := s.write("bob", addOne("bob")).waits(time.Second / 2)
+	s.put(s.neighbours("bob", 1)[0], `"n":1`).succeedsAtOnce()
+	held.Release()
+	read.counts(1)
+	write.succeeds()
+	both.succeeds()
+	s.get("bob").counts(2)
+}
+
+func TestAHomesNextLeaderEndsItsTransactions(t *testing.T) {
+	s := begin(t)
+	undecided := s.Hold(commits(s.home("ann")))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	undecided.Await()
+	undecided.Steal()
+	s.home("ann").FailOver()
+	s.get("bob").counts(0)
+
+	undelivered := s.Hold(sent(resolution))
+	s.transact("ann", 2, addOne("ann"), addOne("bob"))
+	undelivered.Await()
+	undelivered.Steal()
+	s.home("ann").FailOver()
+	s.get("bob").counts(1)
+	s.get("ann").counts(1)
+}
+
+func TestTransactionsThatWaitForEachOtherAllCommit(t *testing.T) {
+	s := begin(t)
+	var all []*call
+	for i := range uint64(30) {
+		all = append(all, s.transact(words("ann bob cat")[i%3], i, addOne("ann"), addOne("bob"), addOne("cat")))
+	}
+	for _, c := range all {
+		c.succeeds()
+	}
+	s.get("cat").counts(30)
+}
+
+func emailOf(id, email string) *api.WriteRequest { return putOf(id, `"email":%q`, email) }
+
+func TestAnEmailThatChangesHandsAlwaysHasAnOwner(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(uniqueHints("email"))
+	s.transact("ann", 1, emailOf("ann", "a"), emailOf("bob", "a")).gets(api.Error_DUPLICATE)
+	s.transact("ann", 2, emailOf("ann", "a"), emailOf("bob", "b")).succeeds()
+	s.Run(tick)
+
+	held := s.Hold(sent(resolution))
+	swap := s.transact("ann", 3, emailOf("ann", "b"), emailOf("bob", "a"))
+	s.Run(tick)
+	login, rival := emails.lookUp("a").waits(moment), s.signUp("cat", "a").waits(moment)
+	held.Release()
+	login.shows("bob")
+	rival.gets(api.Error_DUPLICATE)
+	swap.succeeds()
+}
+
+// Ann has let the email go and taken it again, so the index has both her old entry and her new claim.
+func TestAGiversOwnClaimDoesNotStandInForTheTakers(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(uniqueHints("email"))
+	s.signUp("ann", "a").succeeds()
+	s.Run(tick)
+	s.Hold(sent(push))
+	s.signUp("ann", "b").succeeds()
+	s.signUp("ann", "a").succeeds()
+	s.transact("ann", 1, emailOf("ann", "c"), emailOf("bob", "a")).succeeds()
+	emails.lookUp("a").shows("bob")
+}
+
+func TestAPageShowsNoRowThatATransactionHasClosedElsewhere(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	orders.list(s.open("ann", 1).token(), s.open("bob", 2).token()).shows("ann", "bob")
+	held := s.Hold(sent(resolution))
+	s.transact("ann", 1, putOf("ann", `"open":false`), putOf("bob", `"open":false`))
+	held.Await()
+	// The new leaders know nothing of the mark, and the source's watermark has passed its attempt.
+	s.home("bob").FailOver()
+	orders.shard().FailOver()
+	s.Run(3 * time.Second)
+	page := orders.list().waits(moment)
+	held.Release()
+	page.shows()
+}
+
+func TestABuildWaitsForPreparedBranches(t *testing.T) {
+	s := begin(t)
+	held := s.Hold(answered(txnStep))
+	both := s.transact("ann", 1, addOne("ann"), putOf("bob", `"merchant":1,"open":true,"at":1`))
+	held.Await()
+	orders := s.startBuild(openOrders())
+	s.Run(2 * tick)
+	held.Release()
+	both.succeeds()
+	orders.finish().list().shows("bob")
+}

@@ -28,6 +28,8 @@ func TestHTTP(t *testing.T) {
 	c.run("updates", httpUpdates)
 	c.run("conditions", httpConditions)
 	c.run("batches", httpBatches)
+	c.run("transactions", httpTransactions)
+	c.run("limits of transactions", httpLimitsOfTransactions)
 	c.run("partitions", httpPartitions)
 	c.run("expiry", httpExpiry)
 	c.run("builds", httpBuilds)

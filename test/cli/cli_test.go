@@ -86,6 +86,10 @@ func records(s shell) {
 	s.ok("scan notes --cursor "+cursor, `\(1 row\)`)
 	s.ok("delete notes id=1", `Committed`)
 	s.fails("get notes id=1", `not_found`)
+	const both = `transact [{"table":"notes","put":{"record":{"id":3}}},{"table":"notes","delete":{"key":{"id":2}}}]`
+	s.ok(both, `(Committed.*){2}`)
+	s.fails(both, `not_found: part 1`)
+	s.ok(`transact-get [{"table":"notes","key":{"id":2}},{"table":"notes","key":{"id":3}}]`, `\(absent\)\nid +3`)
 	s.fails("table drop notes", `add --yes`)
 	s.ok("table drop notes --yes", `Dropped`)
 	s.fails("get notes id=2", `no table "notes"`)

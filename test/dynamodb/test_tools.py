@@ -37,6 +37,32 @@ def types(**by_name):
 
 
 class Tools(unittest.TestCase):
+    def test_transactions(self) -> None:
+        resource = boto3.resource("dynamodb", endpoint_url=URL)
+        resource.create_table(
+            TableName="wallets", BillingMode="PAY_PER_REQUEST", KeySchema=key("id"), AttributeDefinitions=types(id="S")
+        )
+        db = resource.meta.client
+
+        def part(action: str, name: str, **more: object) -> dict[str, object]:
+            return {action: {"TableName": "wallets", "Key": {"id": name}, **more}}
+
+        pay = part("Update", "ann", UpdateExpression="ADD n :one", ExpressionAttributeValues={":one": 1})
+        for _ in range(2):
+            db.transact_write_items(TransactItems=[pay, part("Delete", "bob")], ClientRequestToken="once")
+        with self.assertRaises(db.exceptions.IdempotentParameterMismatchException):
+            db.transact_write_items(TransactItems=[pay], ClientRequestToken="once")
+
+        absent = {"ConditionExpression": "attribute_not_exists(n)", "ReturnValuesOnConditionCheckFailure": "ALL_OLD"}
+        put = {"Put": {"TableName": "wallets", "Item": {"id": "bob"}}}
+        with self.assertRaises(db.exceptions.TransactionCanceledException) as cancelled:
+            db.transact_write_items(TransactItems=[put, part("ConditionCheck", "ann", **absent)])
+        reasons = cancelled.exception.response["CancellationReasons"]
+        self.assertEqual([reason["Code"] for reason in reasons], ["None", "ConditionalCheckFailed"])
+        self.assertEqual(reasons[1]["Item"]["n"], {"N": "1"})
+        found = db.transact_get_items(TransactItems=[part("Get", "ann"), part("Get", "bob")])
+        self.assertEqual(found["Responses"], [{"Item": {"id": "ann", "n": 1}}, {}])
+
     def test_the_guides_unique_email(self):
         aws(
             "create-table",

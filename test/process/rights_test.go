@@ -80,6 +80,32 @@ func (s *secured) dataOperations(t *testing.T) {
 	}
 }
 
+func (s *secured) transactions(t *testing.T) {
+	key := s.keys["orders:write"]
+	for call, body := range map[string]string{
+		"transact": `{"writes": [{"table": "orders", "put": {"record": {"id": -1}}},
+			{"table": "accounts", "check": {"key": {"id": -1}, "if_absent": true}}]}`,
+		"transact_get": `{"gets": [{"table": "orders", "key": {"id": 1}}, {"table": "accounts", "key": {"id": 1}}]}`,
+	} {
+		code, text := s.withKey(key, "POST /v1/"+call, body)
+		if code != http.StatusForbidden || !strings.Contains(text, `"item":1`) {
+			t.Errorf("%s got %d %s", call, code, text)
+		}
+	}
+	put := client.Put(client.Fields{"id": -1})
+	absent := client.Check(client.Fields{"id": -2}, client.IfAbsent()).In("orders")
+	reader := s.client(t, s.keys["orders:read"])
+	_, err := reader.Atomically(t.Context(), absent)
+	must(t, err)
+	_, err = reader.Atomically(t.Context(), absent, put.In("orders"))
+	want(t, "a reader's transaction", err, client.ErrForbidden)
+	_, err = s.client(t, key).Atomically(t.Context(), put.In("orders"), put.In("accounts"))
+	want(t, "a transaction on another table", err, client.ErrForbidden)
+	if part, _ := client.FailedPart(err); part != 1 {
+		t.Errorf("%v names part %d", err, part)
+	}
+}
+
 func (s *secured) expiry(t *testing.T) {
 	lasting := s.client(t, s.cli(t, "api-key", "create", "lasting", "orders:read", "--expires", "1d"))
 	brief := s.cli(t, "api-key", "create", "fleeting", "orders:read", "--expires", "1s")

@@ -55,6 +55,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("a key for metrics", s.keyForMetrics)
 	t.Run("other tables are hidden", s.otherTablesAreHidden)
 	t.Run("batches, expiry and labels need their rights", s.dataOperations)
+	t.Run("a transaction needs the rights of all its parts", s.transactions)
 	t.Run("expiry", s.expiry)
 	t.Run("audit", s.audit)
 }

@@ -83,6 +83,10 @@ func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
 	if err := c.Table("orders").ExpireBy(t.Context(), "until"); !errors.Is(err, needsUpgrade) {
 		t.Errorf("expiry before the format has risen got %v", err)
 	}
+	_, err := c.Atomically(t.Context(), client.Delete(client.Fields{"id": 1}).In("orders"))
+	if !errors.Is(err, needsUpgrade) {
+		t.Errorf("a transaction before the format has risen got %v", err)
+	}
 	for merchant := range int64(4) {
 		match := record.Doc{}.With("merchant", record.Int(merchant))
 		_, err := c.Query(t.Context(), &api.QueryRequest{Table: "orders", Index: "open", Match: match, Count: true})

@@ -396,7 +396,9 @@ type Commit struct {
 	LocalPuts    [][]byte `protobuf:"bytes,40,rep,name=local_puts,json=localPuts,proto3" json:"local_puts,omitempty"`
 	LocalDeletes [][]byte `protobuf:"bytes,41,rep,name=local_deletes,json=localDeletes,proto3" json:"local_deletes,omitempty"`
 	// Set only while the table's changes are captured.
-	Capture       *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
+	Capture *Capture `protobuf:"bytes,50,opt,name=capture,proto3" json:"capture,omitempty"`
+	// The result is to share a row with others.
+	PackResult    bool `protobuf:"varint,160,opt,name=pack_result,json=packResult,proto3" json:"pack_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *Commit) GetCapture() *Capture {
 		return x.Capture
 	}
 	return nil
+}
+
+func (x *Commit) GetPackResult() bool {
+	if x != nil {
+		return x.PackResult
+	}
+	return false
 }
 
 // Tombstone hides the rows of a record that has been deleted.
@@ -1291,6 +1300,8 @@ type BaseState struct {
 	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
 	// nil unless changes have ever been captured.
 	Captured *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	// The latest results of the newest epoch, in the form of a pack, until there are enough to store.
+	Gathered []byte `protobuf:"bytes,160,opt,name=gathered,proto3" json:"gathered,omitempty"`
 	// nil if there are none.
 	Lapses        *Lapses `protobuf:"bytes,165,opt,name=lapses,proto3" json:"lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1470,6 +1481,13 @@ func (x *BaseState) GetEarlierEras() uint32 {
 func (x *BaseState) GetCaptured() *Captured {
 	if x != nil {
 		return x.Captured
+	}
+	return nil
+}
+
+func (x *BaseState) GetGathered() []byte {
+	if x != nil {
+		return x.Gathered
 	}
 	return nil
 }
@@ -2413,7 +2431,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xfa\a\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\x9c\b\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -2442,7 +2460,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"local_puts\x18( \x03(\fR\tlocalPuts\x12#\n" +
 	"\rlocal_deletes\x18) \x03(\fR\flocalDeletes\x122\n" +
-	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\"?\n" +
+	"\acapture\x182 \x01(\v2\x18.ledgerline.wire.CaptureR\acapture\x12 \n" +
+	"\vpack_result\x18\xa0\x01 \x01(\bR\n" +
+	"packResult\"?\n" +
 	"\x02Op\x12\t\n" +
 	"\x05ABORT\x10\x00\x12\n" +
 	"\n" +
@@ -2497,7 +2517,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xdd\x06\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xfa\x06\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2523,7 +2543,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12!\n" +
 	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x125\n" +
-	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x120\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12\x1b\n" +
+	"\bgathered\x18\xa0\x01 \x01(\fR\bgathered\x120\n" +
 	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"W\n" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +

@@ -138,6 +138,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.HadTombstone = m.HadTombstone
 	r.ReturnedOld = m.ReturnedOld
 	r.Capture = m.Capture.CloneVT()
+	r.PackResult = m.PackResult
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -530,6 +531,11 @@ func (m *BaseState) CloneVT() *BaseState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Copies = tmpContainer
+	}
+	if rhs := m.Gathered; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Gathered = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1130,6 +1136,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if !this.Capture.EqualVT(that.Capture) {
 		return false
 	}
+	if this.PackResult != that.PackResult {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1650,6 +1659,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 		return false
 	}
 	if this.EarlierEras != that.EarlierEras {
+		return false
+	}
+	if string(this.Gathered) != string(that.Gathered) {
 		return false
 	}
 	if !this.Lapses.EqualVT(that.Lapses) {
@@ -2471,6 +2483,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PackResult {
+		i--
+		if m.PackResult {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Capture != nil {
 		size, err := m.Capture.MarshalToSizedBufferVT(dAtA[:i])
@@ -3384,6 +3408,15 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xaa
+	}
+	if len(m.Gathered) > 0 {
+		i -= len(m.Gathered)
+		copy(dAtA[i:], m.Gathered)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Gathered)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.EarlierEras != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierEras))
@@ -4658,6 +4691,9 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.Capture.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PackResult {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5006,6 +5042,10 @@ func (m *BaseState) SizeVT() (n int) {
 	}
 	if m.EarlierEras != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierEras))
+	}
+	l = len(m.Gathered)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Lapses != nil {
 		l = m.Lapses.SizeVT()
@@ -6804,6 +6844,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PackResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8897,6 +8957,37 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gathered", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Gathered = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 165:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lapses", wireType)

@@ -119,6 +119,8 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 			c.UndoBytes = uint32(f.value)
 		case 50:
 			decodeCapture(s.AddCapture(), f.bytes)
+		case 160:
+			c.PackResult = f.value != 0
 		default:
 			f.mergeInto(c)
 		}

@@ -61,7 +61,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "write-follows",
 }
 
 func (n *nemesis) leader() int {

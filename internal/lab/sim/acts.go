@@ -19,7 +19,9 @@ func (w *world) playActs(load *workload) {
 		}
 		return w.act+1 < acts
 	}
-	load.start(length)
+	if load.start(length); w.hammering {
+		load.hammer()
+	}
 	w.hurt(length)
 	for w.recovers(load) && (w.suspect.held == 0 || w.chance(50) || w.rebootBesideLost()) && more() && w.beginAct() {
 		load.startClients()

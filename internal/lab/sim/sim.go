@@ -250,6 +250,8 @@ type settings struct {
 	retention time.Duration
 	// twinBuilds follows a build with another of the same table, which may join its scan.
 	twinBuilds bool
+	// hammering has bursts of writes fall on single records.
+	hammering bool
 	// forgetting, unless nil, is the disaster that the schedule ends with.
 	forgetting func(*world)
 	// rich adds a table with conditions, actions, local indexes and expiry. It goes by the seed, so that the other schedules draw nothing for it.
@@ -299,6 +301,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
 		reshardsOften:      seed%25 == 23,
+		hammering:          seed%9 == 4,
 		twinBuilds:         seed%5 == 2,
 		rich:               seed%6 == 2,
 		feeding:            seed%7 == 5,

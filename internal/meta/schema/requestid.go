@@ -40,6 +40,10 @@ func StampSpread(retention time.Duration) time.Duration {
 	return cmp.Or(retention, DefaultRequestRetention) / 2
 }
 
+// StampRetention is how long after its stamp a stamped write's result is kept, where other results are kept for so long.
+// DynamoDB lets a token be used again for ten minutes, and the first try's stamp may have been MaxStampError behind.
+func StampRetention(retention time.Duration) time.Duration { return retention * 5 / 4 }
+
 // MaxStampError is how far a new stamp may be from the present. Twice that and the spread must be less than the
 // retention, or the stamps of one caller, once they had expired, would have those of another refused.
 func MaxStampError(retention time.Duration) time.Duration {

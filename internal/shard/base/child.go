@@ -207,6 +207,9 @@ func (m *machine) storeRow(row *wire.Row, existed bool) {
 	if row.Key[0] == capturedPrefix {
 		m.countCaptured(row, existed)
 	}
+	if row.Key[0] == packPrefix { // It comes only once.
+		m.newestEpoch().Records += uint64(pack(row.Value).count())
+	}
 	if existed {
 		m.countRow(row.Key, -1)
 	}

@@ -84,6 +84,7 @@ const (
 	capturedPrefix    = 'f' // + commit time + the record's key and hash → wire.StoredChange
 	dirtyPrefix       = 'h' // + LSN → the keys of the rows that the commit touched
 	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
+	packPrefix        = 'j' // + epoch + request → the results of that request and of some lesser ones
 	timelinesPrefix   = 'l' // → wire.Timelines
 	patchPrefix       = 'p' // + key → wire.Stored
 	recordPrefix      = 'r' // + key → wire.Stored
@@ -166,7 +167,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	options.MinDirtyCommits = cmp.Or(options.MinDirtyCommits, defaultMinDirtyCommits)
 	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
 	wire.MustDecode(m.state, state)
-	m.openedAt = m.state.Lsn
+	m.openedAt, m.state.Gathered = m.state.Lsn, bytes.Clone(m.state.Gathered) // That is changed in place.
 	m.loadTimelines()
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}

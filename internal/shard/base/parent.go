@@ -46,6 +46,7 @@ func dirtyKey(lsn api.LSN) []byte {
 func (m *machine) keepDirtyLog(keep bool) {
 	switch {
 	case keep && m.state.Dirty == nil:
+		m.storePacks() // Children copy only rows. From here on each result has its own, so the packs stay as they are.
 		room := max(dirtyCommitsPerRow*(m.state.Rows+m.idempotencyRecords()), uint64(m.options.MinDirtyCommits))
 		m.state.Dirty = &wire.DirtyLog{Start: m.state.Lsn, Room: room}
 	case !keep && m.state.Dirty != nil:
@@ -201,6 +202,17 @@ func (e *export) wants(key []byte) bool {
 	return e.first <= hash && hash <= e.last
 }
 
+// childsPartOf returns what the child is to store of a row that the scan has met, or nil.
+func (e *export) childsPartOf(key, value []byte) *wire.Row {
+	switch {
+	case key[0] == packPrefix:
+		return packForChild(value, e.first, e.last, e.pulled.To)
+	case e.wants(key):
+		return rowForChild(key, bytes.Clone(value), e.pulled.To)
+	}
+	return nil
+}
+
 // readChanged stops after the commit that fills the pull, since a single one may have touched megabytes.
 func (e *export) readChanged(space kv.Reader) (commits int) {
 	to, size := e.pulled.To, 0
@@ -259,8 +271,8 @@ func (e *export) readScanned(space kv.Reader, cursor []byte) (next []byte, rows 
 				next = bytes.Clone(key)
 				return false
 			}
-			if rows++; e.wants(key) {
-				row := rowForChild(key, bytes.Clone(value), e.pulled.To)
+			rows++
+			if row := e.childsPartOf(key, value); row != nil {
 				e.pulled.Scanned, size = append(e.pulled.Scanned, row), size+row.SizeVT()
 			}
 			return true

@@ -82,7 +82,7 @@ func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
 		return a, true
 	}
 	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
-	if l.term.View().Format < version.Format4 || l.state.WrittenIn != l.term.Number() {
+	if version.Behind(l.term.View().Format) || l.state.WrittenIn != l.term.Number() {
 		return a, false
 	}
 	if w.repair != nil || l.locks.Withholds() {

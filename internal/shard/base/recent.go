@@ -6,8 +6,14 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
-// maxRecent is a few seconds of a busy shard's writes, in 64 KB.
-const maxRecent = 1 << 13
+const (
+	// maxRecent is a few seconds of a busy shard's writes, in 64 KB.
+	maxRecent = 1 << 13
+	// A shard that is busier still keeps up to maxRecentIfBusy, so as to reach back by minRecentMillis.
+	// Otherwise its writes would each need a read as soon as they had to queue, and then queue for longer.
+	maxRecentIfBusy = 8 * maxRecent
+	minRecentMillis = 2000
+)
 
 // recent lets a leader tell that a request is new without a read, which costs as much whether or not it finds anything.
 // Ids arrive in nearly the order of their times, so it need know only the latest of those that have results.
@@ -23,8 +29,8 @@ func markOf(request []byte) uint64 {
 }
 
 func (r *recent) add(request []byte) {
-	if len(r.marks) == maxRecent {
-		r.after = max(r.after, int64(r.marks[maxRecent/4]>>16))
+	if n := len(r.marks); n >= maxRecentIfBusy || n >= maxRecent && millisOf(request)-r.millisAt(maxRecent/4) > minRecentMillis {
+		r.after = max(r.after, r.millisAt(maxRecent/4))
 		r.marks = slices.Delete(r.marks, 0, maxRecent/4)
 	}
 	if millisOf(request) > r.after {
@@ -41,6 +47,21 @@ func (r *recent) mayHold(request []byte) bool {
 	}
 	_, found := r.find(markOf(request))
 	return found
+}
+
+func (r *recent) millisAt(i int) int64 { return int64(r.marks[i] >> 16) }
+
+// sliceHasRoom reports whether a request's slice of time is known to have
+// fewer than maxPackedInSlice results before that request, and as few after it.
+func (r *recent) sliceHasRoom(request []byte) bool {
+	if millisOf(request) <= r.after {
+		return false
+	}
+	at, _ := r.find(markOf(request))
+	inSlice := func(i int) bool {
+		return i >= 0 && i < len(r.marks) && sliceOf(r.millisAt(i)) == sliceOf(millisOf(request))
+	}
+	return !inSlice(at-maxPackedInSlice) && !inSlice(at+maxPackedInSlice-1)
 }
 
 // find looks among the last few first, which are in the processor's cache.

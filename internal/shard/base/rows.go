@@ -15,7 +15,7 @@ import (
 // Every row that a commit writes belongs to one record, and follows it into a child. The change log, the timelines and the definition stay behind.
 
 // copiedPrefixes begin the keys of those rows. They are in order.
-var copiedPrefixes = []byte{capturedPrefix, idempotencyPrefix, patchPrefix, recordPrefix, tombstonePrefix, undoPrefix, localPrefix}
+var copiedPrefixes = []byte{capturedPrefix, idempotencyPrefix, packPrefix, patchPrefix, recordPrefix, tombstonePrefix, undoPrefix, localPrefix}
 
 // epochBytes is the size of the epoch's number, which follows the prefix in the keys of results and undo records.
 const epochBytes = 4
@@ -68,6 +68,24 @@ func rowForChild(key, value []byte, from *wire.Copy) *wire.Row {
 		}
 	}
 	return row
+}
+
+// packForChild is rowForChild for a pack, which has the results of many records. It returns a pack of
+// those whose records have hashes from first to last, or nil if there are none.
+func packForChild(p pack, first, last uint64, from *wire.Copy) *wire.Row {
+	var theirs pack
+	for one := range p.all() {
+		if hash := binary.BigEndian.Uint64(one.request[len(one.request)-keyHashBytes:]); first <= hash && hash <= last {
+			var result wire.IdempotencyRecord
+			wire.MustReread(&result, one.result)
+			result.Shard = cmp.Or(result.Shard, from.Parent)
+			theirs = theirs.with(one.request, &result)
+		}
+	}
+	if theirs == nil {
+		return nil
+	}
+	return &wire.Row{Key: theirs.key(nil, 0), Value: theirs}
 }
 
 // countRow keeps a child's counters, as a row comes (1) or goes (-1).

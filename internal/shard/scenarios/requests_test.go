@@ -84,7 +84,7 @@ func TestNoTryTakesEffectAfterItsResultHasExpired(t *testing.T) {
 			s.delete("ann").succeeds()
 			s.home("ann").FailOver()
 			s.Run(expiry)
-			s.expect(s.home("ann").Stored('i') == 0, "results are left")
+			s.expect(results(s.home("ann")) == 0, "results are left")
 			for _, retry := range []bool{false, true} {
 				s.isUntimely(s.write("ann", under(id, putOf("ann", `"n":1`), retry)), "too old")
 			}
@@ -112,7 +112,7 @@ func TestStampedTriesTakeEffectOnceWhicheverIsLate(t *testing.T) {
 			answered, late := s.write("ann", tries[order[0]]).version(), tries[order[1]]
 			s.delete("ann").succeeds()
 			s.home("ann").FailOver()
-			for s.Run(tick); s.home("ann").Stored('i') > 0; s.Run(4 * time.Minute) {
+			for s.Run(tick); results(s.home("ann")) > 0; s.Run(4 * time.Minute) {
 				s.expect(s.write("ann", late.CloneVT()).version() == answered, "the late try got another answer")
 			}
 			s.isUntimely(s.write("ann", late), "too old")
@@ -151,9 +151,9 @@ func TestAWrongClockCostsOthersNothingAndTakesNoSpace(t *testing.T) {
 	for _, retry := range []bool{false, true} {
 		s.isUntimely(write(s.newID(20*time.Minute), retry), "ahead")
 	}
-	s.expect(s.home("ann").Stored('i') == 2, "a refused id left something")
+	s.expect(results(s.home("ann")) == 2, "a refused id left something")
 	s.Run(20 * time.Minute)
-	s.expect(s.home("ann").Stored('i') == 0, "results are left")
+	s.expect(results(s.home("ann")) == 0, "results are left")
 	write(s.newID(0), false).succeeds()
 }
 
@@ -165,7 +165,7 @@ func TestAnIDThatIsALittleAheadOutlastsAShortRetention(t *testing.T) {
 	s.Run(expiry)
 	s.write("ann", under(s.newID(0), putOf("ann", `"n":1`), false)).succeeds()
 	s.Run(schema.MaxClockLead + expiry)
-	s.expect(s.home("ann").Stored('i') == 0, "results are left")
+	s.expect(results(s.home("ann")) == 0, "results are left")
 }
 
 func TestAWriteIsNotMadeAgainInTheNextTableOfItsName(t *testing.T) {

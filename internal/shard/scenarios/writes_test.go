@@ -66,7 +66,7 @@ func TestAResultIsKeptForTenMinutesAndThenGoes(t *testing.T) {
 	s.expect(s.write("ann", try(putOf("ann", `"n":1`), true)).version() == version, "the retry wrote again")
 
 	s.Run(2 * time.Minute)
-	s.expect(home.Stored('i') == 0, "results are left")
+	s.expect(results(home) == 0, "results are left")
 }
 
 func TestAWriteSentToTheWrongShardIsRefused(t *testing.T) {

@@ -77,8 +77,9 @@ func (k *worker) evict(owner record) {
 	k.write(k.update(k.Accounts, k.rng.Int64N(hotAccounts), owner.Pick("email")))
 }
 
-func (k *worker) fightOverAccount() {
-	id := k.rng.Int64N(hotAccounts)
+func (k *worker) fightOverAccount() { k.writeHotAccount(k.rng.Int64N(hotAccounts)) }
+
+func (k *worker) writeHotAccount(id int64) {
 	account := with(newAccount(id), record{"email": k.email()})
 	if k.chance(50) {
 		account["handle"] = k.handle()

@@ -103,8 +103,9 @@ func (k *worker) moveOrder() {
 }
 
 // fightOverOrder keeps a few orders moving about the pages that are read most.
-func (k *worker) fightOverOrder() {
-	id := k.rng.Int64N(hotOrders)
+func (k *worker) fightOverOrder() { k.writeHotOrder(k.rng.Int64N(hotOrders)) }
+
+func (k *worker) writeHotOrder(id int64) {
 	order := with(newOrder(k.rng, id, k.createdAt()), record{"merchant_id": id % 2, "buyer_id": id % 2})
 	var req *api.WriteRequest
 	switch k.rng.IntN(8) {

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,7 @@ type Workload struct {
 	clients  []*client.Client
 	nodes    []oneNode
 	workers  []*worker
+	crowd    []*worker
 	random   []*randomTable
 
 	serial    atomic.Int64
@@ -90,6 +92,7 @@ func Start(ctx context.Context, cfg Config, recorder *history.Recorder, now func
 			rng: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Part)<<32|uint64(i))),
 		})
 	}
+	w.crowd = w.newCrowd()
 	w.drawRandomTables()
 	return w, nil
 }
@@ -151,6 +154,7 @@ func (w *Workload) Run(ctx context.Context) error {
 	var err, randomErr error
 	if w.Part == 0 {
 		wg.Go(func() { randomErr = w.runRandomTables(ctx) })
+		wg.Go(func() { w.hammer(ctx) })
 		wg.Go(func() { w.spreadValues(ctx) })
 		wg.Go(func() { err = w.buildIndexes(ctx) })
 	}
@@ -161,7 +165,7 @@ func (w *Workload) Run(ctx context.Context) error {
 // Resolve retries the writes whose outcome is still unknown.
 func (w *Workload) Resolve() {
 	var wg sync.WaitGroup
-	for _, k := range w.workers {
+	for _, k := range slices.Concat(w.workers, w.crowd) {
 		wg.Go(k.resolve)
 	}
 	for _, t := range w.random {

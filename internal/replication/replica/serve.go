@@ -46,7 +46,7 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
-		if r.dirty && r.raft.BasicStatus().GetCommit() > r.applied.Index {
+		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
 		if !r.prefetch(req) {
@@ -346,5 +346,8 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 
 func (e env) Tell(to shard.Address, req *wire.Request) {
 	e.r.countLoad(req)
+	if to.Node == e.r.set.Self { // For any other node it is encoded at once.
+		req = req.CloneVT()
+	}
 	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 )
 
@@ -67,7 +68,8 @@ func TestPackedResultsFollowTheirRecordsThroughASplitAndAMerge(t *testing.T) {
 	s := begin(t)
 	s.Run(time.Second)
 	all := s.writeMany(230, 100*time.Millisecond)
-	split := s.split("ann").catchesUp()
+	at := topology.Locate(s.table.Ranges, s.hash("ann"))
+	split := s.reshard(at, at+1, s.table.Ranges[at].Start/2+topology.LastHash(s.table.Ranges, at)/2).catchesUp()
 	all = append(all, s.writeMany(70, 0)...)
 	split.cutsOver().ends()
 	s.retriesGetTheirAnswers(all)

@@ -69,6 +69,9 @@ func (l *leader) sweep() {
 			ended, w.pinned = append(ended, w), true
 		case w.req.Answered(), g.Hidden() && len(w.commit.GetRecord())+len(w.returned)+len(w.returnedOld) >= wire.LargeBytes:
 			l.chargeLingering(w)
+			if w.req.Answered() && w.stage >= proposed { // A stalled key may have many of these, and none needs its request.
+				w.req = &shard.Request{}
+			}
 		}
 	}
 	for _, w := range ended {

@@ -85,7 +85,8 @@ func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
 	if version.Behind(l.term.View().Format) || l.state.WrittenIn != l.term.Number() {
 		return a, false
 	}
-	if w.repair != nil || l.locks.Withholds() {
+	// What the leader writes by itself is in no hurry, and should go by the definition as it is in its turn.
+	if w.repair != nil || w.expiredBy != "" || l.locks.Withholds() {
 		return a, false
 	}
 	for g := w.guard.Before(); g != nil; g = g.Before() {

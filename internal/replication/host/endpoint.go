@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,6 +35,8 @@ const (
 // endpoint is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node, unless that grows large.
 type endpoint struct {
+	// number is its place among the host's endpoints.
+	number  int
 	host    *Host
 	lane    *sched.Lane
 	network Network
@@ -88,7 +89,7 @@ func (d *batch) reset() {
 func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
 	loop, network := h.loopOf(lane)
-	p.network = network
+	p.number, p.network = len(h.endpoints), network
 	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
 	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
@@ -178,24 +179,19 @@ func (p *endpoint) flush() {
 	}
 	p.filled = p.filled[:0]
 	if len(p.local) > 0 {
-		p.host.distribute(p, p.host.cfg.Node, p.local)
-		p.local = nil
+		d := p.host.newDelivery(p.host.cfg.Node)
+		d.post(p.host.answerRounds(p, d.from, p.local))
+		d.release()
+		clear(p.local)
+		p.local = p.local[:0]
 	}
 }
 
-func (p *endpoint) takes(e *wire.Envelope) bool { return p.host.endpointOf(e) == p }
-
-func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgent bool, held []*quota.Reservation) {
-	for _, memory := range held {
-		memory.Release()
-	}
-	for _, e := range envelopes {
-		if p.takes(e) && isUrgent(e) == urgent {
-			p.receive(from, e)
-			if !urgent {
-				p.lane.Yield()
-			}
-		}
+func (p *endpoint) post(urgent bool, event func()) {
+	if urgent {
+		p.lane.PostUrgent(event)
+	} else {
+		p.lane.Post(event)
 	}
 }
 

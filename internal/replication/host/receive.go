@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,12 +12,11 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The way in: a client's request or a peer's frame goes to the lane that owns its
-// shard. All of this runs off the lanes, as a rule on the loop between turns.
+// shard. As a rule that lane's own loop has read it, but all of this may run on any goroutine.
 
 const (
 	defaultTimeout = 5 * time.Second
@@ -53,11 +53,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 			w.replicas.Serve(id, r)
 		}
 	}
-	if req.Priority() == wire.Urgent {
-		w.lane.PostUrgent(serve)
-	} else {
-		w.lane.Post(serve)
-	}
+	w.post(req.Priority() == wire.Urgent, serve)
 }
 
 // countOpen counts an admitted request as open until it is answered through the function that is returned.
@@ -103,8 +99,9 @@ func (h *Host) Receive(from api.NodeID, data []byte) error { return h.ReceiveOn(
 
 // ReceiveOn is Receive for a frame that a worker's loop has read. The answers to its rounds go back by the same loop.
 func (h *Host) ReceiveOn(lane int, from api.NodeID, data []byte) error {
-	var frame wire.Frame
-	if err := frame.UnmarshalVTUnsafe(data); err != nil {
+	frame := h.newDelivery(from)
+	defer frame.release()
+	if err := frame.Read(data); err != nil {
 		return fmt.Errorf("frame from node %d: %w", from, err)
 	}
 	for _, e := range frame.Envelopes {
@@ -115,7 +112,7 @@ func (h *Host) ReceiveOn(lane int, from api.NodeID, data []byte) error {
 	if len(frame.Envelopes) == 1 && frame.Envelopes[0].GetDetour() != nil {
 		return h.receiveDetour(from, frame.Envelopes[0].GetDetour())
 	}
-	h.distribute(h.workers[lane].endpoint, from, h.fence(from, &frame))
+	frame.post(h.answerRounds(h.workers[lane].endpoint, from, h.fence(from, &frame.Frame)))
 	return nil
 }
 
@@ -130,46 +127,6 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 	return nil
 }
 
-// distribute posts envelopes to their lanes, at most two posts for each lane.
-func (h *Host) distribute(reader *endpoint, from api.NodeID, envelopes []*wire.Envelope) {
-	left := h.answerRounds(reader, from, envelopes)
-	for _, p := range h.endpoints {
-		urgent, plain := false, false
-		for _, e := range left {
-			if p.takes(e) {
-				urgent, plain = urgent || isUrgent(e), plain || !isUrgent(e)
-			}
-		}
-		if (urgent || plain) && p.lane.Backlog() > maxBacklog {
-			h.dropped.Add(1)
-			continue
-		}
-		forUrgent, forPlain := p.chargeAnswers(left, true), p.chargeAnswers(left, false)
-		if urgent {
-			p.lane.PostUrgent(func() { p.receiveAll(from, left, true, forUrgent) })
-		}
-		if plain {
-			p.lane.Post(func() { p.receiveAll(from, left, false, forPlain) })
-		}
-	}
-}
-
-// chargeAnswers charges the large answers for clients among a lane's urgent envelopes, or its others, until it takes them.
-// A lane that is held up may be owed thousands, so one whose account has no room gives way to a refusal.
-func (p *endpoint) chargeAnswers(envelopes []*wire.Envelope, urgent bool) (held []*quota.Reservation) {
-	for _, e := range envelopes {
-		if e.Account == nil || !p.takes(e) || isUrgent(e) != urgent {
-			continue
-		}
-		if memory := new(p.host.cfg.Memory.For(quota.Account(*e.Account))); memory.Grow(e.SizeVT()) {
-			held = append(held, memory)
-		} else {
-			e.Body = noRoomFor(e)
-		}
-	}
-	return held
-}
-
 // noRoomFor returns what takes the place of an answer.
 func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
 	refusal := shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))
@@ -181,6 +138,9 @@ func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
 
 // answerRounds returns the envelopes that are left, with the answers among them if they are for this node.
 func (h *Host) answerRounds(reader *endpoint, from api.NodeID, envelopes []*wire.Envelope) []*wire.Envelope {
+	if !slices.ContainsFunc(envelopes, func(e *wire.Envelope) bool { return e.GetReadIndex() != nil }) {
+		return envelopes
+	}
 	frame := bufpool.Pool.Get(answerBytes)
 	defer bufpool.Pool.Put(frame)
 	answers := (*frame)[:0]

@@ -12,7 +12,6 @@
 package sched
 
 import (
-	"container/heap"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -119,7 +118,7 @@ func (l *Lane) Turn() bool {
 
 	worked = worked || len(events) > 0
 	for last := l.timerN; len(l.timers) > 0 && l.timers[0].at <= now && l.timers[0].order <= last; worked = true {
-		heap.Pop(&l.timers).(timer).f()
+		l.timers.pop()()
 		l.Yield()
 	}
 	l.nextTimer.Store(math.MaxInt64)

@@ -1,14 +1,11 @@
 package sched
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // After runs f on the lane once d has passed, and never in this turn's timers.
 func (l *Lane) After(d time.Duration, f func()) {
 	l.timerN++
-	heap.Push(&l.timers, timer{at: l.Now() + d, order: l.timerN, f: f})
+	l.timers.push(timer{at: l.Now() + d, order: l.timerN, f: f})
 	l.nextTimer.Store(int64(l.timers[0].at))
 }
 
@@ -27,17 +24,33 @@ type timer struct {
 	f     func()
 }
 
+func (t timer) before(other timer) bool {
+	return t.at < other.at || t.at == other.at && t.order < other.order
+}
+
+// timers is a binary heap. Package container/heap would allocate at every push and pop.
 type timers []timer
 
-func (t timers) Len() int      { return len(t) }
-func (t timers) Swap(i, j int) { t[i], t[j] = t[j], t[i] }
-func (t timers) Less(i, j int) bool {
-	return t[i].at < t[j].at || t[i].at == t[j].at && t[i].order < t[j].order
+func (h *timers) push(t timer) {
+	*h = append(*h, t)
+	for all, i := *h, len(*h)-1; i > 0 && all[i].before(all[(i-1)/2]); i = (i - 1) / 2 {
+		all[i], all[(i-1)/2] = all[(i-1)/2], all[i]
+	}
 }
-func (t *timers) Push(x any) { *t = append(*t, x.(timer)) }
-func (t *timers) Pop() any {
-	old, n := *t, len(*t)-1
-	last := old[n]
-	old[n], *t = timer{}, old[:n]
-	return last
+
+// pop removes the earliest timer, and returns its function.
+func (h *timers) pop() func() {
+	all, n := *h, len(*h)-1
+	f := all[0].f
+	all[0], all[n], *h = all[n], timer{}, all[:n]
+	for i, child := 0, 1; child < n; i, child = child, 2*child+1 {
+		if child+1 < n && all[child+1].before(all[child]) {
+			child++
+		}
+		if !all[child].before(all[i]) {
+			break
+		}
+		all[i], all[child] = all[child], all[i]
+	}
+	return f
 }

@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func usualFrame() []byte {
+	frame := &Frame{Era: 3, Version: 9, Absent: true}
+	for i := range 20 {
+		m := &RaftMessage{Type: 3, To: 4, From: 5, Index: uint64(i)}
+		if i%2 == 0 {
+			m.Entries = []*RaftEntry{{Term: 2, Data: make([]byte, 400)}}
+		}
+		frame.Envelopes = append(frame.Envelopes, &Envelope{ToShard: 7, VectorHash: 1, Body: &Envelope_Raft{Raft: m}})
+	}
+	frame.Envelopes = append(frame.Envelopes, &Envelope{Call: 1, Body: &Envelope_Reply{Reply: &Reply{Leader: 2}}})
+	return Encode(frame)
+}
+
+func FuzzFrameReader(f *testing.F) {
+	f.Add(usualFrame())
+	f.Add(append(usualFrame(), Encode(&Frame{Version: 10})...))
+	f.Add(usualFrame()[:100])
+	f.Add([]byte{1<<3 | 2, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var r FrameReader
+		if err := r.Read(usualFrame()); err != nil {
+			t.Fatal(err)
+		}
+		r.Reset()
+		var want Frame
+		// The generated code lets some malformed tags and numbers pass, so the library judges what must be accepted.
+		err, wantErr := r.Read(data), want.UnmarshalVTUnsafe(data)
+		if err == nil && wantErr == nil && !proto.Equal(&r.Frame, &want) {
+			t.Errorf("got %v, want %v", &r.Frame, &want)
+		}
+		if err == nil && wantErr != nil || err != nil && wantErr == nil && proto.Unmarshal(data, &Frame{}) == nil {
+			t.Errorf("got the error %v, want %v", err, wantErr)
+		}
+	})
+}
+
+func TestResetWipesOnlyTheEnvelopesOfRaft(t *testing.T) {
+	var r FrameReader
+	if err := r.Read(usualFrame()); err != nil {
+		t.Fatal(err)
+	}
+	raft, reply := r.Envelopes[0], r.Envelopes[len(r.Envelopes)-1]
+	if r.Reset(); raft.Body != nil || reply.GetReply().GetLeader() != 2 {
+		t.Errorf("left %v and %v", raft, reply)
+	}
+}
+
+func BenchmarkFrameReader(b *testing.B) {
+	data := usualFrame()
+	b.Run("generated", func(b *testing.B) {
+		for b.Loop() {
+			_ = new(Frame).UnmarshalVTUnsafe(data)
+		}
+	})
+	b.Run("reader", func(b *testing.B) {
+		for r := new(FrameReader); b.Loop(); r.Reset() {
+			_ = r.Read(data)
+		}
+	})
+}

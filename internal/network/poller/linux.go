@@ -237,7 +237,7 @@ func (c *Conn) Read(into []byte) (int, error) {
 	case c.reads == 0:
 		return 0, ErrDrained
 	}
-	n, errno := quietCall(unix.SYS_READ, uintptr(c.fd), into)
+	n, errno := quietCall(unix.SYS_RECVFROM, uintptr(c.fd), into)
 	if c.reads--; n < len(into) {
 		c.reads = 0 // That was all. If more has come since, the next poll sees it.
 	}
@@ -268,7 +268,7 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 }
 
 func write(fd uintptr, data []byte) (int, error) {
-	n, errno := quietCall(unix.SYS_WRITE, fd, data)
+	n, errno := quietCall(unix.SYS_SENDTO, fd, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, os.NewSyscallError("write", errno)
 	}
@@ -290,9 +290,11 @@ func (c *Conn) AwaitRoom() {
 // A system call that may block wakes the runtime's monitor thread, which on a
 // quiet node took a quarter of all CPU. These never block, so the runtime is not told.
 
+// quietCall reads or writes. For a socket, recvfrom and sendto are cheaper, since they skip the layer of files.
 func quietCall(call, fd uintptr, data []byte) (int, unix.Errno) {
+	start := unsafe.Pointer(unsafe.SliceData(data))
 	for {
-		n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		n, _, errno := unix.RawSyscall6(call, fd, uintptr(start), uintptr(len(data)), 0, 0, 0)
 		if errno == 0 {
 			return int(n), 0
 		} else if errno != unix.EINTR {

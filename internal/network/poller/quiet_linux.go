@@ -29,10 +29,10 @@ func newQuiet(conn *net.TCPConn) *quiet {
 	q := &quiet{}
 	q.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
 	q.readStep = func(fd uintptr) bool {
-		q.in.n, q.in.errno = quietCall(unix.SYS_READ, fd, q.in.data)
+		q.in.n, q.in.errno = quietCall(unix.SYS_RECVFROM, fd, q.in.data)
 		return q.in.errno != unix.EAGAIN
 	}
-	q.writeStep = func(fd uintptr) { q.out.n, q.out.errno = quietCall(unix.SYS_WRITE, fd, q.out.data) }
+	q.writeStep = func(fd uintptr) { q.out.n, q.out.errno = quietCall(unix.SYS_SENDTO, fd, q.out.data) }
 	return q
 }
 

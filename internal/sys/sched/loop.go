@@ -67,6 +67,8 @@ type Loop struct {
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
+	// watch has Run look for a turn that is stuck. It rests while the loop is parked.
+	watch *time.Timer
 }
 
 // NewLoop makes a loop with no lanes.
@@ -93,32 +95,27 @@ func (p *Loop) nextTimer(now time.Duration) time.Duration {
 	return next
 }
 
-// Run drives each loop on a goroutine of its own. It returns once the context has ended, and no lane is in a turn.
-func Run(ctx context.Context, loops ...*Loop) {
+// Run returns once the context has ended, and no lane is in a turn.
+func (p *Loop) Run(ctx context.Context) {
+	p.Sockets.OnQueued(p.rouse)
+	p.watch = time.NewTimer(stuckAfter)
+	defer p.watch.Stop()
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
-	for _, p := range loops {
-		defer p.rouse()
-		p.Sockets.OnQueued(p.rouse)
-		drivers.Go(func() { p.drive(ctx) })
-	}
-	watch := time.NewTimer(stuckAfter)
-	defer watch.Stop()
-	for seen := make([]uint64, len(loops)); ; {
+	defer p.rouse()
+	drivers.Go(func() { p.drive(ctx) })
+	for seen := uint64(0); ; seen = p.turns.Load() {
 		select {
 		case <-ctx.Done():
 			return
-		case <-watch.C:
+		case <-p.watch.C:
 		}
-		for i, p := range loops {
-			if seen[i]%2 == 1 && p.turns.CompareAndSwap(seen[i], seen[i]+1) {
-				drivers.Go(func() { p.drive(ctx) })
-			}
-			seen[i] = p.turns.Load()
+		if seen%2 == 1 && p.turns.CompareAndSwap(seen, seen+1) {
+			drivers.Go(func() { p.drive(ctx) })
 		}
-		// It looks when the lanes tick, so that an idle node does not wake for this alone.
-		now := loops[0].clock.Now()
-		watch.Reset((now + stuckAfter).Round(stuckAfter) - now)
+		if p.state.Load() != parked {
+			p.watch.Reset(stuckAfter)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func run(t *testing.T) (a, b *Lane, k *links, stop func()) {
 	loop.Sockets, b.Vital = k, true
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { Run(ctx, loop) })
+	running.Go(func() { loop.Run(ctx) })
 	t.Cleanup(running.Wait)
 	return a, b, k, func() {
 		cancel()
@@ -172,8 +172,8 @@ func TestTheSocketsOfEveryStuckLoopAreStillRead(t *testing.T) {
 			<-stall
 		})
 		loops = append(loops, loop)
+		running.Go(func() { loop.Run(t.Context()) })
 	}
-	running.Go(func() { Run(t.Context(), loops...) })
 	t.Cleanup(running.Wait)
 	stalled.Wait()
 	for _, loop := range loops {

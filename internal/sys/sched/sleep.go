@@ -50,6 +50,8 @@ func (p *Loop) sleep(start, timeout time.Duration, alarm *time.Timer) {
 	case short && p.state.CompareAndSwap(awake, awaiting):
 		p.Sockets.Await(min(timeout, shortSleep))
 	case !short && p.state.CompareAndSwap(awake, parked):
+		p.watch.Stop()
+		defer p.watch.Reset(stuckAfter)
 		alarm.Reset(timeout)
 		select {
 		case <-p.wake:

@@ -25,8 +25,8 @@ import (
 // Replicas is how many replicas a shard has, given as many nodes, unless it asks for more.
 const Replicas = 3
 
-// MaxSize is the size beyond which it is a node's one network loop that limits it.
-const MaxSize = 4
+// MaxSize is the size beyond which a node's one log and one engine are taken to limit it. It is an estimate.
+const MaxSize = 8
 
 // sizeUnit can be divided by every size.
 const sizeUnit = 12

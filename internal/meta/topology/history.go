@@ -158,32 +158,6 @@ func (v *View) Reset(d *api.Delta) *View {
 	return v.Apply(d)
 }
 
-// Holders returns the nodes that have a replica which has not been given up.
-func (v *View) Holders() map[api.NodeID]bool {
-	holders := map[api.NodeID]bool{}
-	for _, s := range v.shards {
-		for _, m := range s.Members {
-			if !m.GivenUp && !v.nodes[m.Node].GetGivenUp() {
-				holders[m.Node] = true
-			}
-		}
-	}
-	return holders
-}
-
-// Drained reports whether a node is draining, and holds nothing any more.
-func (v *View) Drained(node api.NodeID) bool {
-	if v.Node(node).GetState() != api.Node_DRAINING {
-		return false
-	}
-	for _, s := range v.shards {
-		if slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == node }) {
-			return false
-		}
-	}
-	return true
-}
-
 // OutOfUse reports whether a revocation may pass a node over if that is silent. To be drained is not enough:
 // one that was off meanwhile takes itself for a member. It must know, or an operator must have said that it will not return.
 func (v *View) OutOfUse(node api.NodeID) bool {

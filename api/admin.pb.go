@@ -2147,8 +2147,10 @@ type NodeStatus struct {
 	// The nodes that it reaches only by way of others.
 	Detours        []NodeID        `protobuf:"varint,60,rep,packed,name=detours,proto3" json:"detours,omitempty"`
 	OtherHistories *OtherHistories `protobuf:"bytes,31,opt,name=other_histories,json=otherHistories,proto3" json:"other_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless empty, why its marker would not outlast its process. A crash then counts as a reboot.
+	NoMarker      string `protobuf:"bytes,185,opt,name=no_marker,json=noMarker,proto3" json:"no_marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2249,6 +2251,13 @@ func (x *NodeStatus) GetOtherHistories() *OtherHistories {
 		return x.OtherHistories
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetNoMarker() string {
+	if x != nil {
+		return x.NoMarker
+	}
+	return ""
 }
 
 // OtherHistories is what a node keeps of histories that the cluster has left, and whom it has met with another.
@@ -2962,7 +2971,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05notes\x18\x0f \x03(\tR\x05notes\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\rR\x06format\x123\n" +
-	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\"\x91\x03\n" +
+	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogress\"\xaf\x03\n" +
 	"\n" +
 	"NodeStatus\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x0e\n" +
@@ -2975,7 +2984,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x182 \x01(\v2\x15.ledgerline.v1.DamageR\x06damage\x12$\n" +
 	"\adetours\x18< \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\adetours\x12F\n" +
-	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\"w\n" +
+	"\x0fother_histories\x18\x1f \x01(\v2\x1d.ledgerline.v1.OtherHistoriesR\x0eotherHistories\x12\x1c\n" +
+	"\tno_marker\x18\xb9\x01 \x01(\tR\bnoMarker\"w\n" +
 	"\x0eOtherHistories\x12\x1b\n" +
 	"\tset_aside\x18\x01 \x03(\tR\bsetAside\x12\x18\n" +
 	"\ashelved\x18\x02 \x01(\rR\ashelved\x12\x16\n" +

@@ -807,6 +807,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Traffic = m.Traffic.CloneVT()
 	r.Damage = m.Damage.CloneVT()
 	r.OtherHistories = m.OtherHistories.CloneVT()
+	r.NoMarker = m.NoMarker
 	if rhs := m.Detours; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2373,6 +2374,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NoMarker != that.NoMarker {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4661,6 +4665,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NoMarker) > 0 {
+		i -= len(m.NoMarker)
+		copy(dAtA[i:], m.NoMarker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoMarker)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.Detours) > 0 {
 		var pksize2 int
 		for _, num := range m.Detours {
@@ -6178,6 +6191,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.NoMarker)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11601,6 +11618,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Detours", wireType)
 			}
+		case 185:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoMarker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.NoMarker = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

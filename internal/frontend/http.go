@@ -38,6 +38,8 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, nil)
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.ready()) })
+	mux.HandleFunc("GET /readyz/stop", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.mayStop()) })
+	mux.HandleFunc("GET /readyz/rollout", func(w http.ResponseWriter, _ *http.Request) { verdict(w, s.mayRollOn()) })
 	mux.Handle("GET /readyz/cluster", s.guard(api.Grant_READ, func(w http.ResponseWriter, r *http.Request) {
 		verdict(w, s.clusterReady(r.Context()))
 	}))

@@ -633,6 +633,8 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_Testify
+	//	*Request_Testimony
 	//	*Request_Reconcile
 	//	*Request_Pull
 	//	*Request_Changes
@@ -898,6 +900,24 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetTestify() *Testify {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Testify); ok {
+			return x.Testify
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReconcile() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Reconcile); ok {
@@ -1042,6 +1062,15 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_Testify struct {
+	// From a unique index's shard to each replica of a source that has no leader, and back. Neither has a reply.
+	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
+}
+
+type Request_Testimony struct {
+	Testimony *Testimony `protobuf:"bytes,186,opt,name=testimony,proto3,oneof"`
+}
+
 type Request_Reconcile struct {
 	// From a source that may have lost changes to an index shard: what does that have of it?
 	Reconcile bool `protobuf:"varint,71,opt,name=reconcile,proto3,oneof"`
@@ -1110,6 +1139,10 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_Testify) isRequest_Op() {}
+
+func (*Request_Testimony) isRequest_Op() {}
 
 func (*Request_Reconcile) isRequest_Op() {}
 
@@ -1608,7 +1641,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xf3\v\n" +
+	"\x06ANSWER\x10\x03\"\xe7\f\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1637,7 +1670,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12\x1e\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x125\n" +
+	"\atestify\x18\xb9\x01 \x01(\v2\x18.ledgerline.wire.TestifyH\x00R\atestify\x12;\n" +
+	"\ttestimony\x18\xba\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimony\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
@@ -1728,27 +1763,29 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
 	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
 	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
-	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
-	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
-	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
-	(*Position)(nil),                 // 40: ledgerline.wire.Position
-	(*api.Error)(nil),                // 41: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 42: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 43: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 44: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 45: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 46: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 47: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 48: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 49: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 50: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 51: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 52: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 53: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 54: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 55: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 56: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 57: ledgerline.v1.ShardChangesReply
+	(*Testify)(nil),                  // 37: ledgerline.wire.Testify
+	(*Testimony)(nil),                // 38: ledgerline.wire.Testimony
+	(*Pull)(nil),                     // 39: ledgerline.wire.Pull
+	(*api.ShardChangesRequest)(nil),  // 40: ledgerline.v1.ShardChangesRequest
+	(*api.LoadRequest)(nil),          // 41: ledgerline.v1.LoadRequest
+	(*Position)(nil),                 // 42: ledgerline.wire.Position
+	(*api.Error)(nil),                // 43: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 44: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 45: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 46: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 47: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 48: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 49: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 50: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 51: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 52: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 53: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 54: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 55: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 56: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 57: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 58: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 59: ledgerline.v1.ShardChangesReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1788,34 +1825,36 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
 	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
 	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	37, // 37: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
-	38, // 38: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	39, // 39: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	40, // 40: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
-	22, // 41: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	41, // 42: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	42, // 43: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	43, // 44: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	44, // 45: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	45, // 46: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	46, // 47: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 48: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	47, // 49: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	48, // 50: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	49, // 51: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	50, // 52: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	51, // 53: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	52, // 54: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	53, // 55: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	54, // 56: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	55, // 57: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	56, // 58: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	57, // 59: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	37, // 37: ledgerline.wire.Request.testify:type_name -> ledgerline.wire.Testify
+	38, // 38: ledgerline.wire.Request.testimony:type_name -> ledgerline.wire.Testimony
+	39, // 39: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
+	40, // 40: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	41, // 41: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
+	42, // 42: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 43: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	43, // 44: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	44, // 45: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	45, // 46: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	46, // 47: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	47, // 48: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	48, // 49: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 50: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	49, // 51: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	50, // 52: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	51, // 53: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	52, // 54: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	53, // 55: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	54, // 56: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	55, // 57: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	56, // 58: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	57, // 59: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	58, // 60: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	59, // 61: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -1868,6 +1907,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_Testify)(nil),
+		(*Request_Testimony)(nil),
 		(*Request_Reconcile)(nil),
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),

@@ -22,6 +22,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DepositStep_Kind int32
+
+const (
+	// Names the run that stops.
+	DepositStep_TAKE DepositStep_Kind = 0
+	// Names the run and its receipt, which is 0 if the witness declines.
+	DepositStep_TAKEN DepositStep_Kind = 1
+	// Names a receipt and a claimant.
+	DepositStep_CLAIM DepositStep_Kind = 2
+	// Names the receipt and whom it has been granted to, which is nobody if the witness has forgotten it.
+	DepositStep_CLAIMED DepositStep_Kind = 3
+)
+
+// Enum value maps for DepositStep_Kind.
+var (
+	DepositStep_Kind_name = map[int32]string{
+		0: "TAKE",
+		1: "TAKEN",
+		2: "CLAIM",
+		3: "CLAIMED",
+	}
+	DepositStep_Kind_value = map[string]int32{
+		"TAKE":    0,
+		"TAKEN":   1,
+		"CLAIM":   2,
+		"CLAIMED": 3,
+	}
+)
+
+func (x DepositStep_Kind) Enum() *DepositStep_Kind {
+	p := new(DepositStep_Kind)
+	*p = x
+	return p
+}
+
+func (x DepositStep_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DepositStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (DepositStep_Kind) Type() protoreflect.EnumType {
+	return &file_internal_wire_replica_proto_enumTypes[0]
+}
+
+func (x DepositStep_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DepositStep_Kind.Descriptor instead.
+func (DepositStep_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19, 0}
+}
+
 // RaftMessage is raftpb.Message, with a codec that needs no reflection.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1506,8 +1562,12 @@ type NodeMeta struct {
 	// Those of them that were here, and had lost nothing, when the catalog dropped them. A new gap empties the list.
 	NotMissing []api.ReplicaID `protobuf:"varint,61,rep,packed,name=not_missing,json=notMissing,proto3" json:"not_missing,omitempty"`
 	// The last give-up that it has taken: on whose word, and of which of the catalog's replicas.
-	GivenUpBy     uint64          `protobuf:"fixed64,70,opt,name=given_up_by,json=givenUpBy,proto3" json:"given_up_by,omitempty"`
-	GivenUp       []api.ReplicaID `protobuf:"varint,71,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUpBy uint64          `protobuf:"fixed64,70,opt,name=given_up_by,json=givenUpBy,proto3" json:"given_up_by,omitempty"`
+	GivenUp   []api.ReplicaID `protobuf:"varint,71,rep,packed,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Set from a planned stop until the next start has redeemed it, or failed to.
+	Ticket *Ticket `protobuf:"bytes,185,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Those that it holds as a witness.
+	Deposits      []*Deposit `protobuf:"bytes,186,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1672,258 @@ func (x *NodeMeta) GetGivenUp() []api.ReplicaID {
 	return nil
 }
 
+func (x *NodeMeta) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *NodeMeta) GetDeposits() []*Deposit {
+	if x != nil {
+		return x.Deposits
+	}
+	return nil
+}
+
+// Ticket says where a run has deposited its marker. See package deposit.
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The name under which it is claimed: the last run that had no marker for this log, or else `run`.
+	Claimant      uint64     `protobuf:"fixed64,2,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	Receipts      []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Ticket) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Ticket) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+func (x *Ticket) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Witness       api.NodeID             `protobuf:"varint,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Receipt) GetWitness() api.NodeID {
+	if x != nil {
+		return x.Witness
+	}
+	return 0
+}
+
+func (x *Receipt) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// Deposit is a witness's record of a planned stop.
+type Deposit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  api.NodeID             `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Run   uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Random, and drawn by the witness.
+	Receipt uint64 `protobuf:"fixed64,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Whom it has been granted to, or 0.
+	Claimant      uint64 `protobuf:"fixed64,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Deposit) GetNode() api.NodeID {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Deposit) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Deposit) GetReceipt() uint64 {
+	if x != nil {
+		return x.Receipt
+	}
+	return 0
+}
+
+func (x *Deposit) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+// DepositStep goes between a node and one of its witnesses.
+type DepositStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          DepositStep_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=ledgerline.wire.DepositStep_Kind" json:"kind,omitempty"`
+	Deposit       *Deposit               `protobuf:"bytes,2,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DepositStep) Reset() {
+	*x = DepositStep{}
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DepositStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DepositStep) ProtoMessage() {}
+
+func (x *DepositStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DepositStep.ProtoReflect.Descriptor instead.
+func (*DepositStep) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DepositStep) GetKind() DepositStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return DepositStep_TAKE
+}
+
+func (x *DepositStep) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
 // Incarnation is the life of a replica from one recovery to the next. They are ordered by number, then by nonce.
 type Incarnation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1627,7 +1939,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1951,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1964,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Incarnation) GetReplica() api.ReplicaID {
@@ -1698,7 +2010,7 @@ type CrashVector struct {
 
 func (x *CrashVector) Reset() {
 	*x = CrashVector{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2022,7 @@ func (x *CrashVector) String() string {
 func (*CrashVector) ProtoMessage() {}
 
 func (x *CrashVector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2035,7 @@ func (x *CrashVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrashVector.ProtoReflect.Descriptor instead.
 func (*CrashVector) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CrashVector) GetFrom() api.ReplicaID {
@@ -1783,7 +2095,7 @@ type RejoinQuery struct {
 
 func (x *RejoinQuery) Reset() {
 	*x = RejoinQuery{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2107,7 @@ func (x *RejoinQuery) String() string {
 func (*RejoinQuery) ProtoMessage() {}
 
 func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2120,7 @@ func (x *RejoinQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinQuery.ProtoReflect.Descriptor instead.
 func (*RejoinQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RejoinQuery) GetFrom() api.ReplicaID {
@@ -1910,7 +2222,7 @@ type RejoinAnswer struct {
 
 func (x *RejoinAnswer) Reset() {
 	*x = RejoinAnswer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2234,7 @@ func (x *RejoinAnswer) String() string {
 func (*RejoinAnswer) ProtoMessage() {}
 
 func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2247,7 @@ func (x *RejoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinAnswer.ProtoReflect.Descriptor instead.
 func (*RejoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RejoinAnswer) GetFrom() api.ReplicaID {
@@ -2105,7 +2417,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2429,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2442,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotChunk) GetFrom() api.ReplicaID {
@@ -2210,7 +2522,7 @@ type SnapshotBlock struct {
 
 func (x *SnapshotBlock) Reset() {
 	*x = SnapshotBlock{}
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2534,7 @@ func (x *SnapshotBlock) String() string {
 func (*SnapshotBlock) ProtoMessage() {}
 
 func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[21]
+	mi := &file_internal_wire_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2547,7 @@ func (x *SnapshotBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBlock.ProtoReflect.Descriptor instead.
 func (*SnapshotBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotBlock) GetStart() []byte {
@@ -2283,7 +2595,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2607,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[22]
+	mi := &file_internal_wire_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2620,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotAck) GetTransfer() uint64 {
@@ -2363,6 +2675,8 @@ type PeerHeartbeat struct {
 	Wanted bool `protobuf:"varint,4,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The sender is about to stop, and wants no leadership.
 	Stopping bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// It has deposited its marker, and so will come back with a disk that is known to be current.
+	Deposited bool `protobuf:"varint,185,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// The sender is busy, and its next heartbeat will follow soon.
 	Fast bool           `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
 	Disk api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
@@ -2383,7 +2697,7 @@ type PeerHeartbeat struct {
 
 func (x *PeerHeartbeat) Reset() {
 	*x = PeerHeartbeat{}
-	mi := &file_internal_wire_replica_proto_msgTypes[23]
+	mi := &file_internal_wire_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2709,7 @@ func (x *PeerHeartbeat) String() string {
 func (*PeerHeartbeat) ProtoMessage() {}
 
 func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[23]
+	mi := &file_internal_wire_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2722,7 @@ func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
 func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerHeartbeat) GetRun() uint64 {
@@ -2435,6 +2749,13 @@ func (x *PeerHeartbeat) GetWanted() bool {
 func (x *PeerHeartbeat) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetDeposited() bool {
+	if x != nil {
+		return x.Deposited
 	}
 	return false
 }
@@ -2633,7 +2954,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xf8\x02\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xe1\x03\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2647,7 +2968,31 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vnot_missing\x18= \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\n" +
 	"notMissing\x12\x1e\n" +
 	"\vgiven_up_by\x18F \x01(\x06R\tgivenUpBy\x12(\n" +
-	"\bgiven_up\x18G \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\"~\n" +
+	"\bgiven_up\x18G \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x120\n" +
+	"\x06ticket\x18\xb9\x01 \x01(\v2\x17.ledgerline.wire.TicketR\x06ticket\x125\n" +
+	"\bdeposits\x18\xba\x01 \x03(\v2\x18.ledgerline.wire.DepositR\bdeposits\"l\n" +
+	"\x06Ticket\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
+	"\bclaimant\x18\x02 \x01(\x06R\bclaimant\x124\n" +
+	"\breceipts\x18\x03 \x03(\v2\x18.ledgerline.wire.ReceiptR\breceipts\"?\n" +
+	"\aReceipt\x12$\n" +
+	"\awitness\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\awitness\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"q\n" +
+	"\aDeposit\x12\x1e\n" +
+	"\x04node\x18\x01 \x01(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\x04node\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\x06R\areceipt\x12\x1a\n" +
+	"\bclaimant\x18\x04 \x01(\x06R\bclaimant\"\xad\x01\n" +
+	"\vDepositStep\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.ledgerline.wire.DepositStep.KindR\x04kind\x122\n" +
+	"\adeposit\x18\x02 \x01(\v2\x18.ledgerline.wire.DepositR\adeposit\"3\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04TAKE\x10\x00\x12\t\n" +
+	"\x05TAKEN\x10\x01\x12\t\n" +
+	"\x05CLAIM\x10\x02\x12\v\n" +
+	"\aCLAIMED\x10\x03\"~\n" +
 	"\vIncarnation\x12'\n" +
 	"\areplica\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\areplica\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2715,12 +3060,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\xba\x02\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xd9\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
-	"\bstopping\x18\b \x01(\bR\bstopping\x12\x12\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\x12\x1d\n" +
+	"\tdeposited\x18\xb9\x01 \x01(\bR\tdeposited\x12\x12\n" +
 	"\x04fast\x18\t \x01(\bR\x04fast\x12-\n" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
@@ -2743,89 +3089,100 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replica_proto_rawDescData
 }
 
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_wire_replica_proto_goTypes = []any{
-	(*RaftMessage)(nil),     // 0: ledgerline.wire.RaftMessage
-	(*RaftEntry)(nil),       // 1: ledgerline.wire.RaftEntry
-	(*ReadIndex)(nil),       // 2: ledgerline.wire.ReadIndex
-	(*Asked)(nil),           // 3: ledgerline.wire.Asked
-	(*Leadership)(nil),      // 4: ledgerline.wire.Leadership
-	(*Group)(nil),           // 5: ledgerline.wire.Group
-	(*Restart)(nil),         // 6: ledgerline.wire.Restart
-	(*Lineage)(nil),         // 7: ledgerline.wire.Lineage
-	(*Informant)(nil),       // 8: ledgerline.wire.Informant
-	(*GroupChange)(nil),     // 9: ledgerline.wire.GroupChange
-	(*Applied)(nil),         // 10: ledgerline.wire.Applied
-	(*ReplicaMeta)(nil),     // 11: ledgerline.wire.ReplicaMeta
-	(*LogEnd)(nil),          // 12: ledgerline.wire.LogEnd
-	(*Discard)(nil),         // 13: ledgerline.wire.Discard
-	(*Mend)(nil),            // 14: ledgerline.wire.Mend
-	(*NodeMeta)(nil),        // 15: ledgerline.wire.NodeMeta
-	(*Incarnation)(nil),     // 16: ledgerline.wire.Incarnation
-	(*CrashVector)(nil),     // 17: ledgerline.wire.CrashVector
-	(*RejoinQuery)(nil),     // 18: ledgerline.wire.RejoinQuery
-	(*RejoinAnswer)(nil),    // 19: ledgerline.wire.RejoinAnswer
-	(*SnapshotChunk)(nil),   // 20: ledgerline.wire.SnapshotChunk
-	(*SnapshotBlock)(nil),   // 21: ledgerline.wire.SnapshotBlock
-	(*SnapshotAck)(nil),     // 22: ledgerline.wire.SnapshotAck
-	(*PeerHeartbeat)(nil),   // 23: ledgerline.wire.PeerHeartbeat
-	(*api.Member)(nil),      // 24: ledgerline.v1.Member
-	(*api.Consistency)(nil), // 25: ledgerline.v1.Consistency
-	(api.Shard_Kind)(0),     // 26: ledgerline.v1.Shard.Kind
-	(*api.Shard)(nil),       // 27: ledgerline.v1.Shard
-	(api.Disk_State)(0),     // 28: ledgerline.v1.Disk.State
+	(DepositStep_Kind)(0),   // 0: ledgerline.wire.DepositStep.Kind
+	(*RaftMessage)(nil),     // 1: ledgerline.wire.RaftMessage
+	(*RaftEntry)(nil),       // 2: ledgerline.wire.RaftEntry
+	(*ReadIndex)(nil),       // 3: ledgerline.wire.ReadIndex
+	(*Asked)(nil),           // 4: ledgerline.wire.Asked
+	(*Leadership)(nil),      // 5: ledgerline.wire.Leadership
+	(*Group)(nil),           // 6: ledgerline.wire.Group
+	(*Restart)(nil),         // 7: ledgerline.wire.Restart
+	(*Lineage)(nil),         // 8: ledgerline.wire.Lineage
+	(*Informant)(nil),       // 9: ledgerline.wire.Informant
+	(*GroupChange)(nil),     // 10: ledgerline.wire.GroupChange
+	(*Applied)(nil),         // 11: ledgerline.wire.Applied
+	(*ReplicaMeta)(nil),     // 12: ledgerline.wire.ReplicaMeta
+	(*LogEnd)(nil),          // 13: ledgerline.wire.LogEnd
+	(*Discard)(nil),         // 14: ledgerline.wire.Discard
+	(*Mend)(nil),            // 15: ledgerline.wire.Mend
+	(*NodeMeta)(nil),        // 16: ledgerline.wire.NodeMeta
+	(*Ticket)(nil),          // 17: ledgerline.wire.Ticket
+	(*Receipt)(nil),         // 18: ledgerline.wire.Receipt
+	(*Deposit)(nil),         // 19: ledgerline.wire.Deposit
+	(*DepositStep)(nil),     // 20: ledgerline.wire.DepositStep
+	(*Incarnation)(nil),     // 21: ledgerline.wire.Incarnation
+	(*CrashVector)(nil),     // 22: ledgerline.wire.CrashVector
+	(*RejoinQuery)(nil),     // 23: ledgerline.wire.RejoinQuery
+	(*RejoinAnswer)(nil),    // 24: ledgerline.wire.RejoinAnswer
+	(*SnapshotChunk)(nil),   // 25: ledgerline.wire.SnapshotChunk
+	(*SnapshotBlock)(nil),   // 26: ledgerline.wire.SnapshotBlock
+	(*SnapshotAck)(nil),     // 27: ledgerline.wire.SnapshotAck
+	(*PeerHeartbeat)(nil),   // 28: ledgerline.wire.PeerHeartbeat
+	(*api.Member)(nil),      // 29: ledgerline.v1.Member
+	(*api.Consistency)(nil), // 30: ledgerline.v1.Consistency
+	(api.Shard_Kind)(0),     // 31: ledgerline.v1.Shard.Kind
+	(*api.Shard)(nil),       // 32: ledgerline.v1.Shard
+	(api.Disk_State)(0),     // 33: ledgerline.v1.Disk.State
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
-	1,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
-	3,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
-	24, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
-	24, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
-	24, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
-	6,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
-	16, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
-	6,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
-	8,  // 8: ledgerline.wire.Lineage.informant:type_name -> ledgerline.wire.Informant
-	6,  // 9: ledgerline.wire.Lineage.told:type_name -> ledgerline.wire.Restart
-	7,  // 10: ledgerline.wire.Informant.lineage:type_name -> ledgerline.wire.Lineage
-	24, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
-	6,  // 12: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
-	5,  // 13: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
-	25, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
-	26, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
-	5,  // 16: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
-	16, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
-	6,  // 18: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
-	8,  // 19: ledgerline.wire.ReplicaMeta.informant:type_name -> ledgerline.wire.Informant
-	12, // 20: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
-	27, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
-	12, // 22: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
-	16, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
-	12, // 24: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
-	1,  // 25: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
-	16, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
-	16, // 27: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
-	27, // 28: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
-	7,  // 29: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
-	16, // 30: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
-	12, // 31: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
-	12, // 32: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
-	7,  // 33: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
-	27, // 34: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
-	16, // 35: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
-	5,  // 36: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
-	9,  // 37: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
-	12, // 38: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
-	27, // 39: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
-	12, // 40: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
-	12, // 41: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
-	7,  // 42: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
-	21, // 43: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
-	28, // 44: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 0: ledgerline.wire.RaftMessage.entries:type_name -> ledgerline.wire.RaftEntry
+	4,  // 1: ledgerline.wire.ReadIndex.promise:type_name -> ledgerline.wire.Asked
+	29, // 2: ledgerline.wire.Group.voters:type_name -> ledgerline.v1.Member
+	29, // 3: ledgerline.wire.Group.learners:type_name -> ledgerline.v1.Member
+	29, // 4: ledgerline.wire.Group.removed:type_name -> ledgerline.v1.Member
+	7,  // 5: ledgerline.wire.Group.restarts:type_name -> ledgerline.wire.Restart
+	21, // 6: ledgerline.wire.Restart.vector:type_name -> ledgerline.wire.Incarnation
+	7,  // 7: ledgerline.wire.Lineage.restarts:type_name -> ledgerline.wire.Restart
+	9,  // 8: ledgerline.wire.Lineage.informant:type_name -> ledgerline.wire.Informant
+	7,  // 9: ledgerline.wire.Lineage.told:type_name -> ledgerline.wire.Restart
+	8,  // 10: ledgerline.wire.Informant.lineage:type_name -> ledgerline.wire.Lineage
+	29, // 11: ledgerline.wire.GroupChange.member:type_name -> ledgerline.v1.Member
+	7,  // 12: ledgerline.wire.GroupChange.restart:type_name -> ledgerline.wire.Restart
+	6,  // 13: ledgerline.wire.Applied.group:type_name -> ledgerline.wire.Group
+	30, // 14: ledgerline.wire.Applied.consistency:type_name -> ledgerline.v1.Consistency
+	31, // 15: ledgerline.wire.ReplicaMeta.kind:type_name -> ledgerline.v1.Shard.Kind
+	6,  // 16: ledgerline.wire.ReplicaMeta.founders:type_name -> ledgerline.wire.Group
+	21, // 17: ledgerline.wire.ReplicaMeta.vector:type_name -> ledgerline.wire.Incarnation
+	7,  // 18: ledgerline.wire.ReplicaMeta.restarts:type_name -> ledgerline.wire.Restart
+	9,  // 19: ledgerline.wire.ReplicaMeta.informant:type_name -> ledgerline.wire.Informant
+	13, // 20: ledgerline.wire.ReplicaMeta.former_end:type_name -> ledgerline.wire.LogEnd
+	32, // 21: ledgerline.wire.ReplicaMeta.plan_at_give_up:type_name -> ledgerline.v1.Shard
+	13, // 22: ledgerline.wire.ReplicaMeta.target:type_name -> ledgerline.wire.LogEnd
+	21, // 23: ledgerline.wire.ReplicaMeta.logged_under:type_name -> ledgerline.wire.Incarnation
+	13, // 24: ledgerline.wire.Mend.anchor:type_name -> ledgerline.wire.LogEnd
+	2,  // 25: ledgerline.wire.Mend.entries:type_name -> ledgerline.wire.RaftEntry
+	21, // 26: ledgerline.wire.Mend.logged_under:type_name -> ledgerline.wire.Incarnation
+	17, // 27: ledgerline.wire.NodeMeta.ticket:type_name -> ledgerline.wire.Ticket
+	19, // 28: ledgerline.wire.NodeMeta.deposits:type_name -> ledgerline.wire.Deposit
+	18, // 29: ledgerline.wire.Ticket.receipts:type_name -> ledgerline.wire.Receipt
+	0,  // 30: ledgerline.wire.DepositStep.kind:type_name -> ledgerline.wire.DepositStep.Kind
+	19, // 31: ledgerline.wire.DepositStep.deposit:type_name -> ledgerline.wire.Deposit
+	21, // 32: ledgerline.wire.CrashVector.vector:type_name -> ledgerline.wire.Incarnation
+	32, // 33: ledgerline.wire.CrashVector.plan:type_name -> ledgerline.v1.Shard
+	8,  // 34: ledgerline.wire.CrashVector.lineage:type_name -> ledgerline.wire.Lineage
+	21, // 35: ledgerline.wire.RejoinQuery.vector:type_name -> ledgerline.wire.Incarnation
+	13, // 36: ledgerline.wire.RejoinQuery.fetch:type_name -> ledgerline.wire.LogEnd
+	13, // 37: ledgerline.wire.RejoinQuery.term_ends:type_name -> ledgerline.wire.LogEnd
+	8,  // 38: ledgerline.wire.RejoinQuery.lineage:type_name -> ledgerline.wire.Lineage
+	32, // 39: ledgerline.wire.RejoinQuery.plan:type_name -> ledgerline.v1.Shard
+	21, // 40: ledgerline.wire.RejoinAnswer.vector:type_name -> ledgerline.wire.Incarnation
+	6,  // 41: ledgerline.wire.RejoinAnswer.group:type_name -> ledgerline.wire.Group
+	10, // 42: ledgerline.wire.RejoinAnswer.promoted:type_name -> ledgerline.wire.GroupChange
+	13, // 43: ledgerline.wire.RejoinAnswer.former_end:type_name -> ledgerline.wire.LogEnd
+	32, // 44: ledgerline.wire.RejoinAnswer.plan:type_name -> ledgerline.v1.Shard
+	13, // 45: ledgerline.wire.RejoinAnswer.target:type_name -> ledgerline.wire.LogEnd
+	13, // 46: ledgerline.wire.RejoinAnswer.unled:type_name -> ledgerline.wire.LogEnd
+	8,  // 47: ledgerline.wire.RejoinAnswer.lineage:type_name -> ledgerline.wire.Lineage
+	26, // 48: ledgerline.wire.SnapshotChunk.blocks:type_name -> ledgerline.wire.SnapshotBlock
+	33, // 49: ledgerline.wire.PeerHeartbeat.disk:type_name -> ledgerline.v1.Disk.State
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2838,13 +3195,14 @@ func file_internal_wire_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   24,
+			NumEnums:      1,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_replica_proto_goTypes,
 		DependencyIndexes: file_internal_wire_replica_proto_depIdxs,
+		EnumInfos:         file_internal_wire_replica_proto_enumTypes,
 		MessageInfos:      file_internal_wire_replica_proto_msgTypes,
 	}.Build()
 	File_internal_wire_replica_proto = out.File

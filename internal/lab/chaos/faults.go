@@ -54,6 +54,9 @@ var faults = []fault{
 	{"reshard-table", 5, (*nemesis).reshardTable},
 	{"long-absence", 1, (*nemesis).longAbsence},
 	{"failpoint-tie-break", 2, (*nemesis).dieDuringOutage},
+	{"planned-reboot", 2, (*nemesis).plannedReboot},
+	{"redeem-twice", 2, (*nemesis).redeemTwice},
+	{"dark-machine", 1, (*nemesis).darkMachine},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At

@@ -55,7 +55,7 @@ func (w *world) drawLoss() func() {
 		return w.damageDisk
 	}
 	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.cloneNewcomer, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove,
-		w.startCopiesByMistake)
+		w.startCopiesByMistake, w.redeemTwice, w.redeemTwice)
 }
 
 func (w *world) hurt(length time.Duration) {

@@ -31,6 +31,9 @@ func aimOf(seed uint64) *aim {
 	if seed%50 == 24 {
 		return tieAim()
 	}
+	if seed%50 == 49 {
+		return aimAt(fleetSize, (*workload).dieInPowerCut)
+	}
 	switch seed % 25 {
 	case 13: // Any two of three machines share every shard.
 		return aimAt(3, (*workload).damageTwoLogs, (*workload).damageDisk, (*workload).damageTwoLogs)

@@ -19,6 +19,7 @@ func (w *world) planFaults(within time.Duration) {
 		w.cutPair, w.healRaggedly, w.handOverLate, w.stallLinks, w.resetLinks, w.addNoise, w.addEchoes, w.slowLinks, w.slowOneDisk, w.upsetClock, w.drainOne, w.addMachine,
 		w.changeReplicas,
 		w.fillDisks,
+		w.patchOne, w.patchOne,
 		w.breakAnyLinks, w.breakAnyLinks,
 	}
 	kinds := make([]func(), between(w.schedule, 1, 8))

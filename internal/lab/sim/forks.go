@@ -22,7 +22,7 @@ func forgettingOf(seed uint64) func(*world) {
 
 // loseBranch sets every machine back to before another joined, while that one is down. Then it comes back.
 func (w *world) loseBranch() {
-	if len(w.machines) == maxMachines {
+	if len(w.machines) >= maxMachines {
 		return
 	}
 	backups, later := w.copyDisks(w.machines), w.newMachine()

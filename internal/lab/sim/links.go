@@ -41,7 +41,7 @@ func (w *world) breakLinks(chosen func(from, to *machine) bool) (mend func()) {
 
 // drawLinks chooses any set of links. Mostly it spares a random tree, so that the machines that run stay connected, however thinly.
 func (w *world) drawLinks() func(from, to *machine) bool {
-	var chosen [maxMachines][maxMachines]bool
+	var chosen [fleetSize][fleetSize]bool
 	share, oneWay := oneOf(w.schedule, 20, 50, 80, 100), oneOf(w.schedule, 0, 0, 50)
 	for a := range w.machines {
 		for b := range a {

@@ -33,9 +33,9 @@ type machine struct {
 	*world
 	number  int
 	disk    *disk
-	backup  *disk                 // an old copy, or nil
-	process *process              // nil while it is down, or joining
-	links   [maxMachines + 2]link // A directed test may have more machines than a schedule.
+	backup  *disk           // an old copy, or nil
+	process *process        // nil while it is down, or joining
+	links   [fleetSize]link // Most schedules have fewer machines.
 	// marker is lost with the power.
 	marker *marker.Marker
 	// twin, unless nil, is a hung machine of the same name: see cloneAndWake.
@@ -200,6 +200,7 @@ func (m *machine) start(run uint64) {
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
+		Restart: p.restartUnproven, CheckMarker: p.checkMarker,
 		Origin: d.origin, StoreOrigin: func(origin birthmark.Origin) error {
 			d.origin = origin
 			return nil

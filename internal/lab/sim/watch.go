@@ -202,6 +202,17 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
+func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+	machine, can := w.Machine.(shard.Testifier)
+	if !can {
+		return nil, false
+	}
+	for i, command := range unapplied {
+		unapplied[i] = bytes.TrimSuffix(command, nextField)
+	}
+	return machine.Testify(to, question, unapplied)
+}
+
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
 	machine, can := w.Machine.(shard.Standstill)
 	if !can {

@@ -28,7 +28,7 @@ func (h *Host) openLogAndTrackAbsences() {
 	c.openLog()
 	if c.firstRun { // The node has only just been given its view.
 		presentAt, absent, known = cfg.Uptime(), false, true
-	} else if c.meta.Incarnation == cfg.Run { // The marker is not that of this log.
+	} else if !c.vouched {
 		known = false
 	}
 	tracking := absence.Config{
@@ -63,8 +63,9 @@ func isSupport(e *wire.Envelope) bool {
 }
 
 // mayAnswer keeps a copied directory out of the catalog's inquiry. Its original may have given the asker up.
+// An unproven disk confirms no leader either, not even for a caller on its own node.
 func (h *Host) mayAnswer(round *wire.ReadIndex) bool {
-	return round.Term != 0 || h.Origin() != birthmark.Copied
+	return (round.Term != 0 || h.Origin() != birthmark.Copied) && !h.control.deposits.unproven.Load()
 }
 
 func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences.Latest() }
@@ -72,15 +73,5 @@ func (c *control) Absence() (number uint64, lasts bool) { return c.host.absences
 // EndAbsence follows the saved view through the log and then through every worker.
 // So each replica that the view has given up or dropped is out of its group before the node counts again.
 func (c *control) EndAbsence(number uint64) {
-	left := len(c.host.workers)
-	passed := func() {
-		if left--; left == 0 {
-			c.host.absences.End(number)
-		}
-	}
-	c.storeMeta(func() {
-		for _, w := range c.host.workers {
-			w.lane.Post(func() { c.lane.Post(passed) })
-		}
-	})
+	c.storeMeta(func() { c.onEveryWorker(func(*worker) {}, func() { c.host.absences.End(number) }) })
 }

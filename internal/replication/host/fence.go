@@ -46,6 +46,9 @@ func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	}
 	if !foreign {
 		h.noteView(from, frame.Version)
+		if h.control.deposits.unproven.Load() {
+			return withoutReplicasTalk(frame.Envelopes)
+		}
 		if frame.Absent {
 			return h.withoutAbsentSupport(frame.Envelopes)
 		}

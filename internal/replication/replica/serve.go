@@ -81,6 +81,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
+	case req.GetTestify() != nil:
+		r.testify(req)
 	case r.leadsAloneAfterAbsence():
 		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:

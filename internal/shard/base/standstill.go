@@ -34,8 +34,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		switch wire.MustDecode(&c, command); {
 		case c.Commit.GetOp() != wire.Commit_ABORT:
 			s.refuseKey(c.Commit.Key)
-		case c.Commit != nil, c.Scanned != nil, c.Trim != 0, c.Revealed != 0, c.Age, len(c.Purge) > 0, c.Vouch != nil && c.Vouch.Era == 0,
-			c.Advance != nil, c.Lapses != nil:
+		case c.Commit != nil, isUpkeep(&c), c.Vouch != nil && c.Vouch.Era == 0:
 			// These change no answer.
 		default:
 			return nil

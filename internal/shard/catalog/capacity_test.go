@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -85,4 +86,18 @@ func TestEveryPartOfADefinitionIsCharged(t *testing.T) {
 			t.Errorf("%s: %+v became %+v", name, before, after)
 		}
 	}
+}
+
+func TestNoAmountOfMemoryAdmitsReplicasWithoutEnd(t *testing.T) {
+	const shards = 1000
+	w := sized(t, 1, 1<<20)
+	for n := range replicasPerLane/shards + 1 {
+		if err := w.ask(w.createTable(fmt.Sprint("tenant", n), shards)).Error; err != nil {
+			if n*shards < 20_000 || !strings.Contains(err.Message, "power cut") {
+				t.Errorf("after %d shards: %v", n*shards, err)
+			}
+			return
+		}
+	}
+	t.Error("every table was admitted")
 }

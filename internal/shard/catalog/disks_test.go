@@ -62,7 +62,7 @@ func TestCopiesThatFillADiskGoElsewhere(t *testing.T) {
 		t.Errorf("the disk is filled again and again: %d copies in two minutes", len(copies))
 	}
 
-	before := holdings(w.view())[small.node.Id]
+	before := w.view().CountOn(small.node.Id)
 	w.tamper, small.disk = func(*api.Shard, *wire.Report) {}, &api.Disk{SizeBytes: 2 << 30}
 	w.rest()
 	w.holds(small.node.Id, before+1, len(w.view().Shards()))

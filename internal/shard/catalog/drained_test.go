@@ -12,7 +12,7 @@ import (
 func worldWithoutN1(t *testing.T) *world {
 	w := worldWithOrders(t, 4)
 	w.do(w.drain("n1"))
-	w.until("n1 is empty", func() bool { return holdings(w.view())[1] == 0 })
+	w.until("n1 is empty", func() bool { return w.view().CountOn(1) == 0 })
 	w.nodes[0].stop()
 	return w
 }

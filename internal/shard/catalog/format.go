@@ -38,21 +38,13 @@ func settingsAt(format uint32, n *api.Node) *api.Node {
 // program. Only a node that is gone for good has no say: replaced, or drained and down.
 func (l *leader) raiseFormat(e *edit) {
 	format := uint32(math.MaxUint32)
-	var held map[api.NodeID]int
 	for _, n := range l.ahead.Nodes() {
 		switch {
 		case !current(n):
 		case l.roll.heard.up(n.Id):
 			format = min(format, n.NewestFormat)
-		case n.State != api.Node_DRAINING:
+		case n.State != api.Node_DRAINING, l.ahead.CountOn(n.Id) > 0:
 			return
-		default:
-			if held == nil {
-				held = holdings(l.ahead)
-			}
-			if held[n.Id] > 0 {
-				return
-			}
 		}
 	}
 	if format > e.format && format != math.MaxUint32 {

@@ -274,7 +274,7 @@ func TestGivingUpHalfOfFourReplicasIsARiskAndRebuildsTheIndex(t *testing.T) {
 	if risks := giveUp(4); len(risks) > 0 || w.orders().Indexes[0].Incomplete {
 		t.Fatalf("one of five risks %v", risks)
 	}
-	w.until("n4 to be dropped", func() bool { return holdings(w.view())[4] == 0 })
+	w.until("n4 to be dropped", func() bool { return w.view().CountOn(4) == 0 })
 	if risks := giveUp(1, 2); len(risks) != 2 || !w.orders().Indexes[0].Incomplete {
 		t.Errorf("two of four risk %v, and the index is %v", risks, w.orders().Indexes[0])
 	}

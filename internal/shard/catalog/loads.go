@@ -25,7 +25,7 @@ const (
 // recordLoads renews the record if it must.
 func (l *leader) recordLoads(e *edit) {
 	now := l.term.Now()
-	if now-l.weighedAt < weighInterval {
+	if now-l.weighedAt < weighInterval*time.Duration(l.stride()) {
 		return
 	}
 	l.weighedAt = now
@@ -34,8 +34,8 @@ func (l *leader) recordLoads(e *edit) {
 	case !ok:
 	case !l.misjudged(loads):
 		l.misjudgements = 0
-	case l.misjudgements+1 < misjudgedTimes:
-		l.misjudgements++
+	case l.misjudgements+l.stride() < misjudgedTimes:
+		l.misjudgements += l.stride()
 	default:
 		l.misjudgements = 0
 		l.term.Log().Info("the load has shifted; placing leaders by the new one")

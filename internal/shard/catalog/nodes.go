@@ -211,7 +211,7 @@ func (l *leader) tendNodes(e *edit) {
 			e.node(n.Id).State = api.Node_ACTIVE
 			l.term.Log().Warn("node has come back with its earlier store", "name", n.Name)
 			return // The view does not show this yet, and another store of that name may have returned too.
-		case holdings(l.ahead)[n.Id] == 0 && l.mayAwait(n) == nil && l.leadersOutlive(n, l.roll.firstCall):
+		case l.ahead.CountOn(n.Id) == 0 && l.mayAwait(n) == nil && l.leadersOutlive(n, l.roll.firstCall):
 			e.nodes[n.Id] = nil
 		}
 	}
@@ -220,15 +220,4 @@ func (l *leader) tendNodes(e *edit) {
 // hasReturned reports whether a replaced store is running, and the one that replaced it is not.
 func (l *leader) hasReturned(n *api.Node) bool {
 	return l.roll.heard.up(n.Id) && l.roll.silence(nodeNamed(l.ahead, n.Name).GetId()) >= downAfter && l.roll.silence(n.Id) < downAfter/2
-}
-
-// holdings counts each node's members.
-func holdings(view *topology.View) map[api.NodeID]int {
-	count := map[api.NodeID]int{}
-	for _, s := range view.Shards() {
-		for _, m := range s.Members {
-			count[m.Node]++
-		}
-	}
-	return count
 }

@@ -41,7 +41,7 @@ func (w *world) rest() {
 
 func (w *world) holds(node api.NodeID, least, most int) {
 	w.Helper()
-	if n := holdings(w.view())[node]; n < least || n > most {
+	if n := w.view().CountOn(node); n < least || n > most {
 		w.Errorf("node %d has %d replicas, want %d to %d", node, n, least, most)
 	}
 }
@@ -199,7 +199,7 @@ func TestJoinerThatDiesIsReplaced(t *testing.T) {
 	w.rest()
 	joiner := w.join("n5")
 	joiner.stop()
-	w.until("a move", func() bool { return holdings(w.view())[5] > 0 })
+	w.until("a move", func() bool { return w.view().CountOn(5) > 0 })
 	w.failOver()
 	w.rest()
 	w.holds(5, 0, 0)
@@ -217,7 +217,7 @@ func TestJoinerThatRestartsIsAddedAfresh(t *testing.T) {
 			}
 		}
 	}
-	w.until("a move", func() bool { return holdings(w.view())[4] > 0 })
+	w.until("a move", func() bool { return w.view().CountOn(4) > 0 })
 	joiner.start(77)
 	w.rest()
 	w.holds(4, 13, 13)

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -35,6 +36,23 @@ type Marker struct {
 	presentAt atomic.Int64
 	// absent says that it had yet to hear whether it was given up during an earlier absence.
 	absent atomic.Bool
+	store  atomic.Uint64
+	// The file has the path of the data directory here, and ends with that.
+	path [pathBytes]byte
+	// The mirror repeats run and position beyond the end of the file, in the rest of its page. No copy of the file has
+	// that, so no restore can set it back. It shows that a marker is whole although its change time has moved, as it
+	// does at any chown. A kernel that clears the rest of the page only makes such a marker say nothing.
+	mirror struct{ run, position atomic.Uint64 }
+}
+
+const (
+	markerBytes = int(unsafe.Offsetof(Marker{}.path))
+	// pathBytes keeps a Marker within the smallest page.
+	pathBytes = 3968
+)
+
+func (m *Marker) matchesMirror() bool {
+	return m.run.Load() == m.mirror.run.Load() && m.position.Load() == m.mirror.position.Load()
 }
 
 // PresentAt returns the Uptime at which the last run was last known to be running, if it has noted one.
@@ -64,21 +82,35 @@ func (m *Marker) Refutes(run, position uint64) bool {
 // the store's id stands for the run. A crash within Begin leaves a marker that says nothing.
 func (m *Marker) Begin(run, position uint64) {
 	m.Forget()
-	m.position.Store(position)
+	m.Advance(position)
+	m.mirror.run.Store(run)
 	m.run.Store(run)
 }
 
 // Advance must be called after each sync, before anyone is told of it.
-func (m *Marker) Advance(position uint64) { m.position.Store(position) }
+func (m *Marker) Advance(position uint64) {
+	m.mirror.position.Store(position)
+	m.position.Store(position)
+}
 
 // Forget makes the marker say nothing.
-func (m *Marker) Forget() { m.run.Store(0) }
+func (m *Marker) Forget() {
+	m.mirror.run.Store(0)
+	m.run.Store(0)
+}
 
 // DefaultDir is where markers are kept unless another place is given.
-func DefaultDir() string { return fmt.Sprintf("/dev/shm/ledgerline-%d", os.Getuid()) }
+func DefaultDir() string { return filepath.Join("/dev/shm", ownDirName()) }
 
-// Remove deletes a data directory's marker, as a reboot would.
-func Remove(dir, dataDir string) { _ = os.Remove(pathOf(dir, absolute(dataDir))) }
+func ownDirName() string { return fmt.Sprintf("ledgerline-%d", os.Getuid()) }
+
+// Remove deletes the markers of a data directory's stores, as a reboot would.
+func Remove(dir, dataDir string) {
+	paths, _ := filepath.Glob(pathOf(dir, absolute(dataDir)) + "*")
+	for _, path := range paths {
+		_ = os.Remove(path)
+	}
+}
 
 func pathOf(dir, dataDir string) string {
 	return filepath.Join(cmp.Or(dir, DefaultDir()), fmt.Sprintf("%016x", xxhash.Sum64String(dataDir)))

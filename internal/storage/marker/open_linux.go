@@ -1,59 +1,87 @@
 package marker
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// A file holds a Marker, and then the path of its data directory.
-	markerBytes = int(unsafe.Sizeof(Marker{}))
-	// sweepAbove is how many markers may pile up. A directory that seems gone may only be unmounted, or
-	// mounted in another container, so a machine with no more than that loses none.
-	sweepAbove = 256
-	// sweptPerOpen is how many other markers each start looks at.
-	sweptPerOpen = 16
-)
-
-// Open returns the marker of a data directory, kept in dir or else in DefaultDir. It must not be used after release.
-func Open(dir, dataDir string) (m *Marker, release func(), err error) {
-	dataDir = absolute(dataDir)
-	path := pathOf(dir, dataDir)
-	if err := prepare(filepath.Dir(path)); err != nil {
-		return nil, nil, err
-	}
-	file, err := lock(path, os.O_CREATE)
-	if err != nil {
-		return nil, nil, err
-	}
-	found := changeTime(file)
-	memory, err := mapMarker(file, dataDir)
-	if err != nil {
-		return nil, nil, errors.Join(err, file.Close())
-	}
-	sweep(filepath.Dir(path), sweepAbove)
-
-	m = (*Marker)(unsafe.Pointer(&memory[0]))
-	if m.changedAt.Load() != found {
-		m.Forget()
-	}
-	m.noteBoot(Uptime())
-	// The first store to a page does count as a change. That was noteBoot's, and the page stays in memory from now on.
-	_ = unix.Mlock(memory)
-	m.changedAt.Store(changeTime(file))
-	return m, func() {
-		_ = unix.Munmap(memory)
-		_ = file.Close()
-	}, nil
+// File is a Marker that is mapped from a file in memory, and locked. It must not be used after Close.
+type File struct {
+	*Marker
+	file   *os.File
+	memory []byte
+	// dir and dataDir are as Open was given them.
+	dir, dataDir string
+	// fleeting, unless nil, says why the file will be gone when the process is.
+	fleeting error
 }
+
+// Open returns the marker of a store, kept in dir or else in DefaultDir.
+func Open(dir, dataDir string, store uint64) (*File, error) {
+	f := &File{dir: dir, dataDir: absolute(dataDir)}
+	place, err := prepare(dir)
+	if err != nil {
+		return nil, err
+	}
+	if f.file, err = lockOwn(pathOf(place, f.dataDir), f.dataDir, store); err != nil {
+		return nil, err
+	}
+	found := changeTime(f.file)
+	if f.memory, err = mapMarker(f.file, f.dataDir); err != nil {
+		return nil, errors.Join(err, f.file.Close())
+	}
+	sweep(place, sweepAbove)
+
+	f.Marker, f.fleeting = (*Marker)(unsafe.Pointer(&f.memory[0])), whyFleeting(place)
+	if f.changedAt.Load() != found && !f.matchesMirror() {
+		f.Forget()
+	}
+	f.noteBoot(Uptime())
+	f.store.Store(store)
+	// The first store to a page does count as a change. That was noteBoot's, and the page stays in memory from now on.
+	_ = unix.Mlock(f.memory)
+	f.changedAt.Store(changeTime(f.file))
+	return f, nil
+}
+
+// Check says why the next process would not find this marker, or returns nil.
+func (f *File) Check() error {
+	if f.isDeleted() {
+		return fmt.Errorf("%s was deleted, as systemd's RemoveIPC does when a user logs out", f.file.Name())
+	}
+	return f.fleeting
+}
+
+// Close releases the marker. If its file was deleted while the node ran, it leaves a new one.
+func (f *File) Close() {
+	if f.isDeleted() {
+		f.leaveAgain()
+	}
+	_ = unix.Munmap(f.memory)
+	_ = f.file.Close()
+}
+
+func (f *File) leaveAgain() {
+	next, err := Open(f.dir, f.dataDir, f.store.Load())
+	if err != nil {
+		return // The next start then counts as a reboot.
+	}
+	defer next.Close()
+	next.Begin(f.run.Load(), f.position.Load())
+	next.bootedAt.Store(f.bootedAt.Load())
+	if at, absent, known := f.PresentAt(); known {
+		next.SetPresentAt(at, absent)
+	}
+}
+
+func (f *File) isDeleted() bool { return stat(f.file).Nlink == 0 }
 
 // Uptime returns the time since the machine booted. Unlike Go's monotonic clock it runs on during a suspension.
 func Uptime() time.Duration {
@@ -62,31 +90,42 @@ func Uptime() time.Duration {
 	return time.Duration(uptime.Nano())
 }
 
-// prepare makes sure that a directory is in memory, and that no other user can put a marker there.
-func prepare(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
+// lockOwn opens a store's file. Containers on one host often give their stores the same path. The first of those gets
+// the file that is named after that path alone, where the last release looks too. Any other adds its id to the name.
+func lockOwn(path, dataDir string, store uint64) (*os.File, error) {
+	withID := fmt.Sprintf("%s-%016x", path, store)
+	if _, err := os.Lstat(withID); err == nil {
+		return lock(withID, 0)
 	}
-	var (
-		owner  unix.Stat_t
-		system unix.Statfs_t
-	)
-	if err := errors.Join(unix.Lstat(dir, &owner), unix.Statfs(dir, &system)); err != nil {
-		return err
+	file, err := lock(path, os.O_CREATE)
+	if owner := ownerOf(path, dataDir); owner == store || owner == 0 && err == nil {
+		return file, err
 	}
-	switch {
-	case system.Type != unix.TMPFS_MAGIC:
-		return fmt.Errorf("%s is not on a tmpfs", dir)
-	case int(owner.Uid) != os.Getuid() || owner.Mode&0o022 != 0:
-		return fmt.Errorf("other users may write to %s", dir)
+	if err == nil {
+		_ = file.Close()
 	}
-	return nil
+	return lock(withID, os.O_CREATE)
+}
+
+// ownerOf returns the store that last opened a file, or 0 if the file is new or of the last release.
+func ownerOf(path, dataDir string) uint64 {
+	const lastReleasesBytes = 24
+	content, _ := os.ReadFile(path)
+	overwritten := []byte(dataDir)[:min(len(dataDir), markerBytes-lastReleasesBytes)]
+	if len(content) < markerBytes || bytes.HasPrefix(content[lastReleasesBytes:], overwritten) {
+		return 0
+	}
+	return binary.NativeEndian.Uint64(content[unsafe.Offsetof(Marker{}.store):])
 }
 
 func lock(path string, flag int) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|flag, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	// The directory may have been swapped since it was checked, if others may write to its parent.
+	if int(stat(file).Uid) != os.Getuid() {
+		return nil, errors.Join(fmt.Errorf("%s belongs to another user", path), file.Close())
 	}
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
@@ -96,37 +135,16 @@ func lock(path string, flag int) (*os.File, error) {
 
 // mapMarker writes first, so that the page exists: a store to a full file system would kill the process.
 func mapMarker(file *os.File, dataDir string) ([]byte, error) {
-	if _, err := file.WriteAt([]byte(dataDir), int64(markerBytes)); err != nil {
+	if _, err := file.WriteAt([]byte(dataDir)[:min(len(dataDir), pathBytes)], int64(markerBytes)); err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, markerBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return unix.Mmap(int(file.Fd()), 0, int(unsafe.Sizeof(Marker{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-func changeTime(file *os.File) uint32 {
-	var stat unix.Stat_t
-	_ = unix.Fstat(int(file.Fd()), &stat) // It cannot fail for an open file in memory.
-	return uint32(stat.Ctim.Nano())
-}
+func changeTime(file *os.File) uint32 { return uint32(stat(file).Ctim.Nano()) }
 
-// sweep deletes some of the markers whose data directories are gone, if there are more than so many markers.
-func sweep(dir string, above int) {
-	entries, _ := os.ReadDir(dir)
-	if len(entries) <= above {
-		return
-	}
-	for _, i := range rand.Perm(len(entries))[:min(len(entries), sweptPerOpen)] {
-		path := filepath.Join(dir, entries[i].Name())
-		content, _ := os.ReadFile(path)
-		dataDir := string(content[min(len(content), markerBytes):])
-		if pathOf(dir, dataDir) != path {
-			continue // Another release wrote it, in another layout.
-		}
-		if _, err := os.Stat(dataDir); !errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if file, err := lock(path, 0); err == nil {
-			_ = os.Remove(path)
-			_ = file.Close()
-		}
-	}
+func stat(file *os.File) *unix.Stat_t {
+	var found unix.Stat_t
+	_ = unix.Fstat(int(file.Fd()), &found) // It cannot fail for an open file in memory.
+	return &found
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,11 +23,11 @@ func inMemory(t *testing.T) string {
 
 func mustOpen(t *testing.T, dir, dataDir string) (*Marker, func()) {
 	t.Helper()
-	m, release, err := Open(dir, dataDir)
+	f, err := Open(dir, dataDir, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return m, release
+	return f.Marker, f.Close
 }
 
 // leave does what a run does that ends with its log at position 200.
@@ -85,16 +86,15 @@ func TestOnlyOneRunHoldsAMarker(t *testing.T) {
 	dir, data := inMemory(t), t.TempDir()
 	_, release := mustOpen(t, dir, data)
 	defer release()
-	if _, _, err := Open(dir, data); err == nil {
+	if _, err := Open(dir, data, 1); err == nil {
 		t.Error("a second run opened it")
 	}
 }
 
 func TestAPlaceThatCannotBeTrustedIsRefused(t *testing.T) {
 	shared, link := inMemory(t), filepath.Join(inMemory(t), "link")
-	if err := os.Chmod(shared, 0o777); err != nil { //nolint:gosec // That is the mistake under test.
-		t.Fatal(err)
-	}
+	openToAll(t, shared)
+	openToAll(t, filepath.Join(shared, ownDirName()))
 	if err := os.Symlink(inMemory(t), link); err != nil {
 		t.Fatal(err)
 	}
@@ -104,7 +104,7 @@ func TestAPlaceThatCannotBeTrustedIsRefused(t *testing.T) {
 		places["a disk, which a backup may restore"] = disk
 	}
 	for what, dir := range places {
-		if _, _, err := Open(dir, t.TempDir()); err == nil {
+		if _, err := Open(dir, t.TempDir(), 1); err == nil {
 			t.Errorf("a marker was opened in %s", what)
 		}
 	}
@@ -174,5 +174,105 @@ func TestAMarkerOfTheLastReleaseVouchesForItsLogButNamesNoTime(t *testing.T) {
 	defer release()
 	if _, _, known := m.PresentAt(); known || !m.Vouches(7, 100) {
 		t.Errorf("it names a time: %v; it vouches: %v", known, m.Vouches(7, 100))
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openToAll(t *testing.T, dir string) {
+	t.Helper()
+	check(t, os.MkdirAll(dir, 0o700))
+	check(t, os.Chmod(dir, 0o777)) //nolint:gosec // That is how a container's volume comes.
+}
+
+func TestAVolumeThatIsOpenToAllGetsAPrivateDirectory(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	openToAll(t, dir)
+	leave(t, dir, data)
+	if _, err := os.Stat(pathOf(filepath.Join(dir, ownDirName()), data)); err != nil || !vouches(t, dir, data, 200) {
+		t.Errorf("the next run finds no marker in a directory of its own: %v", err)
+	}
+}
+
+func TestStoresOfTheSamePathKeepTheirOwnMarkers(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		dir, data := inMemory(t), t.TempDir()
+		leave(t, dir, data)
+		release := func() {}
+		if together {
+			_, release = mustOpen(t, dir, data)
+		}
+		other, err := Open(dir, data, 2)
+		check(t, err)
+		other.Begin(8, 10)
+		other.Close()
+		release()
+		other, err = Open(dir, data, 2)
+		check(t, err)
+		if !other.Vouches(8, 10) || !vouches(t, dir, data, 200) {
+			t.Errorf("one store has cost the other its marker; they ran together: %v", together)
+		}
+		other.Close()
+	}
+}
+
+func TestAMarkerOutlastsAChownButNotAWriteInPlace(t *testing.T) {
+	dir, data := inMemory(t), t.TempDir()
+	path := pathOf(dir, data)
+	m, release := mustOpen(t, dir, data)
+	m.Begin(7, 100)
+	backup, err := os.ReadFile(path)
+	check(t, err)
+	m.Advance(200)
+	release()
+	time.Sleep(20 * time.Millisecond) // Change times may be as coarse as the kernel's tick.
+	if check(t, os.Chown(path, os.Getuid(), os.Getgid())); !vouches(t, dir, data, 200) {
+		t.Error("a chown has voided the marker")
+	}
+
+	time.Sleep(20 * time.Millisecond)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(t, err)
+	_, err = file.Write(backup)
+	check(t, err)
+	if check(t, file.Close()); vouches(t, dir, data, 100) {
+		t.Error("a marker that was set back in place vouches for the old log")
+	}
+}
+
+func TestAMarkerThatIsDeletedWhileItsNodeRunsIsLeftAgain(t *testing.T) {
+	dir, data := filepath.Join(inMemory(t), "user"), t.TempDir()
+	f, err := Open(dir, data, 1)
+	check(t, err)
+	f.Begin(7, 100)
+	check(t, f.Check())
+	if check(t, os.RemoveAll(dir)); f.Check() == nil {
+		t.Error("the deletion goes unnoticed")
+	}
+	f.Advance(200)
+	if f.Close(); !vouches(t, dir, data, 200) || vouches(t, dir, data, 100) {
+		t.Error("the next run does not find the last position")
+	}
+}
+
+func TestAContainersOwnMemoryIsToldFromTheHosts(t *testing.T) {
+	for _, c := range []struct {
+		mount procfs.MountInfo
+		own   bool
+	}{
+		{procfs.MountInfo{MountPoint: "/dev/shm", Root: "/", Source: "shm"}, true},
+		{procfs.MountInfo{MountPoint: "/dev/shm", Root: "/", Source: "tmpfs"}, false},
+		{procfs.MountInfo{MountPoint: "/markers", Root: "/", Source: "tmpfs"}, true},
+		{procfs.MountInfo{MountPoint: "/markers", Root: "/ledgerline", Source: "tmpfs"}, false},
+	} {
+		mounts := []*procfs.MountInfo{&c.mount, {MountPoint: "/dev", Root: "/", Source: "tmpfs"}}
+		if isContainersOwn(c.mount.MountPoint+"/ledgerline-0", mounts) != c.own {
+			t.Errorf("%+v is the container's own: want %v", c.mount, c.own)
+		}
 	}
 }

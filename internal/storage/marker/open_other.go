@@ -11,4 +11,13 @@ import (
 func Uptime() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // Open fails, since only Linux is known to have a file system in memory.
-func Open(string, string) (*Marker, func(), error) { return nil, nil, errors.ErrUnsupported }
+func Open(string, string, uint64) (*File, error) { return nil, errors.ErrUnsupported }
+
+// File is never opened here.
+type File struct{ *Marker }
+
+// Check always fails.
+func (*File) Check() error { return errors.ErrUnsupported }
+
+// Close does nothing.
+func (*File) Close() {}

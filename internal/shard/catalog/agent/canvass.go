@@ -15,7 +15,8 @@ import (
 // only once the catalog's leader has confirmed the view. The catalog's own replicas have no leader to ask, so their agents canvass the nodes.
 //
 // Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
-// taken writes. Only an operator's word stands in for that. The rest get a moment to speak, since one that joined later is not even listed.
+// taken writes. Only an operator's word stands in for that, but for a few nodes of a large cluster (dark.go).
+// The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
 //
@@ -59,6 +60,8 @@ type standing struct {
 type canvass struct {
 	id, version    uint64
 	beganAt, askAt time.Duration
+	// heardAt is when the round began, or a node that it waited for last spoke.
+	heardAt time.Duration
 	// binds is empty in a round that is not binding.
 	binds    []api.NodeID
 	answered map[api.NodeID]bool
@@ -68,13 +71,12 @@ func (a *agent) tickStanding() {
 	if a.heeded != nil && !a.wentOn && a.env.Now() >= a.boundUntil {
 		a.heeded, a.inherited = nil, false
 	}
-	reports, _ := a.env.Reports()
-	at := slices.IndexFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.InDoubt })
-	if at >= 0 {
-		a.needed = reports[at].Answered
+	report := a.catalogsReport()
+	if report.GetInDoubt() {
+		a.needed = report.Answered
 	}
 	switch {
-	case at < 0:
+	case !report.GetInDoubt():
 		a.canvass = nil
 	case a.canvass == nil:
 		a.doubt()
@@ -83,9 +85,17 @@ func (a *agent) tickStanding() {
 	case !a.confirmed:
 		a.askNodes()
 	}
-	a.tickPoll(slices.ContainsFunc(reports, func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Stale }))
+	a.tickPoll(report.GetStale())
 	a.confirm()
 	a.publish()
+}
+
+// catalogsReport returns what this node's replica of the catalog says, or nil. No shard has a lower id.
+func (a *agent) catalogsReport() *wire.Report {
+	if reports, _ := a.env.Reports(); len(reports) > 0 && reports[0].Shard == api.CatalogShard {
+		return reports[0]
+	}
+	return nil
 }
 
 func (a *agent) tickPoll(wanted bool) {
@@ -134,7 +144,7 @@ func (a *agent) beginRound(binds []api.NodeID) {
 
 func (a *agent) newRound(binds []api.NodeID) *canvass {
 	return &canvass{
-		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
+		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(), heardAt: a.env.Now(),
 		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: binds == nil},
 	}
 }
@@ -170,15 +180,17 @@ func (a *agent) ask(c *canvass) {
 
 // unheard returns the nodes for which a round waits.
 func (a *agent) unheard(c *canvass) (nodes []api.NodeID) {
-	view := a.env.View()
 	if c.binds != nil {
 		return slices.DeleteFunc(slices.Clone(c.binds), func(node api.NodeID) bool { return c.answered[node] })
 	}
-	holders := view.Holders()
-	for _, n := range view.Nodes() {
-		if awaited := holders[n.Id] || n.State == api.Node_ACTIVE || n.State == api.Node_AWAY || slices.Contains(a.needed, n.Id); awaited && !c.answered[n.Id] && !a.excused[n.Id] {
-			nodes = append(nodes, n.Id)
+	awaited := a.awaited()
+	for _, node := range awaited {
+		if !c.answered[node] && !a.excused[node] {
+			nodes = append(nodes, node)
 		}
+	}
+	if a.doesWithout(c, nodes, len(awaited)) {
+		return nil
 	}
 	return nodes
 }
@@ -186,8 +198,8 @@ func (a *agent) unheard(c *canvass) (nodes []api.NodeID) {
 // hearCanvass takes a question or an answer from a node that has the same copy.
 func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
 	for _, c := range []*canvass{a.canvass, a.poll} {
-		if c != nil && told.Answers == c.id {
-			c.answered[from] = true
+		if c != nil && told.Answers == c.id && !c.answered[from] {
+			c.answered[from], c.heardAt = true, a.env.Now()
 		}
 	}
 	answer := func() { a.tellHistory(from, &wire.History{Answers: told.Asks}) }

@@ -60,7 +60,7 @@ func (a *agent) askAround() {
 // tellHistory completes a message, and sends it.
 func (a *agent) tellHistory(node api.NodeID, h *wire.History) {
 	mine := a.env.View().History()
-	h.Eras, h.Version, h.Led, h.Idle = mine.Eras, mine.Version, a.led(), !a.env.View().Holders()[a.Node.Id]
+	h.Eras, h.Version, h.Led, h.Idle = mine.Eras, mine.Version, a.led(), !a.env.View().Holds(a.Node.Id)
 	a.tell(node, &wire.CatalogRequest{Op: &wire.CatalogRequest_History{History: h}})
 }
 
@@ -85,6 +85,7 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 		if told.Asks != 0 && a.isMember(from) {
 			a.wentOn = false
 		}
+		a.awaitLaterView()
 		a.tellHistory(from, &wire.History{})
 	case topology.Forked:
 		a.meetRival(from, theirs, told.Led, told.Idle)

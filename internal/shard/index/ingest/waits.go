@@ -164,6 +164,13 @@ func (in *Ingester) CatchUpWithAll(done func()) {
 	}
 }
 
+// CatchUpWith does the same for one source. Done is never called if the shard is no longer a source.
+func (in *Ingester) CatchUpWith(source api.ShardID, done func()) {
+	if s := in.sourceAt(source); s != nil {
+		in.awaitPresent(s, &wait{sources: 1, done: done})
+	}
+}
+
 func (in *Ingester) awaitPresent(s *source, w *wait) {
 	s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})
 	// Only a fetch that is sent at a later reading of the clock is known to have been sent after this call.

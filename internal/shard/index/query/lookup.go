@@ -69,7 +69,7 @@ func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
 			req.Fail(cannotDecide(s.state.ID))
 			return
 		}
-		if s.state.InDoubt(s.env) {
+		if s.state.InDoubt(s.env) && (s.MayLack == nil || s.MayLack(p.Value)) {
 			s.outwaitDoubt(req, p)
 			return
 		}

@@ -28,16 +28,19 @@ type Ingest interface {
 	CatchUp(req *shard.Request, holders []state.Holder, done func())
 	// CatchUpWithAll does the same for every source.
 	CatchUpWithAll(done func())
+	// CatchUpWith does it for one. Done is never called if that is no longer a source.
+	CatchUpWith(source api.ShardID, done func())
 	// Proposing reports whether a mutation of a value has been proposed and not yet applied.
 	Proposing(value []byte) bool
 }
 
 // Claims decides the claims of one term.
 type Claims struct {
-	state  *state.State
-	env    shard.Replica
-	log    *state.Proposer
-	ingest Ingest
+	state   *state.State
+	env     shard.Replica
+	log     *state.Proposer
+	ingest  Ingest
+	witness *Witness
 	// waiting holds, by value, the claims that wait for the end of another. Open requests bound it.
 	waiting map[string][]*waiter
 }
@@ -48,8 +51,8 @@ type waiter struct {
 }
 
 // NewClaims makes the Claims of a term.
-func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest Ingest) *Claims {
-	return &Claims{state: s, env: env, log: log, ingest: ingest, waiting: map[string][]*waiter{}}
+func NewClaims(s *state.State, env shard.Replica, log *state.Proposer, ingest Ingest, witness *Witness) *Claims {
+	return &Claims{state: s, env: env, log: log, ingest: ingest, witness: witness, waiting: map[string][]*waiter{}}
 }
 
 // Place answers a source's claim.
@@ -65,7 +68,7 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "a build of unique index %q is about to be let go", c.state.Index.Name))
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
-	case c.state.InDoubt(c.env):
+	case c.witness.MayLack(valueOf(claim)):
 		// The claim must not wait, for the end of the doubt may be waiting for the end of its attempt.
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the machines of unique index %q have rebooted, and it has yet to catch up with every shard of its table", c.state.Index.Name))
 	case len(c.state.Rivals(claim)) > 0:

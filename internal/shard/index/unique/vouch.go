@@ -18,6 +18,8 @@ import (
 //  2. The shard catches up with every source, which brings it the entries of those that did.
 //  3. It logs the crash vector under which it began all that.
 //
+// If a source has stalled, the shard serves most values before that (stalled.go).
+//
 // While it is not in doubt, the leader logs each new vector at once. So reboots that come one at a time raise none.
 
 const (
@@ -33,6 +35,8 @@ type Witness struct {
 	log    *state.Proposer
 	ingest Ingest
 	busy   bool
+	// inquest is nil unless the shard is in doubt.
+	inquest *inquest
 }
 
 // NewWitness makes the Witness of a term.
@@ -42,6 +46,7 @@ func NewWitness(s *state.State, term shard.Term, log *state.Proposer, ingest Ing
 
 // Tick begins to vouch for the crash vector, if that has changed.
 func (w *Witness) Tick() {
+	w.tickInquest()
 	vector := w.term.CrashVector()
 	if w.busy || len(vector) == 0 || slices.EqualFunc(vector, w.state.Vouched(), (*wire.Incarnation).EqualVT) {
 		return

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+)
+
+func (m *machine) stopAndWait() {
+	stopped := false
+	m.stopInGoodOrder(func() { stopped = true })
+	m.await("the stop", func() bool { return stopped })
+}
+
+func worldWithOneShard(t *testing.T, machines int) (*world, api.ShardID) {
+	w := plainWorld(t, 1, func(s *settings) { s.aim, s.awayAfter = aimAt(machines), 5*time.Minute })
+	id := w.makeOneShard()
+	w.rest()
+	return w, id
+}
+
+// The reboot takes long enough for a demotion. Where the shard is the catalog, that has no majority meanwhile.
+func TestAPlannedRebootServesThoughAPartnerDiesMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, machines := range []int{4, 5} {
+		for turn := range 6 {
+			w, id := worldWithOneShard(t, machines)
+			holders := w.holders([]api.ShardID{id, api.CatalogShard}[turn%2])
+			patched, dead := holders[turn%3], holders[(turn+1)%3]
+			patched.stopAndWait()
+			w.sleep(30 * time.Second)
+			switchOff(dead)
+			w.sleep(time.Second)
+			patched.startAgain(true)
+			w.allCommit(3*time.Second, "after the planned reboot")
+		}
+	}
+}
+
+// The third machine has only just died, and so has not been demoted.
+func TestAPlannedRebootServesBesideADeadMachineOfThree(t *testing.T) {
+	t.Parallel()
+	for turn := range 3 {
+		w, _ := worldWithOneShard(t, 3)
+		switchOff(w.machines[turn])
+		w.sleep(time.Second)
+		for _, patched := range []*machine{w.machines[(turn+1)%3], w.machines[(turn+2)%3]} {
+			patched.stopAndWait()
+			patched.startAgain(true)
+			w.allCommit(3*time.Second, "after the planned reboot")
+			w.sleep(time.Second)
+		}
+	}
+}
+
+// The first to start finds none of its witnesses, and must not drop its marker for that.
+func TestAClusterThatStopsAndStartsInTurnKeepsItsMarkers(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 6)
+	dead := slices.DeleteFunc(w.holders(id), func(m *machine) bool {
+		return slices.Contains(w.holders(api.CatalogShard), m)
+	})[0]
+	for _, m := range w.machines {
+		m.stopAndWait()
+	}
+	for _, m := range w.machines {
+		if m != dead {
+			m.startAgain(false)
+			w.sleep(4 * time.Second)
+		}
+	}
+	w.allCommit(3*time.Second, "after the restarts")
+}
+
+func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 5)
+	for _, m := range w.machines {
+		m.stopAndWait()
+	}
+	for _, m := range w.machines {
+		m.startAgain(true)
+	}
+	w.allCommit(8*time.Second, "after the reboots")
+}
+
+// A machine is copied during a planned stop. The first disk takes a write with one partner. The second then meets only
+// the partner that has missed it, and every witness that is no partner.
+func TestOnlyOneDiskRedeemsADeposit(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ firstHasMarker, witnessesMissIt, witnessesGoBack bool }{
+		"a restart, then a snapshot":          {firstHasMarker: true},
+		"a clone, then the original":          {},
+		"a restart that reaches no witnesses": {firstHasMarker: true, witnessesMissIt: true},
+		"witnesses that are restored":         {witnessesGoBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, id := worldWithOneShard(t, 7)
+			holders := w.holders(id)
+			m, partner, behind := holders[0], holders[1], holders[2]
+			rest := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(holders, m) })
+			m.stopAndWait()
+			second, secondMarker, witnesses := m.copyDisk(), &marker.Marker{}, w.copyDisks(rest)
+			if !c.firstHasMarker {
+				m.marker, secondMarker = secondMarker, m.marker
+			}
+
+			behind.parted = id
+			mend := func() {}
+			if c.witnessesMissIt {
+				mend = w.cutOffTogether([]*machine{m, partner})
+			}
+			m.startAgain(false)
+			firstServed := w.leadsAndAnswers(id, m, partner)
+			if !firstServed && !c.witnessesMissIt {
+				w.fail("the first disk does not serve")
+			}
+			m.crash(true)
+			switchOff(partner)
+			if mend(); c.witnessesGoBack {
+				w.runOn(witnesses)
+				w.sleep(time.Second)
+			}
+
+			m.disk, m.marker, behind.parted = second, secondMarker, 0
+			if m.boot(); w.leadsAndAnswers(id, m, behind) && firstServed {
+				w.fail("both disks have served")
+			}
+			partner.startAgain(true)
+			w.allCommit(settleTimeout, "once the partner is back")
+		})
+	}
+}
+
+// The snapshot is stopped in good order while it still waits for its witnesses, and finds three others that answer.
+func TestADiskThatIsUnprovenMakesNoDeposit(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 9)
+	holders := w.holders(id)
+	m, partner, behind := holders[0], holders[1], holders[2]
+	m.stopAndWait()
+	snapshot := m.copyDisk()
+	behind.parted = id
+	if m.startAgain(true); !w.leadsAndAnswers(id, m, partner) {
+		w.fail("the first disk does not serve")
+	}
+	m.crash(true)
+	switchOff(partner)
+	near := slices.DeleteFunc(w.othersThan(m), func(m *machine) bool { return slices.Contains(holders, m) })[:3]
+	mend := w.cutOffTogether(append(near, m))
+	m.disk, behind.parted = snapshot, 0
+	m.boot()
+	m.stopAndWait()
+	mend()
+	if m.startAgain(true); w.leadsAndAnswers(id, m, behind) {
+		w.fail("both disks have served")
+	}
+}
+
+// A deposit says that a disk is current, and not that its node is still wanted.
+func TestAPairThatWasGivenUpDuringPlannedStopsAnswersNothing(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 9)
+	catalog := w.holders(api.CatalogShard)
+	inCatalog := func(m *machine) bool { return slices.Contains(catalog, m) }
+	pair := slices.DeleteFunc(w.holders(id), inCatalog)[:2]
+	// These witnesses hear nothing of the give-up, and are enough for the pair's claims.
+	witnesses := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool {
+		return inCatalog(m) || slices.Contains(w.holders(id), m)
+	})
+	w.cutOffTogether(slices.Concat(pair, witnesses))
+	for _, m := range pair {
+		m.stopAndWait()
+	}
+	w.giveUpAfterWatch(pair...)
+	for _, m := range pair {
+		m.startAgain(true)
+	}
+	first := pair[0].process
+	if w.leadsAndAnswers(id, pair...) {
+		w.fail("the pair serves")
+	}
+	if pair[0].process != first || first.host.Rejoining() > 0 {
+		w.fail("the deposit was not redeemed, so the test shows nothing")
+	}
+}
+
+func TestACopiedDirectoryRedeemsNoDeposit(t *testing.T) {
+	t.Parallel()
+	w, id := worldWithOneShard(t, 6)
+	holders := w.holders(id)
+	m := holders[0]
+	m.stopAndWait()
+	switchOff(holders[1])
+	m.disk = m.copyFiles()
+	if m.startAgain(false); w.leadsAndAnswers(id, m, holders[2]) {
+		w.fail("the copy serves")
+	}
+}

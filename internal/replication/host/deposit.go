@@ -1,0 +1,211 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/replication/deposit"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// This file carries out the rule of package deposit, on the control lane. A node has three parts in it: it makes a
+// deposit as it stops, claims that as it starts, and is a witness for others in between.
+
+const (
+	// receiptsWithin is how long a stop waits for a silent witness.
+	receiptsWithin = 2 * time.Second
+	askAgainAfter  = 200 * time.Millisecond
+	// A claim is dropped after claimFor, since the replicas may get further by asking.
+	claimFor = 3 * time.Second
+	// One that has the marker would then have lost that for nothing. So it waits for longer while the catalog is down
+	// too, as when the machines of a whole cluster are started one by one.
+	claimWithMarkerFor = 30 * time.Second
+)
+
+// deposits is the node's own deposit, at either end of a run.
+type deposits struct {
+	// claim is nil unless the run began with a ticket, and has yet to decide what becomes of that.
+	claim *deposit.Claim
+	// unproven is set from the start of such a run until its claim is redeemed. Any goroutine may read it.
+	unproven atomic.Bool
+
+	// stopping says that this run hands over, and so is no witness for a new deposit.
+	stopping bool
+	// candidates are asked for receipts until collected is called. It is nil at any other time.
+	candidates []api.NodeID
+	receipts   map[api.NodeID]uint64
+	outlook    deposit.Outlook
+	collected  func()
+	// ticket, unless nil, is logged once the replicas have stopped.
+	ticket *wire.Ticket
+
+	// These are of the claim, or else of the asking for receipts.
+	beganAt, askAt time.Duration
+}
+
+// Deposit leaves the marker with some other nodes, so that the next start can do without it. It follows HandOver, and
+// returns once they have answered or the context ends. It takes effect only when the host is closed.
+func (h *Host) Deposit(ctx context.Context) {
+	collected := make(chan struct{})
+	h.control.lane.Post(func() { h.control.beginDeposit(func() { close(collected) }) })
+	select {
+	case <-collected:
+	case <-ctx.Done():
+	}
+}
+
+func (c *control) beginDeposit(collected func()) {
+	d, cfg := &c.deposits, &c.host.cfg
+	// A run that has not proved its own disk has no proof to hand on. It leaves the ticket that it found.
+	if d.unproven.Load() || d.receipts != nil || version.Behind(c.View().Format) {
+		collected()
+		return
+	}
+	d.receipts = map[api.NodeID]uint64{}
+	var besideLostVoter atomic.Bool
+	look := func(w *worker) { besideLostVoter.CompareAndSwap(false, w.replicas.BesideLostVoter()) }
+	c.onEveryWorker(look, func() {
+		seemsUp := func(node api.NodeID) bool { return !c.Peer(node).Down && !c.Peer(node).Stopping }
+		d.candidates = deposit.Candidates(c.View().Nodes(), c.View().Node(cfg.Node), seemsUp)
+		losesMarker := cfg.CheckMarker != nil && cfg.CheckMarker() != nil
+		d.outlook = deposit.Outlook{LosesMarker: losesMarker, BesideLostVoter: besideLostVoter.Load()}
+		d.collected, d.beganAt, d.askAt = collected, c.Now(), 0
+		c.tickDeposits()
+	})
+}
+
+// tickDeposits asks whoever has yet to answer, and ends a wait that has lasted long enough.
+func (c *control) tickDeposits() {
+	d := &c.deposits
+	c.endDepositIfDue()
+	c.endClaimIfDue()
+	if d.collected == nil && d.claim == nil || c.Now() < d.askAt {
+		return
+	}
+	d.askAt = c.Now() + askAgainAfter
+	if d.claim != nil {
+		for _, r := range d.claim.Unanswered() {
+			c.tellDeposit(r.Witness, wire.DepositStep_CLAIM, &wire.Deposit{Receipt: r.Id, Claimant: d.claim.Ticket.Claimant})
+		}
+		return
+	}
+	for _, node := range d.candidates {
+		if _, answered := d.receipts[node]; !answered {
+			c.tellDeposit(node, wire.DepositStep_TAKE, &wire.Deposit{Run: c.host.cfg.Run})
+		}
+	}
+}
+
+func (c *control) endDepositIfDue() {
+	d := &c.deposits
+	awaited := func(node api.NodeID) bool {
+		_, answered := d.receipts[node]
+		return !answered && !c.Peer(node).Down && !c.Peer(node).Suspect
+	}
+	if d.collected == nil || slices.ContainsFunc(d.candidates, awaited) && c.Now()-d.beganAt < receiptsWithin {
+		return
+	}
+	var receipts []*wire.Receipt
+	for _, node := range d.candidates {
+		if id := d.receipts[node]; id != 0 {
+			receipts = append(receipts, &wire.Receipt{Witness: node, Id: id})
+		}
+	}
+	if witnesses := d.outlook.Witnesses(len(receipts)); witnesses > 0 {
+		run := c.host.cfg.Run
+		d.ticket = &wire.Ticket{Run: run, Claimant: run, Receipts: receipts[:witnesses]}
+		c.monitor.NoteDeposit(c.Now())
+		c.Log().Info("other nodes will vouch for this disk at the next start", "witnesses", witnesses)
+	}
+	// The peers are to hear of the deposit before the links close.
+	c.After(shard.TickInterval, d.collected)
+	d.collected = nil
+}
+
+// logTicket must follow the last word of every replica. A replica that is a majority by itself would serve before the
+// deposit is redeemed, so its node leaves no ticket.
+func (c *control) logTicket() {
+	mayLeadAlone := func(w *worker) bool { return w.replicas.MayLeadAlone() }
+	if c.deposits.ticket != nil && !slices.ContainsFunc(c.host.workers, mayLeadAlone) {
+		c.meta.Ticket = c.deposits.ticket
+		c.storeMeta(func() {})
+	}
+}
+
+// beginClaim follows a ticket that the log has. The replicas are opened as current, and hear nothing until that is shown.
+func (c *control) beginClaim(found *wire.NodeMeta) {
+	cfg := &c.host.cfg
+	if cfg.Origin != birthmark.Own || c.host.logsMayBeMissing() {
+		c.meta.Incarnation = cfg.Run // The marker alone no longer vouches, since the deposit may go to another disk.
+		return
+	}
+	c.deposits.claim = deposit.NewClaim(found.Ticket, cfg.Run, c.vouched)
+	c.deposits.unproven.Store(true)
+	c.meta.Incarnation, c.meta.Ticket = found.Incarnation, c.deposits.claim.Ticket
+	c.meta.BoundTo, c.meta.BoundAt = c.inherited, found.BoundAt // This run may end at once.
+}
+
+func (c *control) endClaimIfDue() {
+	d := &c.deposits
+	if d.claim == nil {
+		return
+	}
+	patience := claimFor
+	if d.claim.HasMarker() && !c.host.standing.Load().Confirmed {
+		patience = claimWithMarkerFor
+	}
+	switch verdict := d.claim.Verdict(); {
+	case verdict == deposit.Redeemed:
+		c.Log().Info("other nodes have vouched for this disk")
+		d.claim, c.meta.Ticket = nil, nil
+		c.storeMeta(func() { d.unproven.Store(false) })
+	case verdict == deposit.Refused, c.Now()-d.beganAt >= patience:
+		// The replicas were opened as current, and only a new run in a new incarnation has them recover.
+		c.Log().Info("too few nodes vouch for this disk, so the node starts again, and its replicas ask the others")
+		d.claim, c.meta.Ticket = nil, nil
+		c.meta.Incarnation, c.meta.KeysConfirmed = c.host.cfg.Run, false
+		c.storeMeta(c.host.cfg.Restart)
+	}
+}
+
+// withoutReplicasTalk keeps the replicas of an unproven disk out of their groups, as if the process still hung. They
+// are left the calls of other shards and the replies to those, which they treat as any follower does that is behind.
+func withoutReplicasTalk(envelopes []*wire.Envelope) []*wire.Envelope {
+	return slices.DeleteFunc(envelopes, func(e *wire.Envelope) bool {
+		return e.ToShard != 0 && e.GetRequest() == nil && e.GetReply() == nil
+	})
+}
+
+func (c *control) hearDeposit(from api.NodeID, step *wire.DepositStep) {
+	d, book, told := &c.deposits, (*deposit.Book)(&c.meta.Deposits), step.GetDeposit()
+	answer := func(kind wire.DepositStep_Kind, held *wire.Deposit) {
+		c.storeMeta(func() { c.tellDeposit(from, kind, held) })
+	}
+	switch {
+	case told == nil:
+	case step.Kind == wire.DepositStep_TAKE && (d.stopping || version.Behind(c.View().Format)):
+		c.tellDeposit(from, wire.DepositStep_TAKEN, &wire.Deposit{Run: told.Run})
+	case step.Kind == wire.DepositStep_TAKE:
+		book.Forget(func(node api.NodeID) bool { return c.View().Node(node) == nil })
+		answer(wire.DepositStep_TAKEN, book.Take(from, told.Run, c.Rand().Uint64()|1))
+	case step.Kind == wire.DepositStep_CLAIM:
+		answer(wire.DepositStep_CLAIMED, book.Grant(from, told.Receipt, told.Claimant))
+	case step.Kind == wire.DepositStep_TAKEN && told.Run == c.host.cfg.Run && slices.Contains(d.candidates, from):
+		d.receipts[from] = told.Receipt
+		c.endDepositIfDue()
+	case step.Kind == wire.DepositStep_CLAIMED && d.claim != nil:
+		d.claim.Hear(from, told)
+		c.endClaimIfDue()
+	}
+}
+
+func (c *control) tellDeposit(node api.NodeID, kind wire.DepositStep_Kind, d *wire.Deposit) {
+	step := &wire.CatalogRequest{Op: &wire.CatalogRequest_Deposit{Deposit: &wire.DepositStep{Kind: kind, Deposit: d}}}
+	c.Tell(shard.Address{Node: node}, &wire.Request{Op: &wire.Request_Catalog{Catalog: step}})
+}

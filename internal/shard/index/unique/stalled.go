@@ -1,0 +1,112 @@
+package unique
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A machine that dies in a power cut stalls its own shards until it is given up. If one of those is a source, the doubt
+// of vouch.go cannot end, and nobody at all could take a new value.
+//
+// But the running replicas of that source can testify: each lists the values that its log may have given to a record
+// since this shard's checkpoint. Once they all have, and the shard has caught up with the other sources, it serves every
+// value that no testimony lists. It can be wrong about one only if most of its own replicas run on block-exact
+// snapshots, and no disk that is in reach knows better. It stays in doubt otherwise, and still trusts no entry.
+// model/testimony.pml checks this.
+
+// askInterval is also how long a doubt lasts before the first question. Most end sooner.
+const askInterval = 500 * time.Millisecond
+
+// inquest is what a shard in doubt has found out about each of its sources, under one crash vector.
+type inquest struct {
+	id     uint64
+	vector []*wire.Incarnation
+	ranges []*api.Range
+	askAt  time.Duration
+	// open holds the sources that are not accounted for, each with the nodes that have testified. It is nil at first.
+	open map[api.ShardID]map[api.NodeID]bool
+	// unsettled holds the values that a testimony has listed.
+	unsettled map[string]bool
+}
+
+// MayLack reports whether the shard may have forgotten a holder of a value.
+func (w *Witness) MayLack(value []byte) bool {
+	if !w.state.InDoubt(w.term) {
+		return false
+	}
+	q := w.inquest
+	return q == nil || q.open == nil || len(q.open) > 0 || q.unsettled[string(value)] || w.term.MayHaveForgotten(q.vector)
+}
+
+// tickInquest asks the replicas of each source that is not accounted for.
+func (w *Witness) tickInquest() {
+	view, now := w.term.View(), w.term.Now()
+	if !w.state.InDoubt(w.term) || version.Behind(view.Format) {
+		w.inquest = nil
+		return
+	}
+	ranges := w.state.Table.Ranges
+	if q := w.inquest; q == nil || w.term.MayHaveForgotten(q.vector) || !sameRanges(q.ranges, ranges) {
+		w.inquest = &inquest{id: w.term.Rand().Uint64(), vector: w.term.CrashVector(), ranges: ranges, askAt: now + askInterval}
+	}
+	// A shard that has yet to follow a split or a merge may have forgotten claims of the children too.
+	q := w.inquest
+	if now < q.askAt || !sameRanges(ranges, view.Table(w.state.Table.Id).GetRanges()) {
+		return
+	}
+	if q.askAt = now + askInterval; q.open == nil {
+		w.openInquest(q)
+	}
+	for position, source := range ranges {
+		if q.open[source.Shard] == nil {
+			continue
+		}
+		question := &wire.Testify{Inquest: q.id, Build: w.state.Index.Build, Checkpoint: w.state.Checkpoint(position)}
+		for _, m := range view.Shard(source.Shard).GetMembers() {
+			to := shard.Address{Node: m.Node, Shard: source.Shard}
+			w.term.Tell(to, &wire.Request{Op: &wire.Request_Testify{Testify: question}})
+		}
+	}
+}
+
+func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Range).EqualVT) }
+
+// openInquest accounts for each source that has a leader by the first two steps of vouch.go.
+func (w *Witness) openInquest(q *inquest) {
+	q.open, q.unsettled = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}
+	for _, source := range q.ranges {
+		q.open[source.Shard] = map[api.NodeID]bool{}
+		w.awaitIntents(source.Shard, func() {
+			w.ingest.CatchUpWith(source.Shard, func() { delete(q.open, source.Shard) })
+		})
+	}
+}
+
+// Hear takes the testimony of one of a source's replicas.
+func (w *Witness) Hear(from shard.Address, testimony *wire.Testimony) {
+	q := w.inquest
+	if q == nil || q.id != testimony.Inquest || q.open[from.Shard] == nil {
+		return
+	}
+	for _, value := range testimony.Values {
+		q.unsettled[string(value)] = true
+	}
+	said := q.open[from.Shard]
+	said[from.Node] = true
+	members, heard := w.term.View().Shard(from.Shard).GetMembers(), 0
+	for _, m := range members {
+		if said[m.Node] {
+			heard++
+		} else if !slices.Contains(testimony.Dark, m.Node) {
+			return
+		}
+	}
+	if heard > len(members)/2 {
+		delete(q.open, from.Shard)
+	}
+}

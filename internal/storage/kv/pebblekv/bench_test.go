@@ -32,7 +32,7 @@ var settings = []struct {
 	{"zstd", compression(sstable.ZstdCompression)},
 	{"blocks 16 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
 	{"no filters", func(o *pebble.Options) { o.Levels[0].FilterPolicy = pebble.NoFilterPolicy }},
-	{"L0 threshold 2", func(o *pebble.Options) { o.L0CompactionThreshold = 2 }},
+	{"L0 threshold 16", func(o *pebble.Options) { o.L0CompactionThreshold, o.L0CompactionFileThreshold = 16, 2000 }},
 	{"L0 threshold 4", func(o *pebble.Options) { o.L0CompactionThreshold = 4 }},
 	{"columnar blocks", func(o *pebble.Options) { o.Experimental.EnableColumnarBlocks = func() bool { return true } }},
 	{"no tombstone compactions", func(o *pebble.Options) { o.Experimental.TombstoneDenseCompactionThreshold = -1 }},

@@ -24,6 +24,8 @@ const (
 	readFanIn, unreadFanIn = 3, 16
 	// A larger merge would keep those of the other spaces waiting for over some tens of milliseconds.
 	maxMergedEntries = 1 << 19
+	// A merge works in time slices, as the writer of a table does, unless its buffer has more runs than this.
+	hurriedRuns = 3 * unreadFanIn
 )
 
 // A buffer holds the commits of a space that Pebble may lack.
@@ -161,8 +163,12 @@ func (bs *buffers) mergeAll() {
 		if b.fanIn, bs.unmerged = 0, slices.Delete(bs.unmerged, 0, 1); len(parts) == 0 {
 			continue
 		}
+		pause := func() { sleep(timeSlice) }
+		if len(b.runs())-b.frozen > hurriedRuns {
+			pause = func() {}
+		}
 		bs.mu.Unlock()
-		merged := mergeRuns(parts)
+		merged := mergeRuns(parts, pause)
 		bs.mu.Lock()
 		if bs.freezes.Load() != freezes {
 			continue // A flush has taken the parts.

@@ -10,6 +10,8 @@ const (
 	entryBytes = 16
 	// runOverhead is about what a run takes besides its contents. It keeps very many small commits within the bound.
 	runOverhead = 192
+	// Merging so many entries takes about one time slice.
+	entriesInSlice = 1024
 )
 
 // A run is what one commit, or several in a row, did to a space: the last write of each key, in key order.
@@ -60,8 +62,8 @@ func newRun(p *pending, keep bool) *run {
 	return r
 }
 
-// mergeRuns returns one run that does what several do in turn.
-func mergeRuns(runs []*run) *run {
+// mergeRuns returns one run that does what several do in turn. It calls pause now and then.
+func mergeRuns(runs []*run, pause func()) *run {
 	var keyBytes, entries, commits int
 	firstCommit := make([]int, len(runs))
 	for i, r := range runs {
@@ -85,7 +87,9 @@ func mergeRuns(runs []*run) *run {
 		}
 		merged.keys = append(merged.keys, h.key...)
 		e.keyEnd = uint32(len(merged.keys))
-		merged.entries = append(merged.entries, e)
+		if merged.entries = append(merged.entries, e); len(merged.entries)%entriesInSlice == 0 {
+			pause()
+		}
 	}
 	merged.weigh()
 	return merged

@@ -463,6 +463,8 @@ func (t *term) AgreedTime() time.Time { return t.ClusterTime() }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
+func (t *term) Build(job func(finish func())) { t.Background(job) }
+
 func (t *term) Steady(job func(finish func())) { t.Background(job) }
 
 func (t *term) Spare() float64 { return 1 }

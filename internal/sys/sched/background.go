@@ -17,6 +17,7 @@ const (
 	// To run less than one job, a lane rests after each, at most this many times as long as the
 	// job took. A job's time includes its waits for other nodes, so the pace falls when any of them is busy.
 	restFactor = 24
+	leastShare = 1.0 / (restFactor + 1)
 	maxRest    = 2 * time.Second
 	// A lane has clients if it served this many requests in the last window.
 	busyRequests = 20
@@ -25,12 +26,13 @@ const (
 
 // pacer gives background work the time that clients leave over.
 type pacer struct {
-	// Each shard queues at most one job for each build, which bounds this.
-	waiting []func(finish func())
-	running int
-	held    bool
-	open    float64 // clients' requests, on average
-	steady  steadyJobs
+	background, steady, builds jobs
+
+	open float64 // clients' requests, on average
+	// rate is how many of them come in a second, on average. So many have arrived since it was last counted.
+	rate      float64
+	arrived   int
+	countedAt time.Duration
 
 	requests    int
 	windowStart time.Duration
@@ -46,6 +48,7 @@ func (l *Lane) Foreground(account uint64) {
 	if account != l.lastAccount {
 		l.lastAccount, l.switchedAt = account, l.Now()
 	}
+	l.arrived++
 	l.requests++
 	if l.requests < busyRequests {
 		return
@@ -69,40 +72,59 @@ func (l *Lane) RestAfter(account uint64, took time.Duration) time.Duration {
 // CountClients takes the number of clients' requests that are open. Call it at a steady pace.
 func (l *Lane) CountClients(open int) {
 	l.open += (float64(open) - l.open) * countWeight
-	l.startJobs()
+	if now := l.Now(); now > l.countedAt {
+		l.rate += (float64(l.arrived)/(now-l.countedAt).Seconds() - l.rate) * countWeight
+		l.arrived, l.countedAt = 0, now
+	}
+	l.startBackground()
+	l.startBuilds()
 }
 
-// Spare returns how much the lane has for background work. At 1 it runs a job all the time, and beyond that a job may have more under way.
-func (l *Lane) Spare() float64 { return max(idleJobs/max(l.open, 1), 1.0/(restFactor+1)) }
+// leftOver returns how much the lane has for background work. At 1 it runs a job all the time.
+func (l *Lane) leftOver() float64 { return max(idleJobs/max(l.open, 1), leastShare) }
 
-// rest returns the pause that follows a job.
-func (l *Lane) rest(took time.Duration) time.Duration {
-	return min(time.Duration(float64(took)*max(1/l.Spare()-1, 0)), maxRest)
+// jobsAtOnce returns how many jobs of one kind may be under way.
+func (l *Lane) jobsAtOnce() int {
+	if l.open < noClients {
+		return idleJobs
+	}
+	return 1
 }
 
 // Background runs job when the lane can spare the time. The job must call finish once.
 func (l *Lane) Background(job func(finish func())) {
-	l.waiting = append(l.waiting, job)
-	l.After(0, l.startJobs)
+	l.background.waiting = append(l.background.waiting, job)
+	l.After(0, l.startBackground)
 }
 
 // HoldBackground keeps further jobs from starting, or lets them.
 func (l *Lane) HoldBackground(hold bool) {
-	if l.held != hold {
-		l.held = hold
-		l.startJobs()
-	}
+	l.background.held = hold
+	l.startBackground()
 }
 
-func (l *Lane) startJobs() {
-	for !l.held && len(l.waiting) > 0 && (l.running == 0 || l.running < idleJobs && l.open < noClients) {
-		job, start := l.waiting[0], l.Now()
-		l.waiting = l.waiting[1:]
-		l.running++
+func (l *Lane) startBackground() { l.start(&l.background, (*Lane).jobsAtOnce, (*Lane).leftOver) }
+
+// jobs are those of one kind of bulk work.
+type jobs struct {
+	// Each shard queues at most a few jobs for itself and one for each build, which bounds this.
+	waiting []func(finish func())
+	running int
+	held    bool
+}
+
+// start begins as many jobs as may run at once. Each keeps its place for a while after it has finished,
+// so that the place is in use for only a share of the time.
+func (l *Lane) start(q *jobs, atOnce func(*Lane) int, share func(*Lane) float64) {
+	for !q.held && len(q.waiting) > 0 && q.running < atOnce(l) {
+		job, began := q.waiting[0], l.Now()
+		q.waiting = q.waiting[1:]
+		q.running++
 		job(func() {
-			l.After(l.rest(l.Now()-start), func() {
-				l.running--
-				l.startJobs()
+			rest := time.Duration(float64(l.Now()-began) * max(1/share(l)-1, 0))
+			l.After(min(rest, maxRest), func() {
+				q.running--
+				l.start(q, atOnce, share)
 			})
 		})
 	}

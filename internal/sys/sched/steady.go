@@ -1,7 +1,5 @@
 package sched
 
-import "time"
-
 // Resharding is bulk work of another kind than a build. Nobody waits for it, so it should not take all that clients leave over.
 // But it is most needed when they leave nothing, since the cause of an overload may be too few shards. So it gets a small
 // share of the time whatever the load. journal/resharding-pace.md has the measurements.
@@ -15,46 +13,29 @@ const (
 	OverloadedShare = 1.0 / 4
 )
 
-// steadyJobs run one at a time.
-type steadyJobs struct {
-	// Each shard queues at most one job for itself and one for each build, which bounds this.
-	waiting       []func(finish func())
-	running, held bool
-}
-
 // Steady runs job in its turn, even while background work is held. The job must call finish once.
 func (l *Lane) Steady(job func(finish func())) {
 	l.steady.waiting = append(l.steady.waiting, job)
 	l.After(0, l.startSteady)
 }
 
-// HoldSteady keeps further steady jobs from starting, or lets them.
+// HoldSteady keeps further steady jobs and those of builds from starting, or lets them.
 func (l *Lane) HoldSteady(hold bool) {
-	l.steady.held = hold
+	l.steady.held, l.builds.held = hold, hold
 	l.startSteady()
+	l.startBuilds()
 }
 
 func (l *Lane) startSteady() {
-	s := &l.steady
-	if s.held || s.running || len(s.waiting) == 0 {
-		return
-	}
-	job, start := s.waiting[0], l.Now()
-	s.waiting, s.running = s.waiting[1:], true
-	job(func() {
-		l.After(min(l.steadyRest(l.Now()-start), maxRest), func() {
-			s.running = false
-			l.startSteady()
-		})
-	})
+	l.start(&l.steady, func(*Lane) int { return 1 }, (*Lane).shareForSteady)
 }
 
-func (l *Lane) steadyRest(took time.Duration) time.Duration {
+func (l *Lane) shareForSteady() float64 {
 	switch {
 	case l.open < noClients:
-		return 0
-	case l.held:
-		return took * (1/OverloadedShare - 1)
+		return 1
+	case l.background.held:
+		return OverloadedShare
 	}
-	return took * (1/steadyShare - 1)
+	return steadyShare
 }

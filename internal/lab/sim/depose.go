@@ -195,12 +195,20 @@ func (t watchedTerm) Barrier(req *shard.Request, done func()) {
 	atOnce = false
 }
 
-// checkPage is called as a page is sent. One with tokens is never relayed, and may have waited for changes. It shows a hidden
+func (p *process) isRelay(id api.ShardID, q *api.QueryRequest) bool {
+	table := p.view.Table(p.view.Shard(id).Table)
+	index := topology.Build(table, p.view.Shard(id).Build)
+	value, _ := schema.NewIndex(table, index.Definition).Value(q.Match)
+	return schema.BucketShard(index.Ranges, value, 0) != id
+}
+
+// checkPage is called as a page is sent. One with tokens may have waited for changes. It shows a hidden
 // one wrongly only if its leader was replaced just then, which is too rare to find. So its barrier must be the last thing before it.
 // With check_on_read the barrier overlaps the reading, and guards only against a spread that a later leader took, which is as rare.
 func (p *process) checkPage(id api.ShardID, q *api.QueryRequest, arrived time.Duration) {
 	switch def, w := p.definitionOf(id), p.replicas[id]; {
 	case def == nil || w == nil || len(q.Tokens) == 0 || def.Unique:
+	case p.isRelay(id, q):
 	case def.CheckOnRead && w.barrierAt < arrived:
 		p.fail("shard %d sent a page before any barrier had passed", id)
 	case !def.CheckOnRead && w.barrierAt != p.now:

@@ -21,7 +21,8 @@ const (
 	// A subscription ends this long after its fetch, or once this much has been pushed.
 	subscriptionTime  = 2 * time.Second
 	subscriptionBytes = 256 << 10
-	// An index shard that has asked for the present may be waiting for a claim to be decided. For so long its pushes are prompt.
+	// An index shard that has asked for the present may be waiting for a claim to be decided, and one that has
+	// asked for a token's write may soon have to ask for the next. For so long its pushes are prompt.
 	promptFor = 50 * time.Millisecond
 )
 
@@ -66,7 +67,7 @@ func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
 	if b := l.build(fetch.Build); b != nil {
 		l.hear(b, req.From.Shard, fetch)
-		if fetch.Needed == 0 && b.Definition.Unique {
+		if fetch.Needed != 0 || b.Definition.Unique {
 			l.feedOf(b, req.From.Shard).promptUntil = l.term.Now() + promptFor
 		}
 	}

@@ -70,8 +70,8 @@ type leader struct {
 	vouching     bool
 	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
-	early          []*shard.Request
-	trimAt, agedAt time.Duration
+	early                     []*shard.Request
+	trimmedAt, trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
 	rescanAt time.Duration
 	// taken is nil until takenIDs has been worked out.

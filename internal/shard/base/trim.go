@@ -7,18 +7,26 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Trims are rare, since each range delete costs the engine's readers a little.
-const trimInterval = 15 * time.Second
+const (
+	// Trims are rare, since each is a command, and a range delete costs the engine's readers a little.
+	trimInterval = 15 * time.Second
+	// But the engine keeps its latest writes in memory, and what is deleted there never reaches the disk.
+	// So a log of this size is trimmed this often.
+	busyLogBytes     = 64 << 10
+	busyTrimInterval = 2 * time.Second
+)
 
 func (l *leader) scheduleTrim() {
-	l.trimAt = l.term.Now() + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
+	l.trimmedAt = l.term.Now()
+	l.trimAt = l.trimmedAt + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
 }
 
 // trimLog drops the changes that every index shard has made durable. If the log
 // is over its bound even so, the shards that hold it back lose their coverage.
 func (l *leader) trimLog(now time.Duration) {
 	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
-	if l.trimming || size == 0 || now < l.trimAt && size <= limit {
+	due := now >= l.trimAt || size > limit || size >= busyLogBytes && now >= l.trimmedAt+busyTrimInterval
+	if l.trimming || size == 0 || !due {
 		return
 	}
 	l.scheduleTrim()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -258,4 +259,60 @@ func TestAValueThatIsNotSpreadReadsOneShard(t *testing.T) {
 	s.put("ann", `"merchant":2,"open":true,"at":1`).succeedsAtOnce()
 	s.Hold(sent(bucketRead))
 	orders.query(&api.QueryRequest{Match: doc(`"merchant":2`)}).succeedsAtOnce().shows("ann")
+}
+
+func TestARelaySharesOnePageAmongQueriesWithDifferentTokens(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	relay, calls := orders.bucket(doc(`"merchant":1`), 1), s.Hold(sent(relayed))
+	s.Hold(sent(push))
+	tokens := []string{s.open("ann", 1).token(), s.open("bob", 2).token(), s.open("cat", 3).token()}
+	var pages []*call
+	for _, token := range tokens {
+		pages = append(pages, orders.queryAt(relay, &api.QueryRequest{Tokens: []string{token}}))
+	}
+	s.Run(moment)
+	s.expect(calls.Count() == 2, "%d calls: the first query should make one, and the others share one", calls.Count())
+	calls.Steal()[1].Take()
+	s.expect(slices.Contains(pages[1].ids(), "bob") && slices.Contains(pages[2].ids(), "cat"), "a token's write is missing")
+}
+
+func TestATokenThatIsBadOrSlowFailsNoOtherQuery(t *testing.T) {
+	for _, want := range []api.Error_Code{api.Error_INVALID, api.Error_NOT_CURRENT} {
+		t.Run(want.String(), func(t *testing.T) {
+			s := begin(t)
+			orders := s.ready(fourShards())
+			ask := func(token string) *call {
+				return orders.queryAt(orders.bucket(doc(`"merchant":1`), 1), &api.QueryRequest{Tokens: []string{token}})
+			}
+			good, bad := s.open("ann", 1).token(), token.Encode(1, s.table.Id, s.home("bob").ID, 0, 1000)
+			if want == api.Error_NOT_CURRENT {
+				s.Hold(of(s.home("bob"), changes))
+				bad = s.open("bob", 2).token()
+			}
+			first, failing, other := ask(good), ask(bad), ask(good)
+			s.Run(3 * tick)
+			first.succeedsAtOnce().shows("ann")
+			other.succeedsAtOnce().shows("ann")
+			failing.gets(want)
+		})
+	}
+}
+
+func TestPagesThatMeetManyMarksShareTheirChecks(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	s.ready(&api.IndexDefinition{Partition: []string{"open"}})
+	s.Hold(commits(s.home("ann")))
+	s.closeOrder("ann").waits(moment)
+	checks := s.Hold(sent(check))
+	var pages []*call
+	for range 100 {
+		pages = append(pages, orders.list())
+	}
+	s.Run(moment)
+	s.expect(checks.Count() <= 10, "100 pages made %d checks", checks.Count())
+	checks.Release()
+	for _, page := range pages {
+		page.shows("ann", "bob")
+	}
 }

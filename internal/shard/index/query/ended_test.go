@@ -1,7 +1,6 @@
 package query
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -34,9 +33,9 @@ func (still) Adopt(*shard.Request)        {}
 
 func TestACoalescedPageKeepsNoRequestsThatHaveEnded(t *testing.T) {
 	ended, open := endedAndOpen()
-	all := []*shard.Request{ended, open}
-	windows{"q": all}.open(still{}, "q", time.Millisecond, func(merged *shard.Request, _ int) { merged.Abandoned() })
-	if slices.Contains(all, ended) || !slices.Contains(all, open) {
+	all := []asker{{Request: ended}, {Request: open}}
+	windows{"q": all}.open(still{}, "q", time.Millisecond, func(merged *shard.Request, _ plan, _ int) { merged.Abandoned() })
+	if all[0].Request != open || all[1].Request != nil {
 		t.Errorf("it keeps %v", all)
 	}
 }

@@ -32,14 +32,14 @@ func (s *Server) lookUp(req *shard.Request, p plan) {
 	case s.state.Reflects(p.positions):
 		s.lookUpNow(req, p)
 	case atStandstill && s.state.FitsEras(p.positions):
-		s.askSources(req, p.positions, func() { s.lookUpNow(req, p) })
+		s.askSources(req, p, p.positions, func() { s.lookUpNow(req, p) })
 	default:
 		s.entries.Await(req, p.positions, func() { s.lookUpNow(req, p) })
 	}
 }
 
 // askSources is for a leader that fetches nothing. It has the positions that it lacks judged by their sources, one at a time.
-func (s *Server) askSources(req *shard.Request, positions []token.Position, done func()) {
+func (s *Server) askSources(req *shard.Request, p plan, positions []token.Position, done func()) {
 	i := slices.IndexFunc(positions, s.state.Lacks)
 	if i < 0 {
 		done()
@@ -47,7 +47,7 @@ func (s *Server) askSources(req *shard.Request, positions []token.Position, done
 	}
 	read := &wire.Read{TokenEra: positions[i].Era, TokenLsn: positions[i].LSN}
 	gone := func() { req.Fail(cannotDecide(s.state.ID)) }
-	s.readAt(req, positions[i].Shard, read, gone, func(*wire.ReadReply) { s.askSources(req, positions[i+1:], done) })
+	s.readAt(req, p, positions[i].Shard, read, gone, func(*wire.ReadReply) { s.askSources(req, p, positions[i+1:], done) })
 }
 
 func (s *Server) lookUpNow(req *shard.Request, p plan) {

@@ -88,6 +88,9 @@ type Server struct {
 	windows  windows
 	large    map[uint64]*largeScans // by account
 	unleased unleasedScans
+	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
+	// from before the last tick, which only wait for a source that is down.
+	checks, ticks int
 	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
 	watching  []*scan
 	spareRows []state.Entry // see recycle
@@ -143,6 +146,7 @@ func (s *Server) redirect(req *shard.Request, q *api.QueryRequest, p plan) {
 
 // Tick forgets the queued scans of requests that have ended, whose memory nobody is charged for any more.
 func (s *Server) Tick() {
+	s.checks, s.ticks = 0, s.ticks+1
 	for _, queue := range s.large {
 		queue.waiting = slices.DeleteFunc(queue.waiting, func(l largeScan) bool { return l.req.Answered() })
 	}
@@ -201,15 +205,19 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	if len(p.positions) > 0 || width == 1 && !s.entries.Expensive() && len(s.unleased.waiting) == 0 {
+	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
+	if !strained && (width == 1 || len(p.positions) > 0) {
 		s.servePage(req, q, p)
 		return
 	}
-	window := time.Duration(width) * windowPerBucket
+	window := max(time.Duration(width)*windowPerBucket, time.Duration(s.checks)*windowPerCheck)
 	if len(s.unleased.waiting) > 0 {
 		window = maxWindow
 	}
-	s.windows.coalesce(s.env, req, q, window, func(merged *shard.Request, _ int) { s.servePage(merged, q, p) })
+	s.noteTokens(req, p, s.entries.Lag)
+	s.windows.coalesce(s.env, asker{req, p}, q, window, func(req *shard.Request, p plan, _ int) {
+		s.servePage(req, s.queryFor(req, p), p)
+	})
 }
 
 func (s *Server) servePage(req *shard.Request, q *api.QueryRequest, p plan) {
@@ -266,17 +274,26 @@ func (s *Server) readRecordsBy(table *api.Table, req *shard.Request, p plan, rea
 			s.readRecordsBy(listed, req, p, read, done)
 		}
 	}
-	s.readAt(req, to, here, func() { s.env.After(relocatePause, relocate) }, done)
+	s.readAt(req, p, to, here, func() { s.env.After(relocatePause, relocate) }, done)
 }
 
 // readAt sends a read to one base shard. It calls gone if that has been split, merged or dropped.
-func (s *Server) readAt(req *shard.Request, to api.ShardID, read *wire.Read, gone func(), done func(*wire.ReadReply)) {
+func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.Read, gone func(), done func(*wire.ReadReply)) {
 	if s.env.View().Shard(to) == nil {
 		gone()
 		return
 	}
 	call := &wire.Request{Account: req.Account, Op: &wire.Request_Read{Read: read}}
+	check := 0
+	if !p.Whole && !p.Filtered() && !s.state.Index.Definition.CheckOnRead {
+		check = 1
+	}
+	s.checks += check
+	tick := s.ticks
 	s.env.CallFor(req, to, call, req.Deadline-s.env.Now(), func(reply *wire.Reply) {
+		if tick == s.ticks {
+			s.checks -= check
+		}
 		switch {
 		case reply.Error.GetCode() == api.Error_SHARD_GONE:
 			gone()

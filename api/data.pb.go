@@ -135,6 +135,8 @@ const (
 	Error_KEY_TWICE Error_Reason = 195
 	// With INVALID, from a transaction: its request id has been used for something else.
 	Error_ID_REUSED Error_Reason = 196
+	// With OVERLOADED, from a transaction: others are in line for the record of this part.
+	Error_RECORD_BUSY Error_Reason = 197
 )
 
 // Enum value maps for Error_Reason.
@@ -154,6 +156,7 @@ var (
 		21:  "NEEDS_UPGRADE",
 		195: "KEY_TWICE",
 		196: "ID_REUSED",
+		197: "RECORD_BUSY",
 	}
 	Error_Reason_value = map[string]int32{
 		"OTHER":               0,
@@ -170,6 +173,7 @@ var (
 		"NEEDS_UPGRADE":       21,
 		"KEY_TWICE":           195,
 		"ID_REUSED":           196,
+		"RECORD_BUSY":         197,
 	}
 )
 
@@ -1073,9 +1077,12 @@ type TransactRequest struct {
 	// From 1 to 100, to distinct keys of any tables. They have no request ids of their own.
 	Writes []*WriteRequest `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	// These three are as in WriteRequest.
-	RequestId     []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Retry         bool   `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
-	Stamped       bool   `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	RequestId []byte `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Retry     bool   `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
+	Stamped   bool   `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// For clients that route by themselves. If a record at another shard is busy, the transaction is refused with
+	// RECORD_BUSY, so that it can be sent there instead. That never happens to a retry.
+	MayMove       bool `protobuf:"varint,5,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1141,13 @@ func (x *TransactRequest) GetRetry() bool {
 func (x *TransactRequest) GetStamped() bool {
 	if x != nil {
 		return x.Stamped
+	}
+	return false
+}
+
+func (x *TransactRequest) GetMayMove() bool {
+	if x != nil {
+		return x.MayMove
 	}
 	return false
 }
@@ -2301,7 +2315,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xdf\a\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xf1\a\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2337,7 +2351,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\xf4\x01\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\x86\x02\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2353,7 +2367,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rOTHER_SEGMENT\x10\x14\x12\x11\n" +
 	"\rNEEDS_UPGRADE\x10\x15\x12\x0e\n" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
-	"\tID_REUSED\x10\xc4\x01B\t\n" +
+	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
+	"\vRECORD_BUSY\x10\xc5\x01B\t\n" +
 	"\a_lag_msB\a\n" +
 	"\x05_item\"\x86\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
@@ -2413,13 +2428,14 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\x95\x01\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xb0\x01\n" +
 	"\x0fTransactRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
-	"\astamped\x18\x04 \x01(\bR\astamped\"\x83\x02\n" +
+	"\astamped\x18\x04 \x01(\bR\astamped\x12\x19\n" +
+	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\x83\x02\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x18\n" +

@@ -332,6 +332,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r := new(TransactRequest)
 	r.Retry = m.Retry
 	r.Stamped = m.Stamped
+	r.MayMove = m.MayMove
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -1176,6 +1177,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.Stamped != that.Stamped {
+		return false
+	}
+	if this.MayMove != that.MayMove {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2530,6 +2534,16 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayMove {
+		i--
+		if m.MayMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Stamped {
 		i--
@@ -4036,6 +4050,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Stamped {
+		n += 2
+	}
+	if m.MayMove {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6449,6 +6466,26 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stamped = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -633,6 +633,8 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_Testify
+	//	*Request_Testimony
 	//	*Request_Reconcile
 	//	*Request_Pull
 	//	*Request_Changes
@@ -903,6 +905,24 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetTestify() *Testify {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Testify); ok {
+			return x.Testify
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReconcile() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Reconcile); ok {
@@ -1092,6 +1112,15 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_Testify struct {
+	// From a unique index's shard to each replica of a source that has no leader, and back. Neither has a reply.
+	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
+}
+
+type Request_Testimony struct {
+	Testimony *Testimony `protobuf:"bytes,186,opt,name=testimony,proto3,oneof"`
+}
+
 type Request_Reconcile struct {
 	// From a source that may have lost changes to an index shard: what does that have of it?
 	Reconcile bool `protobuf:"varint,71,opt,name=reconcile,proto3,oneof"`
@@ -1182,6 +1211,10 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_Testify) isRequest_Op() {}
+
+func (*Request_Testimony) isRequest_Op() {}
 
 func (*Request_Reconcile) isRequest_Op() {}
 
@@ -1754,7 +1787,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xb9\x0e\n" +
+	"\x06ANSWER\x10\x03\"\xad\x0f\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1783,7 +1816,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x12\x1e\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x125\n" +
+	"\atestify\x18\xb9\x01 \x01(\v2\x18.ledgerline.wire.TestifyH\x00R\atestify\x12;\n" +
+	"\ttestimony\x18\xba\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimony\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
@@ -1886,35 +1921,37 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Inspect)(nil),                  // 34: ledgerline.wire.Inspect
 	(*api.CheckReplicasRequest)(nil), // 35: ledgerline.v1.CheckReplicasRequest
 	(*Repair)(nil),                   // 36: ledgerline.wire.Repair
-	(*Pull)(nil),                     // 37: ledgerline.wire.Pull
-	(*api.ShardChangesRequest)(nil),  // 38: ledgerline.v1.ShardChangesRequest
-	(*api.LoadRequest)(nil),          // 39: ledgerline.v1.LoadRequest
-	(*api.TransactRequest)(nil),      // 40: ledgerline.v1.TransactRequest
-	(*api.TransactGetRequest)(nil),   // 41: ledgerline.v1.TransactGetRequest
-	(*TxnStep)(nil),                  // 42: ledgerline.wire.TxnStep
-	(*TxnResolution)(nil),            // 43: ledgerline.wire.TxnResolution
-	(*TxnID)(nil),                    // 44: ledgerline.wire.TxnID
-	(*Position)(nil),                 // 45: ledgerline.wire.Position
-	(*api.Error)(nil),                // 46: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 47: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 48: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 49: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 50: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 51: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 52: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 53: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 54: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 55: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 56: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 57: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 58: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 59: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 60: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 61: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 62: ledgerline.v1.ShardChangesReply
-	(*api.TransactReply)(nil),        // 63: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 64: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 65: ledgerline.wire.TxnVote
+	(*Testify)(nil),                  // 37: ledgerline.wire.Testify
+	(*Testimony)(nil),                // 38: ledgerline.wire.Testimony
+	(*Pull)(nil),                     // 39: ledgerline.wire.Pull
+	(*api.ShardChangesRequest)(nil),  // 40: ledgerline.v1.ShardChangesRequest
+	(*api.LoadRequest)(nil),          // 41: ledgerline.v1.LoadRequest
+	(*api.TransactRequest)(nil),      // 42: ledgerline.v1.TransactRequest
+	(*api.TransactGetRequest)(nil),   // 43: ledgerline.v1.TransactGetRequest
+	(*TxnStep)(nil),                  // 44: ledgerline.wire.TxnStep
+	(*TxnResolution)(nil),            // 45: ledgerline.wire.TxnResolution
+	(*TxnID)(nil),                    // 46: ledgerline.wire.TxnID
+	(*Position)(nil),                 // 47: ledgerline.wire.Position
+	(*api.Error)(nil),                // 48: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 49: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 50: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 51: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 52: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 53: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 54: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 55: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 56: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 57: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 58: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 59: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 60: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 61: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 62: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 63: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 64: ledgerline.v1.ShardChangesReply
+	(*api.TransactReply)(nil),        // 65: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 66: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 67: ledgerline.wire.TxnVote
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1954,42 +1991,44 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	34, // 34: ledgerline.wire.Request.inspect:type_name -> ledgerline.wire.Inspect
 	35, // 35: ledgerline.wire.Request.check_replicas:type_name -> ledgerline.v1.CheckReplicasRequest
 	36, // 36: ledgerline.wire.Request.repair:type_name -> ledgerline.wire.Repair
-	37, // 37: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
-	38, // 38: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	39, // 39: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	40, // 40: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
-	41, // 41: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	42, // 42: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
-	43, // 43: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
-	44, // 44: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
-	45, // 45: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
-	22, // 46: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	46, // 47: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	47, // 48: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	48, // 49: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	49, // 50: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	50, // 51: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	51, // 52: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 53: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	52, // 54: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	53, // 55: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	54, // 56: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	55, // 57: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	56, // 58: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	57, // 59: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	58, // 60: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	59, // 61: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	60, // 62: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	61, // 63: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	62, // 64: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	63, // 65: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	64, // 66: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	65, // 67: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	37, // 37: ledgerline.wire.Request.testify:type_name -> ledgerline.wire.Testify
+	38, // 38: ledgerline.wire.Request.testimony:type_name -> ledgerline.wire.Testimony
+	39, // 39: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
+	40, // 40: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	41, // 41: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
+	42, // 42: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
+	43, // 43: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	44, // 44: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
+	45, // 45: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
+	46, // 46: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
+	47, // 47: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 48: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	48, // 49: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	49, // 50: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	50, // 51: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	51, // 52: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	52, // 53: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	53, // 54: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 55: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	54, // 56: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	55, // 57: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	56, // 58: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	57, // 59: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	58, // 60: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	59, // 61: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	60, // 62: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	61, // 63: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	62, // 64: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	63, // 65: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	64, // 66: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	65, // 67: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	66, // 68: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	67, // 69: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2043,6 +2082,8 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_Testify)(nil),
+		(*Request_Testimony)(nil),
 		(*Request_Reconcile)(nil),
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),

@@ -202,6 +202,8 @@ type TxnStep struct {
 	RequestId   []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Stamped     bool   `protobuf:"varint,6,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The branch is to fail if one of its records is busy, as v1.TransactRequest.may_move asks.
+	MayMove bool `protobuf:"varint,10,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
 	// A later step names the branch that answered the first, since another may have read other records.
 	Branch uint64 `protobuf:"fixed64,8,opt,name=branch,proto3" json:"branch,omitempty"`
 	// With ANNOUNCED: the unique values that the transaction lets go, each as its entry.
@@ -287,6 +289,13 @@ func (x *TxnStep) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *TxnStep) GetMayMove() bool {
+	if x != nil {
+		return x.MayMove
+	}
+	return false
 }
 
 func (x *TxnStep) GetBranch() uint64 {
@@ -691,7 +700,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x98\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb3\x03\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -700,7 +709,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x18\n" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x19\n" +
+	"\bmay_move\x18\n" +
+	" \x01(\bR\amayMove\x12\x16\n" +
 	"\x06branch\x18\b \x01(\x06R\x06branch\x125\n" +
 	"\breleased\x18\t \x03(\v2\x19.ledgerline.wire.MutationR\breleased\">\n" +
 	"\x05Stage\x12\t\n" +

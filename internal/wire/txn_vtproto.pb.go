@@ -50,6 +50,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.BornUs = m.BornUs
 	r.Stamped = m.Stamped
 	r.Fingerprint = m.Fingerprint
+	r.MayMove = m.MayMove
 	r.Branch = m.Branch
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*TxnPart, len(rhs))
@@ -313,6 +314,9 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 				return false
 			}
 		}
+	}
+	if this.MayMove != that.MayMove {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -611,6 +615,16 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayMove {
+		i--
+		if m.MayMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Released) > 0 {
 		for iNdEx := len(m.Released) - 1; iNdEx >= 0; iNdEx-- {
@@ -1139,6 +1153,9 @@ func (m *TxnStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MayMove {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1640,6 +1657,26 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

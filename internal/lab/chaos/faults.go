@@ -54,16 +54,19 @@ var faults = []fault{
 	{"reshard-table", 5, (*nemesis).reshardTable},
 	{"long-absence", 1, (*nemesis).longAbsence},
 	{"failpoint-tie-break", 2, (*nemesis).dieDuringOutage},
+	{"planned-reboot", 2, (*nemesis).plannedReboot},
+	{"redeem-twice", 2, (*nemesis).redeemTwice},
+	{"dark-machine", 1, (*nemesis).darkMachine},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
 // index-feed it is told to hold indexing back instead, and at change-log to keep none.
 var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
+	"txn-prepared", "txn-deciding", "txn-decided",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"txn-prepared", "txn-deciding", "txn-decided",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
 }
 
 func (n *nemesis) leader() int {

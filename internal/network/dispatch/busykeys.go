@@ -13,6 +13,9 @@ import (
 // maxBusyKeys bounds the keys that have a score. All scores are halved after so many reports, so they follow the load.
 const maxBusyKeys = 4096
 
+// scoreOfRefusal is what it counts for that a transaction was refused for a busy key.
+const scoreOfRefusal = 4
+
 // busyKeys is the score. The zero value is ready.
 type busyKeys struct {
 	mu      sync.Mutex
@@ -39,8 +42,8 @@ func (b *busyKeys) note(p schema.Place, ahead uint32) {
 	b.scores[hashOfPlace(p)] += ahead
 }
 
-// busiest returns which of some places has the highest score, or else the first.
-func (b *busyKeys) busiest(places []schema.Place) (at int) {
+// busiest returns which of some places has the highest score, or else the first, and whether any has a score.
+func (b *busyKeys) busiest(places []schema.Place) (at int, known bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var highest uint32
@@ -49,5 +52,5 @@ func (b *busyKeys) busiest(places []schema.Place) (at int) {
 			at, highest = i, score
 		}
 	}
-	return at
+	return at, highest > 0
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -15,7 +16,7 @@ func (d *Dispatcher) Transact(ctx context.Context, req *api.TransactRequest) (*a
 		return nil, refusal
 	}
 	return withRequestID(d, req.RequestId, func(id []byte) (*api.TransactReply, error) {
-		return d.transact(ctx, req, id)
+		return d.transact(ctx, req, id, -1)
 	})
 }
 
@@ -35,21 +36,30 @@ func checkSize(req *api.TransactRequest) *api.Error {
 	return nil
 }
 
-func (d *Dispatcher) transact(ctx context.Context, req *api.TransactRequest, id []byte) (*api.TransactReply, error) {
+// transact sends a transaction to the shard of the part that home names. With -1 it chooses the part itself.
+func (d *Dispatcher) transact(ctx context.Context, req *api.TransactRequest, id []byte, home int) (*api.TransactReply, error) {
 	var places []schema.Place
-	home := -1
+	sent := &api.TransactRequest{Writes: req.Writes, RequestId: id, Retry: req.Retry, Stamped: req.Stamped}
 	k := d.newCall()
-	k.request.Transact = &api.TransactRequest{Writes: req.Writes, RequestId: id, Retry: req.Retry, Stamped: req.Stamped}
+	k.request.Transact = sent
 	native, err := k.do(ctx, func(view *topology.View) (target, error) {
 		found, refusal := schema.PlaceWrites(view.ServingTable, req)
 		if refusal != nil {
 			return target{}, refusalOfRetry(view, req, refusal)
 		}
 		if places = found; home < 0 {
-			home = d.busy.busiest(places)
+			var known bool
+			home, known = d.busy.busiest(places)
+			sent.MayMove = !known
 		}
 		return target{shard: places[home].Shard}, nil
 	})
+	if refusal, _ := errors.AsType[*api.Error](err); refusal.GetReason() == api.Error_RECORD_BUSY && refusal.Item != nil {
+		d.busy.note(places[*refusal.Item], scoreOfRefusal)
+		if sent.MayMove && refusal.Code == api.Error_OVERLOADED {
+			return d.transact(ctx, req, id, int(*refusal.Item))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +109,7 @@ func (d *Dispatcher) TransactGet(ctx context.Context, req *api.TransactGetReques
 			return target{}, refusal
 		}
 		if home < 0 {
-			home = d.busy.busiest(places)
+			home, _ = d.busy.busiest(places)
 		}
 		return target{shard: places[home].Shard}, nil
 	})

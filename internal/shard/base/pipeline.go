@@ -87,10 +87,11 @@ func (l *leader) lookAhead(w *write, guard *locks.Guard) (a ahead, mayFollow boo
 		return a, true
 	}
 	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
-	if l.term.View().Format < version.Format4 || l.state.WrittenIn != l.term.Number() {
+	if version.Behind(l.term.View().Format) || l.state.WrittenIn != l.term.Number() {
 		return a, false
 	}
-	if w.repair != nil || l.locks.Withholds() {
+	// What the leader writes by itself is in no hurry, and should go by the definition as it is in its turn.
+	if w.repair != nil || w.expiredBy != "" || l.locks.Withholds() {
 		return a, false
 	}
 	for g := guard.Before(); g != nil; g = g.Before() {

@@ -142,6 +142,9 @@ func (a *attempt) accepts(s *site, vote *wire.TxnVote, err *api.Error) bool {
 		a.abort()
 		a.inRounds = true
 		a.again(err.CloneVT())
+	case err != nil && err.Item != nil:
+		a.abort()
+		a.fail(err.CloneVT())
 	case err != nil:
 		a.abort()
 		a.fail(err.OfPart(int(s.parts[0].Item)))
@@ -170,6 +173,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 	if !s.begun {
 		s.begun, step.Parts, step.BornUs = true, s.parts, a.bornUs
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
+		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
 	}
 	if s.shard != a.home.shard {
 		a.call(s, &wire.Request{Account: a.req.Account, Op: &wire.Request_TxnStep{TxnStep: step}}, answer)

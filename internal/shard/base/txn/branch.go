@@ -166,9 +166,11 @@ func (b *branch) prepare() {
 	}
 	b.preparing = true
 	p.preparing++
+	proposedAt := p.term.Now()
 	b.work.Prepare(b.catalogVersion, func(prepared *Prepared) {
 		b.preparing, b.prepared = false, prepared
 		p.preparing--
+		p.commitTime += (p.term.Now() - proposedAt - p.commitTime) / 8
 		switch {
 		case prepared == nil:
 			b.end(gaveWay(), nil)

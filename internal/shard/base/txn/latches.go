@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -16,8 +18,20 @@ import (
 // That is wait-die, but with two kinds of waiting that it would refuse. A line that moves is no deadlock, so a busy
 // key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no circle.
 
-// patience is a few commits of an idle shard. It is what a deadlock costs.
-const patience = 4 * time.Millisecond
+const (
+	// A branch's patience is what a deadlock costs. It lasts for some of its shard's commits, within these bounds.
+	commitsOfPatience        = 6
+	minPatience, maxPatience = 4 * time.Millisecond, 100 * time.Millisecond
+
+	// A record is busy if so many are ahead in its line. Its shard should then be the transaction's home.
+	busyLine = 2
+	// A branch is refused if more than maxWaiters wait for its key, and the first of them has for maxLatchWait.
+	maxWaiters, maxLatchWait = 32, 100 * time.Millisecond
+)
+
+func (p *Participant) patience() time.Duration {
+	return min(max(commitsOfPatience*p.commitTime, minPatience), maxPatience)
+}
 
 // latchAll takes the latches in the order of the parts, which the home has sorted by key.
 func (b *branch) latchAll() {
@@ -30,7 +44,11 @@ func (b *branch) latchNext() {
 		g, part := &b.guards[b.latched], b.step.Parts[b.latched]
 		g.Key, g.Owner = part.Key, b
 		outcome := b.owner.locks.Acquire(g)
-		b.noteLine(g, part)
+		if ahead := b.noteLine(g, part); b.step.MayMove && ahead >= busyLine || outcome != locks.Held && b.lineTooLong(g) {
+			busy := shard.Overloaded(b.owner.term.Rand(), "its record is wanted more often than it can be had")
+			b.end(nil, busy.Because(api.Error_RECORD_BUSY).OfPart(int(part.Item)))
+			return
+		}
 		if outcome != locks.Held {
 			b.watch()
 			return
@@ -74,16 +92,23 @@ func (b *branch) Granted(*locks.Guard) {
 	}
 }
 
-// noteLine keeps in the vote which of the branch's keys is the busiest.
-func (b *branch) noteLine(g *locks.Guard, part *wire.TxnPart) {
+// noteLine returns how many are ahead of a guard, and keeps in the vote which of the branch's keys is the busiest.
+func (b *branch) noteLine(g *locks.Guard, part *wire.TxnPart) (ahead uint32) {
 	const enough = 32
-	var ahead uint32
 	for g = g.Before(); g != nil && ahead < enough; g = g.Before() {
 		ahead++
 	}
 	if ahead > b.vote.Ahead {
 		b.vote.Busiest, b.vote.Ahead = part.Item, ahead
 	}
+	return ahead
+}
+
+// lineTooLong keeps a line from growing until every branch gets its turn only after its home has given it up.
+func (b *branch) lineTooLong(g *locks.Guard) bool {
+	waiters, longest := g.Waiters()
+	first, isBranch := longest.Owner.(*branch)
+	return waiters > maxWaiters && isBranch && b.owner.term.Now()-first.beganAt > maxLatchWait
 }
 
 // watch notes who is in the way of a branch that waits, and looks again after its patience.
@@ -92,7 +117,7 @@ func (b *branch) watch() {
 		return
 	}
 	b.watching, b.blocker = true, b.olderHolder()
-	b.owner.term.After(patience, func() {
+	b.owner.term.After(b.owner.patience(), func() {
 		b.watching = false
 		switch {
 		case b.ended() || b.latched == len(b.guards):

@@ -30,6 +30,8 @@ type Participant struct {
 	guests []*branch
 	// preparing counts the prepares that have been proposed and not yet applied.
 	preparing int
+	// commitTime is a moving average of how long those take.
+	commitTime time.Duration
 
 	// resumed is the wait whose read is being made again, or nil.
 	resumed *wait

@@ -210,6 +210,7 @@ func (l *workload) snapshot(c *client, table string, ids []int, done func([]*api
 func (l *workload) transact(c *client, parts []*api.WriteRequest, done func(*api.TransactReply)) {
 	last := parts[len(parts)-1]
 	req := &api.TransactRequest{Writes: slices.Clone(parts), RequestId: last.RequestId, Stamped: last.Stamped}
+	req.MayMove = l.chance(20)
 	if l.chance(15) && l.servesTable(drafts) {
 		req.Writes = append(req.Writes, &api.WriteRequest{Table: drafts, Fields: numbered(l.rand.IntN(4)).Encode()})
 	}

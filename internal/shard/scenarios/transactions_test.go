@@ -19,11 +19,17 @@ func (s *scenario) transact(home string, number uint64, parts ...*api.WriteReque
 }
 
 func (s *scenario) tryTransaction(home string, number uint64, retry bool, parts ...*api.WriteRequest) *call {
-	req := &api.TransactRequest{Writes: parts, RequestId: schema.NewRequestID(time.UnixMilli(1), number).Bytes(), Retry: retry}
+	req := transactionOf(s.table, number, parts...)
+	req.GetTransact().Retry = retry
+	return s.submit(s.home(home), req)
+}
+
+func transactionOf(table *api.Table, number uint64, parts ...*api.WriteRequest) *wire.Request {
+	req := &api.TransactRequest{Writes: parts, RequestId: schema.NewRequestID(time.UnixMilli(1), number).Bytes()}
 	for _, part := range parts {
-		part.Table = s.table.Name
+		part.Table = table.Name
 	}
-	return s.submit(s.home(home), &wire.Request{Op: &wire.Request_Transact{Transact: req}})
+	return &wire.Request{Op: &wire.Request_Transact{Transact: req}}
 }
 
 func addOne(id string) *api.WriteRequest {
@@ -173,4 +179,51 @@ func TestABuildWaitsForPreparedBranches(t *testing.T) {
 	held.Release()
 	both.succeeds()
 	orders.finish().list().shows("bob")
+}
+
+func TestATransactionalGetBeginsAgainIfItHasLostALatch(t *testing.T) {
+	s := begin(t)
+	s.transact("ann", 1, addOne("ann"), addOne("bob")).succeeds()
+	held := s.Hold(answered(txnStep))
+	gets := []*api.GetRequest{{Table: s.table.Name, Key: keyOf("ann")}, {Table: s.table.Name, Key: keyOf("bob")}}
+	both := s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_TransactGet{TransactGet: &api.TransactGetRequest{Gets: gets}}})
+	held.Await()
+	bobsVote := held.Steal()
+	s.home("bob").FailOver()
+	s.transact("ann", 2, addOne("ann"), addOne("bob")).succeeds()
+	takeAll(bobsVote)
+	for _, result := range both.succeeds().reply.GetTransactGet().Results {
+		n, _ := record.Doc(result.Reply.Record).Get("n")
+		s.expect(record.Equal(n, record.Int(2)), "the counts differ: %v", both.reply)
+	}
+}
+
+func TestAHomeIsNotDroppedBeforeItsDecisionsAreDelivered(t *testing.T) {
+	s := begin(t)
+	held := s.Hold(sent(resolution))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	held.Await()
+	version := func() uint64 { return s.home("ann").Report().Base.TableVersion }
+	before := version()
+	s.table.Dropping = true
+	s.Publish(s.table)
+	s.Run(2 * tick)
+	s.expect(version() == before, "the home has logged the drop")
+	held.Release()
+	s.RunUntil(func() bool { return version() > before })
+}
+
+func TestATransactionThatMayMoveIsTurnedBackByABusyRecord(t *testing.T) {
+	s := begin(t)
+	held := s.Hold(commits(s.home("bob")))
+	s.write("bob", addOne("bob"))
+	s.write("bob", addOne("bob"))
+	req := transactionOf(s.table, 1, addOne("ann"), addOne("bob"))
+	req.GetTransact().MayMove = true
+	refusal := s.submit(s.home("ann"), req).gets(api.Error_OVERLOADED).reply.Error
+	s.expect(refusal.Reason == api.Error_RECORD_BUSY && refusal.GetItem() == 1, "the refusal is %v", refusal)
+	moved := s.submit(s.home("bob"), req)
+	held.Release()
+	moved.succeeds()
+	s.get("bob").counts(3)
 }

@@ -7,6 +7,7 @@
 // Applications use [Client.Table], which reads and writes their own structs,
 // and [Client.Session], which makes queries reflect earlier writes. The calls
 // that take the messages of package api do the same on serialized documents.
+// [Client.StartWrite] and its like do not wait, and call back instead.
 //
 // A write takes effect at most once, however often the client has to send it.
 // If it fails with [ErrOutcomeUnknown] it may or may not have taken effect.
@@ -46,6 +47,10 @@ type Config struct {
 	APIKey string
 	// Dialer, if set, makes every connection. It must return a *net.TCPConn.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
+	// Loop, if set, reads the client's connections and runs its callbacks; see [Loop]. It about halves the CPU of a call.
+	// It is off since the application must then keep turning it. Give one to a program that makes tens of thousands of
+	// calls a second from an event loop of its own. See journal/asynchronous-client.md.
+	Loop *Loop
 }
 
 // Client talks to one cluster.
@@ -76,7 +81,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.data = dispatch.New(dispatch.Config{
 		Timeout: config.Timeout, Silence: config.Silence, TLS: config.TLS, APIKey: config.APIKey, Dial: config.Dialer, ReadCatalog: c.readCatalog,
-		NoteProgress: c.NoteProgress,
+		NoteProgress: c.NoteProgress, Loop: (*dispatch.Loop)(config.Loop),
 	})
 	if err := c.ask(ctx, func(context.Context, api.AdminClient) error { return nil }); err != nil {
 		return nil, errors.Join(err, c.Close())

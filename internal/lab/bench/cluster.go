@@ -40,6 +40,7 @@ type ClusterOptions struct {
 	TLS       bool             `json:"tls,omitempty"`
 	HTTP      bool             `json:"http,omitempty"`
 	DynamoDB  bool             `json:"dynamodb,omitempty"`
+	Blocking  bool             `json:"blocking,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
 	// MemoryCap, unless 0, is a node's memory with its page cache.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
@@ -67,6 +68,9 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	// Turn it on to size for callers in other languages. See journal/http-cost.md.
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
 	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
+	// --blocking shows what the client's usual calls cost, and drives Ledgerline exactly as the other stores are driven. It gains no speed.
+	// It is off since the generator then needs about twice the CPU. See journal/asynchronous-client.md.
+	f.BoolVar(&o.Blocking, "blocking", o.Blocking, "give each call a goroutine (default: asynchronous calls, on event loops)")
 	// --share-cpus: a busy node can then borrow CPUs. That showed only at 90,000 operations a second, where one run in three had errors
 	// without it. It is off since sharing took a login's p99 from 3.2-3.7 ms to 6.2-7.9, at 12,000. Turn it on if the nodes' loads are
 	// uneven, or other work shares the machine. See journal/wake-ups.md.
@@ -94,6 +98,7 @@ type Cluster struct {
 	// client loads, audits and administers. The measured traffic goes through the others.
 	client *client.Client
 	others []*client.Client
+	loops  []*client.Loop
 	shop   quillmart.Shop
 	// local is nil if somebody else runs the nodes.
 	local  *local.Cluster
@@ -212,7 +217,13 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	for range c.Clients {
+	if err := c.makeLoops(); err != nil {
+		return err
+	}
+	for i := range c.Clients {
+		if len(c.loops) > 0 {
+			config.Loop = c.loops[i%len(c.loops)]
+		}
 		other, err := client.Dial(ctx, config)
 		if err != nil {
 			return err
@@ -227,6 +238,9 @@ func (c *Cluster) hangUp() {
 		if each != nil {
 			_ = each.Close()
 		}
+	}
+	for _, loop := range c.loops {
+		loop.Close()
 	}
 }
 
@@ -259,7 +273,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	transport := c.web.Transport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = c.MaxInFlight
 	for _, other := range c.others {
-		shop := quillmart.Shop{Cluster: other}
+		shop := quillmart.Shop{Cluster: suspending{other}}
 		if web := (httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}); c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
@@ -270,6 +284,7 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	if err := c.Prepare(ctx, c.shop, shops...); err != nil {
 		return err
 	}
+	c.useLoops()
 	if c.local != nil {
 		c.calm(ctx)
 	}

@@ -51,25 +51,25 @@ type event struct {
 // end of every try that is out, for as many that were withdrawn too late, and for a nudge.
 type inbox chan event
 
-func (in inbox) nudge() {
-	if len(in) == 0 {
-		in <- event{}
-	}
-}
-
 // call is the router.Request of one request. Its caller's goroutine sleeps at the inbox, and takes
 // what comes there to the router. It sets no timer: whatever else moves the call is the router's doing.
+// An asynchronous call has no goroutine for as long as all goes well: see async.go.
 type call struct {
 	// events outlives the call, in the pool.
 	events inbox
 
 	owner *Dispatcher
 	// These are for the caller's goroutine alone.
+	locator            locator
 	view               *topology.View
 	target             target
 	lastSend, deadline time.Time
 	// stripe is nil until the call has first been given to a router.
 	stripe *stripe
+
+	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
+	callback   func(*api.NativeReply, error)
+	unattended atomic.Bool
 
 	// While a router has the call, these are under its stripe's lock.
 	routed     router.Call
@@ -97,22 +97,21 @@ func (d *Dispatcher) newCall() *call {
 
 // do returns the call's answer. The call must not be used again.
 func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error) {
-	defer k.release()
 	now := time.Now()
-	timeout := min(k.owner.Deadline(ctx, now).Sub(now), MaxDuration)
-	k.deadline = now.Add(timeout)
-	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
+	k.prepare(locate, now, k.owner.Deadline(ctx, now).Sub(now))
 	k.request.Account = uint64(quota.FromContext(ctx))
-	retry := k.request.Write.GetRetry()
+	return k.result(ctx, k.run(ctx))
+}
 
-	found, err := k.locate(ctx, locate)
-	switch {
-	case err == nil:
-		err = k.run(ctx, locate, found)
-	case retry && err.Code != api.Error_INVALID:
-		// No try was sent. But only a request that is bad in itself was just as bad in the caller's earlier tries.
-		err = err.InDoubt()
-	}
+func (k *call) prepare(locate locator, now time.Time, timeout time.Duration) {
+	timeout = min(timeout, MaxDuration)
+	k.locator, k.deadline = locate, now.Add(timeout)
+	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
+}
+
+// result releases a call that has ended.
+func (k *call) result(ctx context.Context, err *api.Error) (*api.NativeReply, error) {
+	defer k.release()
 	if err != nil {
 		return nil, WithCause(ctx, err)
 	}
@@ -126,30 +125,51 @@ func (k *call) release() {
 	}
 }
 
-// locate finds the call's shard by the newest copy of the catalog.
-func (k *call) locate(ctx context.Context, locate locator) (found target, _ *api.Error) {
-	if k.stripe == nil && k.request.SizeVT() > MaxRequestBytes {
+// locate finds the call's shard by the newest copy of the catalog. It reads the catalog before it refuses.
+func (k *call) locate(ctx context.Context) (found target, _ *api.Error) {
+	if k.stripe == nil && k.tooLarge() {
 		return found, api.Errorf(api.Error_INVALID, "the request has %d bytes: it may have 2 MiB, and a record 400 KB at most", k.request.SizeVT())
 	}
 	refusal := k.owner.resolve(ctx, k.lastSend, func(view *topology.View) (err error) {
-		k.view = view
-		if refusal := permit(view, &k.request); refusal != nil {
-			return refusal
-		}
-		found, err = locate(view)
-		if err == nil && view.Shard(found.shard) == nil {
-			return api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
-		}
+		found, err = k.locateBy(view)
 		return err
 	})
 	return found, refusal
 }
 
-// run returns once the call has ended.
-func (k *call) run(ctx context.Context, locate locator, first target) *api.Error {
-	for done := k.start(ctx, first, k.request.Write.GetRetry()); !done; {
+func (k *call) tooLarge() bool { return k.request.SizeVT() > MaxRequestBytes }
+
+func (k *call) locateBy(view *topology.View) (target, error) {
+	k.view = view
+	if refusal := permit(view, &k.request); refusal != nil {
+		return target{}, refusal
+	}
+	found, err := k.locator(view)
+	if err == nil && view.Shard(found.shard) == nil {
+		err = api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
+	}
+	return found, err
+}
+
+// run sends the call, and returns once it has ended.
+func (k *call) run(ctx context.Context) *api.Error {
+	retry := k.request.Write.GetRetry()
+	found, err := k.locate(ctx)
+	switch {
+	case err == nil:
+		return k.await(ctx, k.start(ctx, found, retry))
+	case retry && err.Code != api.Error_INVALID:
+		// No try was sent. But only a request that is bad in itself was just as bad in the caller's earlier tries.
+		return err.InDoubt()
+	}
+	return err
+}
+
+// await returns once a call that has been started has ended. It is told whether that is so already.
+func (k *call) await(ctx context.Context, done bool) *api.Error {
+	for !done {
 		if k.view != k.owner.View() {
-			done = k.relocate(ctx, locate)
+			done = k.relocate(ctx)
 			continue
 		}
 		select {
@@ -164,6 +184,13 @@ func (k *call) run(ctx context.Context, locate locator, first target) *api.Error
 
 // start gives the call to its shard's router. Like the other steps, it reports whether the call has ended.
 func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
+	defer k.lockAndStart(ctx, to, retry).unlock()
+	return k.done
+}
+
+// lockAndStart returns the call's stripe, still locked.
+func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe {
+	first := k.stripe == nil
 	k.target, k.stripe, k.done = to, k.owner.stripeOf(to.shard), false
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
@@ -177,7 +204,10 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	}
 	expired := ctx.Err() != nil
 	now := k.stripe.lock(k)
-	defer k.stripe.unlock()
+	if first && k.callback != nil {
+		// A reply may come as soon as the first try is queued. Whoever takes the call over then needs this lock first.
+		k.unattended.Store(true)
+	}
 	if !expired && !k.stripe.closed {
 		k.routed.Timeout = k.deadline.Sub(k.owner.timer.epoch) - now
 	}
@@ -186,7 +216,7 @@ func (k *call) start(ctx context.Context, to target, retry bool) (done bool) {
 	if k.stripe.closed && !retry {
 		k.err = Closed()
 	}
-	return k.done
+	return k.stripe
 }
 
 // take gives the router the end of a try, unless that has been withdrawn.
@@ -218,9 +248,9 @@ func (k *call) giveUp(ctx context.Context) (done bool) {
 }
 
 // relocate follows a change in the copy of the catalog. A table or an index that was resharded, or made again, has other shards.
-func (k *call) relocate(ctx context.Context, locate locator) (done bool) {
+func (k *call) relocate(ctx context.Context) (done bool) {
 	before := k.view
-	found, refusal := k.locate(ctx, locate)
+	found, refusal := k.locate(ctx)
 	k.stripe.lock(k)
 	k.request.CatalogVersion = k.view.Version
 	var again, retry bool
@@ -267,7 +297,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		local.Missed(t.Hop())
 	}
 	k.stripe.flushLater(link)
-	return link.send(&k.request, k.events)
+	return link.send(k)
 }
 
 func (k *call) Withdraw(t router.Try) {
@@ -284,6 +314,13 @@ func (k *call) Withdraw(t router.Try) {
 func (k *call) Done(err *api.Error) {
 	k.done, k.err = true, err
 	if k.stripe.active != k {
-		k.events.nudge()
+		k.nudge()
+	}
+}
+
+// nudge has the call look whether it has ended, or the copy of the catalog has changed.
+func (k *call) nudge() {
+	if len(k.events) == 0 {
+		k.tell(event{})
 	}
 }

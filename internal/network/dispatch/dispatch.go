@@ -1,4 +1,4 @@
-// Package dispatch takes reads and writes of records to their shards, on the callers' goroutines.
+// Package dispatch takes reads and writes of records to their shards.
 // It is the data path of the Go client, and of the gateway through which HTTP and gRPC calls enter.
 //
 // It owns a copy of the catalog, by which it finds a request's shard, and a connection in the native
@@ -11,6 +11,8 @@
 //	catalog.go           the copy of the catalog
 //	unfinished.go        queries to an index that is being built
 //	call.go              one call, on its caller's goroutine
+//	async.go             calls that no goroutine waits for
+//	loop.go              an event loop that reads the connections, for such calls
 //	stripe.go            a router, with its lock
 //	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
@@ -51,6 +53,8 @@ type Config struct {
 	APIKey           string
 	// Dial makes every connection. It must return a *net.TCPConn.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Loop, unless nil, reads the connections and runs the callbacks.
+	Loop *Loop
 	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
 	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
 	// NoteProgress tells the catalog how far a consumer of a change feed is.
@@ -67,7 +71,9 @@ type Dispatcher struct {
 	crew    *stopper.Crew
 	timer   timer
 	catalog catalog
-	stripes [stripes]stripe
+	stripes []stripe
+	// started counts the asynchronous calls whose callbacks have yet to run.
+	started atomic.Int64
 
 	links   registry[api.NodeID, *link]
 	indexes registry[api.BuildID, *schema.Index]
@@ -84,6 +90,11 @@ func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
 	d := &Dispatcher{config: config, crew: stopper.New()}
+	if config.Loop == nil {
+		d.stripes = make([]stripe, sharedStripes)
+	} else {
+		d.stripes = make([]stripe, 1) // One goroutine makes nearly all the calls, and more routers would only miss its cache.
+	}
 	d.timer.init(d.tick)
 	d.catalog.view.Store(&topology.View{})
 	for i := range d.stripes {

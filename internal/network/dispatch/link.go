@@ -45,6 +45,8 @@ type link struct {
 	// behind says that at the last check the node had seemed silent, but its answers lay unread.
 	behind atomic.Bool
 	open   atomic.Pointer[connection] // nil until the handshake is over
+	// avoidAt is when a refusal may next move the node's calls elsewhere. It is the reader's.
+	avoidAt time.Duration
 
 	mu sync.Mutex
 	// hangUp ends the connection, and is nil while there is none.
@@ -52,7 +54,7 @@ type link struct {
 	redialAt time.Time
 	// failure is what a try is told that cannot be sent.
 	failure *api.Error
-	waiting map[uint64]inbox
+	waiting map[uint64]*call
 	queue   *outbox.Queue
 	lastID  uint64
 
@@ -74,14 +76,14 @@ type connection struct {
 
 func (d *Dispatcher) link(node api.NodeID) *link {
 	return d.links.get(node, func() *link {
-		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]inbox{}}
+		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}}
 		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
 		return l
 	})
 }
 
 // send queues a try for the next flush, and returns its id.
-func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
+func (l *link) send(k *call) (uint64, *api.Error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full := l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered
@@ -92,8 +94,8 @@ func (l *link) send(req *api.NativeRequest, events inbox) (uint64, *api.Error) {
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	}
 	l.expect()
-	l.enqueue(req)
-	l.waiting[l.lastID] = events
+	l.enqueue(&k.request)
+	l.waiting[l.lastID] = k
 	return l.lastID, nil
 }
 
@@ -205,11 +207,15 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	var pump sync.WaitGroup
 	defer pump.Wait()
 	conn, err := l.owner.openFramed(ctx, address, cluster)
+	read := func(context.Context) error { return l.receive(conn) }
+	if loop := l.owner.config.Loop; err == nil && loop != nil {
+		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(conn) })
+	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
 		l.open.Store(&connection{conn, l.queue})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
-		err = l.receive(conn)
+		err = read(ctx)
 	}
 	hangUp(err)
 	return context.Cause(ctx)
@@ -238,7 +244,6 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uin
 }
 
 func (l *link) receive(conn *framed.Conn) error {
-	avoidedAt := -avoidGap
 	for {
 		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
 		message, err := conn.Receive(MaxReplyBytes)
@@ -256,15 +261,15 @@ func (l *link) receive(conn *framed.Conn) error {
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}
-		events := l.waiting[reply.Id]
+		k := l.waiting[reply.Id]
 		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
-		if reply.Error.GetAvoid() && now-avoidedAt >= avoidGap {
-			avoidedAt = now
+		if reply.Error.GetAvoid() && now >= l.avoidAt {
+			l.avoidAt = now + avoidGap
 			l.owner.avoid(l.node)
 		}
-		if events != nil {
-			events <- event{node: l.node, id: reply.Id, reply: reply}
+		if k != nil {
+			k.replied(event{node: l.node, id: reply.Id, reply: reply})
 		}
 	}
 }
@@ -294,8 +299,8 @@ func (l *link) fail(node *api.Node, cause error) {
 	defer l.mu.Unlock()
 	l.suspect.Store(true)
 	established := l.open.Swap(nil) != nil // Until then, no request is sent.
-	for id, events := range l.waiting {
-		events <- event{node: l.node, id: id, lost: err, received: established}
+	for id, k := range l.waiting {
+		k.tell(event{node: l.node, id: id, lost: err, received: established})
 	}
 	clear(l.waiting)
 	l.hangUp, l.redialAt = nil, time.Now().Add(redialGap)

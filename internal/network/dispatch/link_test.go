@@ -24,7 +24,7 @@ func TestANodeOwesAWordAlsoForATryThatIsWithdrawn(t *testing.T) {
 	d.Adopt(new(topology.View).Apply(&api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1, Address: silent.Addr().String()}}}))
 
 	l := d.link(1)
-	id, refusal := l.send(&api.NativeRequest{}, make(inbox, 1))
+	id, refusal := l.send(d.newCall())
 	if refusal != nil {
 		t.Fatal(refusal)
 	}

@@ -29,11 +29,11 @@ func (d *Dispatcher) isLocal(node api.NodeID) bool {
 // submit gives the local node a copy of the request, since the call changes its own from try to try.
 func (k *call) submit(node api.NodeID) (id uint64) {
 	k.localTries++
-	id, events, slot := k.localTries, k.events, k.localSlot(0)
+	id, slot := k.localTries, k.localSlot(0)
 	slot.Store(id)
 	k.owner.config.Local.Submit(k.request.CloneVT(), k.cancelled.Load, func(reply *api.NativeReply) {
 		if slot.CompareAndSwap(id, 0) {
-			events <- event{node: node, id: id, reply: reply}
+			k.tell(event{node: node, id: id, reply: reply})
 		}
 	})
 	return id

@@ -20,18 +20,32 @@ func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 	}
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
 	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
-		reply, err := d.write(ctx, req, schema.NewRequestID(drawn, rand.Uint64()).Bytes())
-		if usable, refused := idtime.Refused(err); refused {
-			d.clockError.Store(int64(time.Since(usable)))
-		}
+		reply, err := d.write(ctx, req, drawID(drawn))
+		d.heedClock(err)
 		return reply, err
 	})
+}
+
+func drawID(at time.Time) []byte { return schema.NewRequestID(at, rand.Uint64()).Bytes() }
+
+// heedClock reports whether a write was refused for the time in its id. Later ids then go by the time that the shard named.
+func (d *Dispatcher) heedClock(err error) (refused bool) {
+	usable, refused := idtime.Refused(err)
+	if refused {
+		d.clockError.Store(int64(time.Since(usable)))
+	}
+	return refused
 }
 
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
 	k := d.newCall()
 	k.request.Write = withID(req, id)
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+	reply, err := k.do(ctx, writeLocator(req))
+	return reply.GetWrite(), err
+}
+
+func writeLocator(req *api.WriteRequest) locator {
+	return func(view *topology.View) (target, error) {
 		table, err := tableNamed(view, req.Table)
 		if err != nil {
 			return target{}, err
@@ -42,8 +56,7 @@ func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte
 			return target{shard: table.Ranges[0].Shard}, nil
 		}
 		return recordShard(table, key), err
-	})
-	return reply.GetWrite(), err
+	}
 }
 
 // withID returns a shallow copy of a write. A call sets Retry, so it needs a request of its own.
@@ -60,52 +73,72 @@ func withID(req *api.WriteRequest, id []byte) *api.WriteRequest {
 func (d *Dispatcher) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
 	k := d.newCall()
 	k.request.Get = req
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+	reply, err := k.do(ctx, getLocator(req))
+	return reply.GetGet(), err
+}
+
+func getLocator(req *api.GetRequest) locator {
+	return func(view *topology.View) (target, error) {
 		table, err := tableNamed(view, req.Table)
 		if err != nil {
 			return target{}, err
 		}
 		key, err := schema.ExactKey(table, req.Key)
 		return recordShard(table, key), err
-	})
-	return reply.GetGet(), err
+	}
 }
 
 // Query reads one page from an index, or from a partition of the table.
 func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	if req.Count && req.Limit == 0 {
+	if countsAllPages(req) {
 		return d.count(ctx, req)
 	}
 	k := d.newCall()
 	k.request.Query = req
-	var id uint64 // of the value in its index
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-		index, compiled, err := d.readyIndex(view, req.Table, req.Index)
-		if errors.Is(err, errAtBase) {
-			return partitionShard(view.TableNamed(req.Table), req)
-		}
-		if err != nil {
-			return target{}, d.withWitness(view, req, err)
-		}
-		value, err := compiled.Value(req.Match)
-		bucket := 0
-		id = schema.Hash(value) + uint64(index.Build)
-		if len(req.Tokens) == 0 && !index.Definition.Unique {
-			bucket = d.relays.draw(id)
-		}
-		found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
-		if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
-			// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By
-			// the value, so that each caches a third; the hash's high bits chose the shard.
-			found.pick = uint16(id) | 1<<15
-		}
-		return found, err
-	})
+	q := &query{owner: d, request: req}
+	return q.answered(k.do(ctx, q.locate))
+}
+
+// query routes the request for one page.
+type query struct {
+	owner   *Dispatcher
+	request *api.QueryRequest
+	// valueID stands for the value in its index.
+	valueID uint64
+}
+
+func (q *query) locate(view *topology.View) (target, error) {
+	d, req := q.owner, q.request
+	index, compiled, err := d.readyIndex(view, req.Table, req.Index)
+	if errors.Is(err, errAtBase) {
+		return partitionShard(view.TableNamed(req.Table), req)
+	}
+	if err != nil {
+		return target{}, d.withWitness(view, req, err)
+	}
+	value, err := compiled.Value(req.Match)
+	bucket := 0
+	q.valueID = schema.Hash(value) + uint64(index.Build)
+	if len(req.Tokens) == 0 && !index.Definition.Unique {
+		bucket = d.relays.draw(q.valueID)
+	}
+	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
+	if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
+		// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By
+		// the value, so that each caches a third; the hash's high bits chose the shard.
+		found.pick = uint16(q.valueID) | 1<<15
+	}
+	return found, err
+}
+
+func (q *query) answered(reply *api.NativeReply, err error) (*api.QueryReply, error) {
 	if err == nil || asError(err).Code != api.Error_OVERLOADED {
-		d.relays.note(id, reply.GetQuery().GetRelays())
+		q.owner.relays.note(q.valueID, reply.GetQuery().GetRelays())
 	}
 	return reply.GetQuery(), err
 }
+
+func countsAllPages(req *api.QueryRequest) bool { return req.Count && req.Limit == 0 }
 
 // count adds up pages for as long as it may.
 func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {

@@ -12,11 +12,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/router"
 )
 
-// The shards are dealt out to 1<<stripeBits routers, so that calls seldom wait for each other's lock.
-const (
-	stripeBits = 5
-	stripes    = 1 << stripeBits
-)
+// The shards are dealt out to so many routers, so that goroutines seldom wait for each other's lock.
+const sharedStripes = 32
 
 // stripe runs one router. Whoever has an event for it takes its lock: a call's own goroutine as a rule,
 // and otherwise the timer or a link. A link's lock may be taken under a stripe's, and never the other way round.
@@ -48,7 +45,7 @@ func (s *stripe) init(d *Dispatcher) {
 
 // stripeOf hashes the id, since placement deals out consecutive ids in rounds.
 func (d *Dispatcher) stripeOf(shard api.ShardID) *stripe {
-	return &d.stripes[uint32(shard)*0x9E3779B1>>(32-stripeBits)]
+	return &d.stripes[uint64(uint32(shard)*0x9E3779B1)*uint64(len(d.stripes))>>32]
 }
 
 // lock begins an event, and returns its time. The time is read under the lock, so it never goes back.
@@ -121,7 +118,7 @@ func (d *Dispatcher) wakeAll() {
 		now := s.lock(nil)
 		s.router.Tick(now) // It forgets the shards that have gone.
 		for _, c := range s.router.Calls() {
-			c.Request.(*call).events.nudge()
+			c.Request.(*call).nudge()
 		}
 		s.unlock()
 	}

@@ -27,6 +27,7 @@ const (
 type unfinished struct {
 	error
 	query *api.QueryRequest
+	build api.BuildID
 	shard api.ShardID
 }
 
@@ -39,17 +40,17 @@ func (d *Dispatcher) withWitness(view *topology.View, req *api.QueryRequest, ref
 	if index.GetState() != api.Index_BUILDING || table.Dropping || len(index.Ranges) == 0 {
 		return refusal
 	}
-	readAt, now := d.unfinished.get(index.Build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(d.timer.now())
-	if last := readAt.Load(); last == 0 || now-last >= int64(recheckInterval) {
-		readAt.Store(now)
-		return refusal
-	}
 	value, _ := d.compiled(table, index).Value(req.Match) // For a bad match any shard will do.
-	return &unfinished{refusal, req, schema.BucketShard(index.Ranges, value, 0)}
+	return &unfinished{refusal, req, index.Build, schema.BucketShard(index.Ranges, value, 0)}
 }
 
 // confirm reports whether the shard has vouched for the refusal. Any other answer is dropped.
 func (d *Dispatcher) confirm(ctx context.Context, deadline time.Time, u *unfinished) bool {
+	readAt, now := d.unfinished.get(u.build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(d.timer.now())
+	if last := readAt.Load(); last == 0 || now-last >= int64(recheckInterval) {
+		readAt.Store(now)
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, confirmTimeout))
 	defer cancel()
 	k := d.newCall()

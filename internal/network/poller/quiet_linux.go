@@ -64,11 +64,16 @@ func (q *quiet) tryWrite(data []byte) (int, error) {
 	return q.out.n, nil
 }
 
-// HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket that is not served.
+// HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket, or one that is served.
 func (c *Conn) HasUnread() bool {
 	var bytes int
-	if c.quiet != nil {
-		_ = c.quiet.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	ask := func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.fd >= 0 && !c.closed {
+		ask(uintptr(c.fd))
+	} else if c.quiet != nil {
+		_ = c.quiet.raw.Control(ask)
 	}
 	return bytes > 0
 }

@@ -73,9 +73,9 @@ func (r *Result) Line() string {
 		verdict = "broken: " + strings.Join(r.Broken, ", ")
 	}
 	p99 := func(kind Kind) string { return ms(r.Ops[kind.String()].P99) }
-	return fmt.Sprintf("%s: %.0f ops/s, p99 login %s list %s token %s write %s ms, sent late %s ms, visible <= %s ms, %.0f us/op, %d wrong, %s",
+	return fmt.Sprintf("%s: %.0f ops/s, p99 login %s list %s token %s write %s ms, sent late %s ms, visible <= %s ms, %.0f us/op (generator %.0f), %d wrong, %s",
 		strings.TrimSpace(r.Scenario+" "+r.Name), r.Rate, p99(Login), p99(List), p99(TokenList), ms(writes),
-		ms(r.Other[Late.String()].P99), ms(r.MaxVisible), r.ServerCPU, r.WrongAnswers, verdict)
+		ms(r.Other[Late.String()].P99), ms(r.MaxVisible), r.ServerCPU, r.GeneratorCPU, r.WrongAnswers, verdict)
 }
 
 // PrintSeconds writes the p99 of some kinds for each second in [from, to).

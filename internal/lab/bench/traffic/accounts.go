@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"context"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
@@ -16,7 +18,7 @@ func (w *worker) login(due oracle.Time) {
 			h.Email = quillmart.Email(-w.rng.Int64())
 		}
 	}
-	got, err := w.client.Login(background, h.Email)
+	got, err := w.client.Login(w.ctx, h.Email)
 	now := w.now()
 	w.finish(report.Login, due, now, err)
 	if w.seen.add(w.client, h.Email) {
@@ -32,18 +34,18 @@ func (w *worker) login(due oracle.Time) {
 	}
 }
 
-func (w *worker) signUp(due oracle.Time) {
+func (w *worker) signUp(j job) {
 	if h := w.Oracle.Active(w.rng.Float64()); w.rng.IntN(raceOdds) == 0 && w.Oracle.BeginChange(h) {
-		w.Oracle.EndTheft(h, oracle.OutcomeOf(w.signUpAs(w.client, h.Email, due)))
+		w.Oracle.EndTheft(h, oracle.OutcomeOf(w.signUpAs(w.ctx, w.client, h.Email, j.due)))
 		return
 	}
-	w.claim(due, func(email string) error { return w.signUpAs(w.client, email, due) })
+	w.claim(j, func(email string) error { return w.signUpAs(w.ctx, w.client, email, j.due) })
 }
 
-func (r *run) signUpAs(c client, email string, due oracle.Time) error {
+func (r *run) signUpAs(ctx context.Context, c client, email string, due oracle.Time) error {
 	account := r.Data.Account(r.Oracle.NewID(r.now()))
 	account.Email = email
-	err := c.SignUp(background, account)
+	err := c.SignUp(ctx, account)
 	if err == nil {
 		r.Oracle.SignedUp()
 	}
@@ -51,38 +53,38 @@ func (r *run) signUpAs(c client, email string, due oracle.Time) error {
 	return err
 }
 
-func (w *worker) changeEmail(due oracle.Time) {
+func (w *worker) changeEmail(j job) {
 	for range draws {
 		if h := w.Oracle.Active(w.rng.Float64()); w.Oracle.BeginChange(h) {
-			email, own, rival := w.claim(due, func(email string) error {
-				err := w.client.ChangeEmail(background, h.Account, email)
-				w.finishClaim(report.ChangeEmail, due, err)
+			email, own, rival := w.claim(j, func(email string) error {
+				err := w.client.ChangeEmail(w.ctx, h.Account, email)
+				w.finishClaim(report.ChangeEmail, j.due, err)
 				return err
 			})
 			w.Oracle.EndChange(h, email, own, rival)
 			return
 		}
 	}
-	w.finish(report.ChangeEmail, due, due, errNothingLeft)
+	w.finish(report.ChangeEmail, j.due, j.due, errNothingLeft)
 }
 
 func (w *worker) updateAccount(due oracle.Time) {
 	account := quillmart.Account{ID: w.Oracle.Active(w.rng.Float64()).ID, Profile: w.Data.Filler(w.rng.Uint64())}
-	err := w.client.UpdateAccount(background, account)
+	err := w.client.UpdateAccount(w.ctx, account)
 	w.finish(report.UpdateAccount, due, w.now(), err)
 }
 
 // claim lets a write take a new email, sometimes while a sign-up wants the same.
-func (w *worker) claim(due oracle.Time, write func(email string) error) (email string, own, rival oracle.Outcome) {
+func (w *worker) claim(j job, write func(email string) error) (email string, own, rival oracle.Outcome) {
 	email = quillmart.Email(w.Oracle.NewID(w.now()))
-	if w.rng.IntN(raceOdds) != 0 {
+	if !j.races {
 		err := write(email)
 		w.Oracle.CheckClaims(email, err)
 		return email, oracle.OutcomeOf(err), oracle.Refused
 	}
 	raced := make(chan error)
-	other := w.drawClient(w.rng)
-	go func() { raced <- w.signUpAs(other, email, due) }()
+	other := w.drawClient()
+	go func() { raced <- w.signUpAs(w.ctx, other, email, j.due) }()
 	err := write(email)
 	rivalErr := <-raced
 	w.Oracle.CheckClaims(email, err, rivalErr)

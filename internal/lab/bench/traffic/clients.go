@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"hash/maphash"
-	"math/rand/v2"
 	"sync/atomic"
 )
 
@@ -15,9 +14,14 @@ type client struct {
 	number int
 }
 
-func (g *Generator) drawClient(rng *rand.Rand) client {
-	number := rng.IntN(len(g.Clients))
-	return client{g.Clients[number], number}
+// drawClient returns any client, or with loops one of those that the worker's own loop serves.
+func (w *worker) drawClient() client {
+	first, step := 0, 1
+	if len(w.Loops) > 0 {
+		first, step = w.dispatcher, len(w.Loops)
+	}
+	number := first + step*w.rng.IntN((len(w.Clients)-first+step-1)/step)
+	return client{w.Clients[number], number}
 }
 
 // sightings remembers which client has looked up which email, in one bit for

@@ -23,6 +23,8 @@ const (
 	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
 	dispatcherRate = 50_000
 	maxIdle        = 512
+	// A schedule that is behind sends so many operations before it reads replies again.
+	maxBurst = 32
 	// The schedule looks at its context at least this often.
 	longestSleep = 50 * time.Millisecond
 )
@@ -34,9 +36,11 @@ type Generator struct {
 	// Store loads and audits. Clients get the measured operations, at random, and are only Store unless replaced.
 	Store   Store
 	Clients []Store
-	Data    *quillmart.Data
-	Part    quillmart.Part
-	Oracle  *oracle.Oracle
+	// Loops, if there are any, serve the clients in turn: the first client is the first loop's, and so on.
+	Loops  []Loop
+	Data   *quillmart.Data
+	Part   quillmart.Part
+	Oracle *oracle.Oracle
 	// MaxInFlight bounds the workers.
 	MaxInFlight int
 
@@ -96,6 +100,8 @@ type job struct {
 	due      oracle.Time
 	merchant int64
 	recent   bool
+	// races says that a sign-up wants the same new email at the same time.
+	races bool
 }
 
 type run struct {
@@ -119,6 +125,9 @@ type dispatcher struct {
 	jobs         chan job
 	// Of the workers, so many wait for a job.
 	workers, idle atomic.Int64
+	// loop is nil if the clients block. Otherwise most jobs are done by tasks.
+	loop Loop
+	tasks
 	// The merchants of the latest creates, in a ring.
 	creators []int32
 	created  int
@@ -134,10 +143,16 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 	for _, phase := range plan.Phases {
 		count = max(count, int(math.Ceil(phase.Rate/float64(g.Part.Count)/dispatcherRate)))
 	}
+	if len(g.Loops) > 0 {
+		count = len(g.Loops)
+	}
 	for i := range count {
 		d := &dispatcher{
 			run: r, index: i, count: count, jobs: make(chan job),
 			rng: rand.New(rand.NewPCG(g.Data.Seed, uint64(i)<<48|g.runs<<32|uint64(g.Part.Index))),
+		}
+		if len(g.Loops) > 0 {
+			d.loop = g.Loops[i]
 		}
 		r.finished.Go(func() { d.keep(ctx) })
 	}
@@ -146,6 +161,7 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 }
 
 func (d *dispatcher) keep(ctx context.Context) {
+	defer d.drain()
 	defer close(d.jobs)
 	from, to := d.start.Add(-d.Warmup), d.start
 	for _, phase := range d.Phases {
@@ -165,14 +181,11 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 
 	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
 	nextProbe := probeGap * float64(d.index) / float64(d.count)
-	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 0.0
+	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 1e6*float64(d.index)/floorRate
 	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
 		now := d.now()
-		if due > now {
-			sleep(min(due.Sub(now), longestSleep))
-			continue
-		}
-		for ; due <= now && due < to; due = from + oracle.Time(next) {
+		for sent := 0; sent < maxBurst && due <= now && due < to; due = from + oracle.Time(next) {
+			sent++
 			d.dispatch(d.draw(due))
 			if next += gap; next > nextProbe {
 				nextProbe += probeGap
@@ -183,6 +196,7 @@ func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to or
 				d.dispatch(job{kind: report.Floor, due: due})
 			}
 		}
+		d.wait(min(due.Sub(d.now()), longestSleep))
 	}
 }
 
@@ -193,6 +207,8 @@ func (d *dispatcher) draw(due oracle.Time) job {
 		j.merchant = d.drawMerchant(d.rng)
 		d.creators[d.created%len(d.creators)] = int32(j.merchant)
 		d.created++
+	case report.Signup, report.ChangeEmail:
+		j.races = d.rng.IntN(raceOdds) == 0
 	case report.Close:
 		if j.recent = d.created > 0 && d.rng.IntN(2) == 0; j.recent {
 			j.merchant = int64(d.creators[d.rng.IntN(min(d.created, len(d.creators)))])
@@ -216,6 +232,10 @@ func (d *dispatcher) drawProbe(due oracle.Time) job {
 }
 
 func (d *dispatcher) dispatch(j job) {
+	if d.loop != nil && !j.blocks() {
+		d.giveToTask(j)
+		return
+	}
 	select {
 	case d.jobs <- j:
 		return
@@ -223,11 +243,15 @@ func (d *dispatcher) dispatch(j job) {
 	}
 	if int(d.workers.Load())*d.count < d.MaxInFlight {
 		d.workers.Add(1)
-		w := &worker{run: d.run, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
+		w := d.newWorker(background)
 		d.finished.Go(func() { d.employ(w, j) })
 	} else if j.kind < report.Operations {
 		d.finish(j.kind, j.due, j.due, errNoWorker)
 	}
+}
+
+func (d *dispatcher) newWorker(ctx context.Context) *worker {
+	return &worker{run: d.run, ctx: ctx, dispatcher: d.index, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
 }
 
 // employ lets a worker go once many are idle. The thousands that a stall leaves behind

@@ -3,7 +3,8 @@
 // The load is open: one goroutine keeps a schedule that no answer can delay, and
 // hands each operation to an idle worker. A wait counts from the scheduled
 // send. Workers are started as needed, up to a bound, and an operation that
-// finds none counts as an error.
+// finds none counts as an error. A worker is a goroutine, or for a client
+// with an event loop a coroutine of that loop (task.go).
 package traffic
 
 import (

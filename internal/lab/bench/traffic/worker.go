@@ -37,13 +37,16 @@ var (
 type worker struct {
 	*run
 	rng *rand.Rand
+	// ctx never ends. It has the worker's task, if it is one.
+	ctx        context.Context
+	dispatcher int
 	// client makes all the calls of the job in hand.
 	client client
 }
 
 func (w *worker) do(j job) {
 	w.record(report.Late, j.due, w.now(), false)
-	w.client = w.drawClient(w.rng)
+	w.client = w.drawClient()
 	switch j.kind {
 	case report.Login:
 		w.login(j.due)
@@ -60,9 +63,9 @@ func (w *worker) do(j job) {
 	case report.Update:
 		w.update(j.due)
 	case report.Signup:
-		w.signUp(j.due)
+		w.signUp(j)
 	case report.ChangeEmail:
-		w.changeEmail(j.due)
+		w.changeEmail(j)
 	case report.UpdateAccount:
 		w.updateAccount(j.due)
 	case report.Visible, report.StatusVisible:
@@ -114,7 +117,7 @@ func (g *Generator) list(ctx context.Context, store Store, l oracle.Listing, id 
 }
 
 func (w *worker) lookUp(kind report.Kind, due oracle.Time, l oracle.Listing) {
-	ctx, apart := background, report.ListApart
+	ctx, apart := w.ctx, report.ListApart
 	if kind == report.TokenList {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, tokenTimeout)
@@ -135,14 +138,14 @@ func (w *worker) lookUp(kind report.Kind, due oracle.Time, l oracle.Listing) {
 }
 
 func (w *worker) create(order quillmart.Order) (token string, now oracle.Time, err error) {
-	token, err = w.client.PutOrder(background, order)
+	token, err = w.client.PutOrder(w.ctx, order)
 	now = w.now()
 	w.Oracle.EndCreate(order, oracle.OutcomeOf(err), now)
 	return token, now, err
 }
 
 func (w *worker) close(order quillmart.Order) (token string, now oracle.Time, err error) {
-	token, err = w.client.CloseOrder(background, order)
+	token, err = w.client.CloseOrder(w.ctx, order)
 	now = w.now()
 	w.Oracle.EndClose(order, oracle.OutcomeOf(err), now)
 	w.expectFound(order, err)
@@ -182,7 +185,7 @@ func (w *worker) update(due oracle.Time) {
 	for range draws {
 		if order, ok := w.Oracle.AnyOpen(w.merchant(), w.rng.Uint64()); ok {
 			order.Note = w.Data.Filler(w.rng.Uint64())
-			err = w.client.Annotate(background, order)
+			err = w.client.Annotate(w.ctx, order)
 			w.expectFound(order, err)
 			break
 		}
@@ -204,7 +207,7 @@ func (w *worker) probe(kind report.Kind) {
 		l.Merchant = quillmart.AnyMerchant
 	}
 	for {
-		found, now, _ := w.list(background, w.client.Store, l, order.ID)
+		found, now, _ := w.list(w.ctx, w.client.Store, l, order.ID)
 		waited := now.Sub(acknowledged)
 		if found || waited > probeTimeout {
 			w.record(kind, acknowledged, now, !found)
@@ -214,6 +217,6 @@ func (w *worker) probe(kind report.Kind) {
 	}
 	w.Oracle.BeginCloseHeld(order, w.now())
 	if _, _, err := w.close(order); err == nil {
-		_, _, _ = w.list(background, w.client.Store, l, 0)
+		_, _, _ = w.list(w.ctx, w.client.Store, l, 0)
 	}
 }

@@ -35,6 +35,7 @@
 //	feed.go      shipping changes to index shards
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
+//	lapse.go     telling the next leader how soon those leases run out
 //	invalidate.go  marks that follow their commit, and hiding the change until then
 //	diskfull.go  refusing writes that a disk has no room for
 //	pressure.go  slowing writes for an index shard that is behind
@@ -140,8 +141,7 @@ type machine struct {
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte
-	decoded    wire.BaseCommand
-	committed  wire.Commit
+	decoded    wire.CommitSlot
 	stored     wire.Stored
 	outcome    wire.IdempotencyRecord
 	change     wire.ChangeBatch
@@ -185,7 +185,8 @@ func (m *machine) State() []byte {
 // dropScratch lets go of the last command, which may have megabytes. The host saves the state soon after any.
 func (m *machine) dropScratch() {
 	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
-	m.decoded, m.committed, m.change = wire.BaseCommand{}, wire.Commit{}, wire.ChangeBatch{}
+	m.decoded.Reset()
+	m.change = wire.ChangeBatch{}
 	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
 }
 
@@ -195,7 +196,7 @@ func (m *machine) Rows() uint64 { return m.state.Rows }
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {
-	if shard.Era(term) > shard.Era(m.state.Resolved.GetTerm()) {
+	if shard.GiveUpCount(term) > shard.GiveUpCount(m.state.Resolved.GetTerm()) {
 		m.beginEraOfGiveUp()
 		m.state.WrittenIn = term // The era's own skip stands for the jump in terms.
 	}
@@ -205,15 +206,19 @@ func (m *machine) Begin(term api.Term) {
 
 // Apply returns a commit that took effect, which is valid until the next call.
 func (m *machine) Apply(data []byte) any {
-	c := &m.decoded
-	m.committed = wire.Commit{}
-	*c = wire.BaseCommand{Commit: &m.committed}
+	if c := m.decoded.Decode(data); c == nil {
+		return m.applyOther(data)
+	} else if m.commit(c) {
+		return c
+	}
+	return nil
+}
+
+// applyOther takes any command but a write's commit.
+func (m *machine) applyOther(data []byte) any {
+	c := &wire.BaseCommand{}
 	wire.MustDecode(c, data)
 	switch {
-	case c.Commit.Attempt != nil:
-		if m.commit(c.Commit) {
-			return c.Commit
-		}
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
 		if v := c.Vouch; v != nil {
@@ -236,6 +241,8 @@ func (m *machine) Apply(data []byte) any {
 		m.trim(c.Trim)
 	case c.Revealed != 0:
 		m.state.Revealed = max(m.state.Revealed, c.Revealed)
+	case c.Lapses != nil:
+		m.setLapses(c.Lapses)
 	case c.Age:
 		m.ageIdempotencyRecords()
 	case len(c.Purge) > 0:
@@ -258,7 +265,7 @@ func (m *machine) commit(c *wire.Commit) bool {
 	if c.Attempt.Term != resolved.Term || c.Attempt.Before(resolved) {
 		return false
 	}
-	m.state.Resolved = &wire.Attempt{Term: resolved.Term, Sequence: max(resolved.Sequence, c.Resolved)}
+	resolved.Sequence = max(resolved.Sequence, c.Resolved) // It changes in place, so a message must have a copy.
 	m.state.Revealed = max(m.state.Revealed, c.Revealed)
 	if c.TableVersion != m.table.Version {
 		return false

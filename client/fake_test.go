@@ -49,20 +49,26 @@ type fake struct {
 	status func(api.NodeID) *api.StatusReply
 	// answer returns nil to leave a request unanswered.
 	answer func(node api.NodeID, req *api.NativeRequest) *api.NativeReply
+	// welcome answers a handshake.
+	welcome func(*api.NativeHello) *api.NativeReply
 	// alterErrors are the answers to the next changes.
 	alterErrors []*api.Error
 	seenVersion uint64
 	seen        []seen
 	forget      bool
+	seesCancels bool
 }
 
 type seen struct {
 	node api.NodeID
+	// dialledFor is the shard that the connection's handshake named.
+	dialledFor api.ShardID
 	*api.NativeRequest
 }
 
 func newFake(t testing.TB) *fake {
 	f := &fake{TB: t, servers: map[api.NodeID]*grpc.Server{}, frozen: map[api.NodeID]bool{}, answer: ledBy(1)}
+	f.welcome = func(*api.NativeHello) *api.NativeReply { return &api.NativeReply{} }
 	index := func(build api.BuildID, name string, unique bool) *api.Index {
 		return &api.Index{
 			Build: build, Name: name, State: api.Index_READY, Ranges: []*api.Range{{Shard: api.ShardID(2 + build)}},
@@ -201,7 +207,8 @@ type rewound struct {
 func (r rewound) Read(into []byte) (int, error) { return r.Reader.Read(into) }
 
 func (n fakeNode) serve(conn *framed.Conn) {
-	if conn.ReceiveHandshake(&api.NativeHello{}) != nil || conn.SendHandshake(&api.NativeReply{}) != nil {
+	hello := &api.NativeHello{}
+	if conn.ReceiveHandshake(hello) != nil || conn.SendHandshake(n.welcome(hello)) != nil {
 		return
 	}
 	for out := outbox.New(); conn.Drain(out) == nil; {
@@ -210,8 +217,8 @@ func (n fakeNode) serve(conn *framed.Conn) {
 			return
 		}
 		n.with(func() {
-			if req.Shard != 0 && !n.forget {
-				n.seen = append(n.seen, seen{n.id, req})
+			if req.Shard != 0 && !n.forget || req.Cancel && n.seesCancels {
+				n.seen = append(n.seen, seen{n.id, hello.Shard, req})
 			}
 			if n.frozen[n.id] {
 				reply = nil

@@ -274,7 +274,7 @@ var errBehind = &api.Error{Code: api.Error_UNAVAILABLE}
 // To probe for such calls triples the work of a client that is short of CPU, and it may never catch up.
 func (k *call) behind() bool {
 	return slices.ContainsFunc(k.routed.Tries(), func(t router.Try) bool {
-		return len(k.events) > 0 || !k.owner.isLocal(t.Hop()) && k.owner.link(t.Hop()).behind.Load()
+		return len(k.events) > 0 || !k.owner.isLocal(t.Hop()) && k.owner.link(t.Hop()).carrierOf(t.ID).behind.Load()
 	})
 }
 
@@ -296,6 +296,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	if local := k.owner.config.Local; local != nil && link.suspect.Load() {
 		local.Missed(t.Hop())
 	}
+	link = link.toward(k.request.Shard)
 	k.stripe.flushLater(link)
 	return link.send(k)
 }
@@ -306,7 +307,7 @@ func (k *call) Withdraw(t router.Try) {
 		k.withdrawLocal(t.ID)
 		return
 	}
-	link := k.owner.link(t.Hop())
+	link := k.owner.link(t.Hop()).carrierOf(t.ID)
 	k.stripe.flushLater(link)
 	link.withdraw(t.ID, k.cancelled.Load())
 }

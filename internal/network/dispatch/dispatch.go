@@ -16,6 +16,7 @@
 //	stripe.go            a router, with its lock
 //	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
+//	lanes.go             further connections, to a node's other lanes
 //	local.go             the way to the process's own node
 //	relays.go            which shard to ask for a value that is much read
 package dispatch

@@ -39,8 +39,13 @@ var errSilent = errors.New("it does not answer")
 // answers the ping, and is left in peace. So is one whose answers this process
 // has been too busy to read: asking other replicas too would make it busier yet.
 type link struct {
-	owner   *Dispatcher
-	node    api.NodeID
+	owner *Dispatcher
+	node  api.NodeID
+	// main is nil unless this is a side link, and side is then 0: see lanes.go.
+	main *link
+	side uint64
+	lanes
+
 	suspect atomic.Bool
 	// behind says that at the last check the node had seemed silent, but its answers lay unread.
 	behind atomic.Bool
@@ -72,14 +77,18 @@ type link struct {
 type connection struct {
 	conn  *framed.Conn
 	queue *outbox.Queue
+	// It is served by this lane, of so many that the node has.
+	lane, lanes int
 }
 
 func (d *Dispatcher) link(node api.NodeID) *link {
-	return d.links.get(node, func() *link {
-		l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}}
-		l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
-		return l
-	})
+	return d.links.get(node, func() *link { return d.newLink(node) })
+}
+
+func (d *Dispatcher) newLink(node api.NodeID) *link {
+	l := &link{owner: d, node: node, queue: outbox.New(), waiting: map[uint64]*call{}}
+	l.failure = api.Errorf(api.Error_UNAVAILABLE, "cannot reach node %d", node)
+	return l
 }
 
 // send queues a try for the next flush, and returns its id.
@@ -88,15 +97,15 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 	defer l.mu.Unlock()
 	full := l.queue.Bytes() >= maxQueuedBytes || len(l.waiting) >= maxUnanswered
 	switch {
-	case l.hangUp == nil && !l.dial(), full && l.suspect.Load():
+	case l.hangUp == nil && !l.dial(k.request.Shard), full && l.suspect.Load():
 		return 0, l.failure
 	case full:
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	}
 	l.expect()
 	l.enqueue(&k.request)
-	l.waiting[l.lastID] = k
-	return l.lastID, nil
+	l.waiting[k.request.Id] = k
+	return k.request.Id, nil
 }
 
 // expect precedes whatever the node will owe an answer to.
@@ -127,7 +136,7 @@ func (l *link) owes() bool { return len(l.waiting) > 0 || l.unheard || l.pinged 
 
 func (l *link) enqueue(req *api.NativeRequest) {
 	l.lastID++
-	req.Id = l.lastID
+	req.Id = l.lastID*linksPerNode + l.side
 	l.put(req)
 }
 
@@ -147,7 +156,7 @@ func (l *link) flush() {
 func (l *link) watch() {
 	suspected := l.check()
 	l.flush()
-	if suspected {
+	if suspected && l.main == nil {
 		l.owner.suspected(l.node)
 	}
 }
@@ -170,6 +179,9 @@ func (l *link) check() (suspected bool) {
 		// The ping gets its half even if it was this process that stood still.
 		l.pinged, l.quietSince = true, now-half
 		l.enqueue(&api.NativeRequest{})
+		if l.main != nil {
+			l.main.askAfterNode()
+		}
 	case quiet < 2*half:
 		next = l.quietSince + 2*half
 	case quiet > hangUpAfter+l.owner.config.Silence:
@@ -186,15 +198,16 @@ func (l *link) hasUnread() bool {
 	return s != nil && s.conn.Socket().HasUnread()
 }
 
-// dial starts a connection, unless the last one has only just failed.
-func (l *link) dial() bool {
+// dial starts a connection to the lane that has a shard, unless the last one has only just failed.
+func (l *link) dial(shard api.ShardID) bool {
 	view := l.owner.catalog.view.Load()
 	node := view.Node(l.node)
 	if node == nil || time.Now().Before(l.redialAt) {
 		return false
 	}
 	ctx, hangUp := context.WithCancelCause(l.owner.crew.Life)
-	if !l.owner.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, view.Cluster)) }) {
+	hello := &api.NativeHello{Cluster: view.Cluster, Shard: shard, ApiKey: l.owner.config.APIKey, Gateway: l.owner.config.Local != nil}
+	if !l.owner.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, hello)) }) {
 		hangUp(nil)
 		return false
 	}
@@ -203,17 +216,17 @@ func (l *link) dial() bool {
 }
 
 // carry runs a connection until something fails, and returns what.
-func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, address string, cluster uint64) error {
+func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, address string, hello *api.NativeHello) error {
 	var pump sync.WaitGroup
 	defer pump.Wait()
-	conn, err := l.owner.openFramed(ctx, address, cluster)
+	conn, lanes, err := l.owner.openFramed(ctx, address, hello)
 	read := func(context.Context) error { return l.receive(conn) }
 	if loop := l.owner.config.Loop; err == nil && loop != nil {
 		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(conn) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
-		l.open.Store(&connection{conn, l.queue})
+		l.open.Store(&connection{conn, l.queue, api.LaneOf(hello.Shard, lanes), lanes})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = read(ctx)
 	}
@@ -221,26 +234,26 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	return context.Cause(ctx)
 }
 
-// openFramed makes a framed connection, which is closed when the context ends.
-func (d *Dispatcher) openFramed(ctx context.Context, address string, cluster uint64) (*framed.Conn, error) {
+// openFramed makes a framed connection, which is closed when the context ends. It also returns how many lanes the node has.
+func (d *Dispatcher) openFramed(ctx context.Context, address string, hello *api.NativeHello) (*framed.Conn, int, error) {
 	dialling, cancel := context.WithTimeout(ctx, connectTimeout)
 	raw, err := d.config.Dial(dialling, address)
 	cancel()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	conn := framed.Open(ctx, raw, framed.FromClient, address, d.config.TLS)
-	if err := conn.SendHandshake(&api.NativeHello{Cluster: cluster, ApiKey: d.config.APIKey, Gateway: d.config.Local != nil}); err != nil {
-		return nil, err
+	if err := conn.SendHandshake(hello); err != nil {
+		return nil, 0, err
 	}
 	var welcome api.NativeReply
 	if err := conn.ReceiveHandshake(&welcome); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if welcome.Error != nil {
-		return nil, welcome.Error
+		return nil, 0, welcome.Error
 	}
-	return conn, nil
+	return conn, max(int(welcome.Lanes), 1), nil
 }
 
 func (l *link) receive(conn *framed.Conn) error {

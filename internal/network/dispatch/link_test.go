@@ -45,7 +45,7 @@ func TestADialEndsBeforeItsPausesGrow(t *testing.T) {
 		return nil, net.ErrClosed
 	}})
 	defer d.Close()
-	if _, err := d.openFramed(context.Background(), "nowhere", 1); err == nil {
+	if _, _, err := d.openFramed(context.Background(), "nowhere", &api.NativeHello{}); err == nil {
 		t.Fatal("it has connected")
 	}
 	if left := <-patience; left < -time.Minute || left > 2*time.Second {

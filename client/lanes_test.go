@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// With so many lanes, the table's shard and that of index "x" are on different ones.
+const fakeLanes = 16
+
+func TestABusyLaneGetsAConnectionOfItsOwn(t *testing.T) {
+	f := newFake(t)
+	f.welcome = func(*api.NativeHello) *api.NativeReply { return &api.NativeReply{Lanes: fakeLanes} }
+	c := f.dial(patient)
+	cameBy := func() api.ShardID { return f.requests()[len(f.requests())-1].dialledFor }
+	if _, err := c.Get(t.Context(), get()); err != nil || cameBy() != 2 {
+		t.Fatal(err, cameBy())
+	}
+	if _, err := c.Query(t.Context(), query("x")); err != nil || cameBy() != 2 {
+		t.Fatalf("a single query: %v, by the connection of shard %d", err, cameBy())
+	}
+	f.await("queries come by a connection to their lane", func() bool {
+		if _, err := c.Query(t.Context(), query("x")); err != nil {
+			t.Fatal(err)
+		}
+		return cameBy() == 4
+	})
+
+	// A node looks for the request that is cancelled among those of the same connection.
+	ctx, cancel := context.WithCancel(t.Context())
+	f.with(func() {
+		f.seesCancels = true
+		f.answer = func(api.NodeID, *api.NativeRequest) *api.NativeReply { cancel(); return nil }
+	})
+	_, err := c.Query(ctx, query("x"))
+	wantError(t, err, context.Canceled)
+	f.await("that connection cancels it", func() bool {
+		return slices.ContainsFunc(f.requests(), func(s seen) bool { return s.Cancel && s.dialledFor == 4 })
+	})
+}
+
+func TestANodeThatRefusesFurtherConnectionsStillGetsEveryCall(t *testing.T) {
+	f := newFake(t)
+	var dials atomic.Int64
+	f.welcome = func(*api.NativeHello) *api.NativeReply {
+		if dials.Add(1) > 1 {
+			return refusal(api.Error_OVERLOADED, false)
+		}
+		return &api.NativeReply{Lanes: fakeLanes}
+	}
+	c, calls := f.dial(patient), 1
+	if _, err := c.Get(t.Context(), get()); err != nil {
+		t.Fatal(err)
+	}
+	f.await("two more connections have been refused", func() bool {
+		if _, err := c.Query(t.Context(), query("x")); err != nil {
+			t.Fatal(err)
+		}
+		calls++
+		return dials.Load() == 3
+	})
+	if tries := len(f.requests()); tries != calls {
+		t.Errorf("%d calls took %d tries", calls, tries)
+	}
+}

@@ -17,7 +17,7 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 		file, err := os.Open("in")
 		must(t, err)
 		defer file.Close()
-		return findBookmark(file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], restart)
+		return findBookmark(file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], "", restart)
 	}
 	outcome := func(mark *bookmark, err error) string {
 		if err != nil {

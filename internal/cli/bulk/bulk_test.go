@@ -73,7 +73,7 @@ func (t *table) load(ctx context.Context, text string, from Position) (at Positi
 		Cluster: t, Table: &api.Table{Name: "t", Key: []string{"id"}},
 		Refused: func(line int64, _ error) { refused = append(refused, line) },
 		Reached: func(Position) error { return nil },
-	}.Run(ctx, strings.NewReader(text[from.Offset:]), from)
+	}.Run(ctx, linesOf(text[from.Offset:]), from)
 	return at, refused, err
 }
 
@@ -146,3 +146,5 @@ func TestImportKeepsAnIDOnlyWhileItsOutcomeIsUnknown(t *testing.T) {
 		t.Errorf("the tries were %v", tries)
 	}
 }
+
+func linesOf(text string) Source { return newJSONLines(strings.NewReader(text), fromUnnamedJSON) }

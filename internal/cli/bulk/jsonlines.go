@@ -23,15 +23,18 @@ const jsonSpace = " \t\r\n"
 // overwrite the record that happens to have its key. So the input is first cut into whole values by its brackets,
 // and each is taken or refused as one. A parser cannot do that, since it stops for good at the first bad line.
 type jsonLines struct {
-	input *bufio.Reader
-	text  []byte
+	input  *bufio.Reader
+	decode decoder
+	text   []byte
 	// blank has the blank lines that were read to see what follows the last value. Very many are joined.
 	blank []item
 }
 
-func newJSONLines(input io.Reader) source {
-	return &jsonLines{input: bufio.NewReaderSize(input, maxLineBytes)}
+func newJSONLines(input io.Reader, decode decoder) Source {
+	return &jsonLines{input: bufio.NewReaderSize(input, maxLineBytes), decode: decode}
 }
+
+func (*jsonLines) Unit() string { return "line" }
 
 func (j *jsonLines) next() (it item, err error) {
 	if len(j.blank) > 0 {
@@ -109,13 +112,13 @@ func (j *jsonLines) parse(it item, value *nesting) (record.Doc, error) {
 	var why string
 	switch text := bytes.Trim(j.text, jsonSpace); {
 	case bytes.HasPrefix(text, []byte("[")):
-		why = "this is a JSON array; write one object on each line, as jq -c '.[]' does"
+		why = "this is a JSON array; if it is the whole input, add --format json"
 	case it.lines > 1 && (value.objects > 0 || value.arrays > 0):
 		why = "a value that begins here is never closed, so the lines after it may be parts of it"
 	case it.bytes > maxLineBytes:
 		why = "the line is too long: a record may have 400 KB at most"
 	default:
-		doc, err := record.FromJSON(j.text)
+		doc, err := j.decode(j.text)
 		if err == nil {
 			return doc, nil
 		}
@@ -138,6 +141,8 @@ func hintFor(text []byte, value *nesting) string {
 		return "; the input is no UTF-8 text, so unpack it or save it as UTF-8"
 	case bytes.Contains(text, []byte("}\r{")):
 		return "; its lines end in CR alone, so save it with LF or CRLF"
+	case !bytes.ContainsAny(text, "{}[]") && bytes.ContainsAny(text, ",;\t"):
+		return "; if the input is CSV, add --format csv"
 	case value.stray:
 		return "; a comma or bracket between records makes them look like parts of a larger value"
 	}

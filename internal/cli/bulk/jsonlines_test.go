@@ -58,7 +58,7 @@ func TestNoCutAndNoLostByteOrLineMakesARecordOfAFragment(t *testing.T) {
 		for at := range len(whole) {
 			lineEnd := at + strings.IndexByte(whole[at:], '\n')
 			for _, text := range []string{whole[:at], whole[at:], whole[:at] + whole[at+1:], whole[:at] + whole[lineEnd:]} {
-				items := newJSONLines(strings.NewReader(text))
+				items := linesOf(text)
 				for it, err := items.next(); !errors.Is(err, io.EOF); it, err = items.next() {
 					if it.doc != nil && string(it.doc.AppendJSON(nil)) == `{"id":1}` {
 						t.Fatalf("a fragment is taken from\n%s", text)
@@ -83,7 +83,7 @@ func TestAnImportOfIndentedUTF16ResumesBetweenRecords(t *testing.T) {
 		return nil
 	}}
 	run := func(from Position) (Position, error) {
-		text, err := TextAfter(strings.NewReader(file), from)
+		text, err := OpenJSON(strings.NewReader(file), Unnamed, "", from)
 		if err != nil {
 			return from, err
 		}

@@ -19,6 +19,7 @@ type Position struct {
 	// These count the lines of the batch too.
 	Imported int64 `json:"imported"`
 	Refused  int64 `json:"refused"`
+	Skipped  int64 `json:"skipped"`
 	InDoubt  int64 `json:"in_doubt"`
 }
 

@@ -124,26 +124,46 @@ func marksOf(lines []*line) []mark {
 	return marks
 }
 
-// runsOf groups the sound lines that have a mark by their keys.
+// runsOf groups the sound lines that have a mark. Those that share a key or a unique value, also by way of others,
+// are in one run, in the order of the input.
 func runsOf(lines []*line, m mark) (runs [][]*line) {
-	runOf := map[string]int{}
-	for _, l := range lines {
-		if l.mark != m || l.refusal != nil {
-			continue
+	lines = slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.mark != m || l.refusal != nil })
+	// This is union-find. Each line points to an earlier one of its run, and the first to itself.
+	earlier := make([]int, len(lines))
+	first := func(i int) int {
+		for ; earlier[i] != i; i = earlier[i] {
+			earlier[i] = earlier[earlier[i]]
 		}
-		if i, seen := runOf[l.key]; seen {
-			runs[i] = append(runs[i], l)
-		} else {
-			runOf[l.key] = len(runs)
-			runs = append(runs, []*line{l})
+		return i
+	}
+	join := func(i int, holders map[string]int, name string) {
+		if other, seen := holders[name]; seen {
+			a, b := first(i), first(other)
+			earlier[max(a, b)] = min(a, b)
+		}
+		holders[name] = i
+	}
+	byKey, byValue := map[string]int{}, map[string]int{}
+	for i, l := range lines {
+		earlier[i] = i
+		join(i, byKey, l.key)
+		for _, value := range l.values {
+			join(i, byValue, value)
 		}
 	}
-	return runs
+	runs = make([][]*line, len(lines))
+	for i, l := range lines {
+		runs[first(i)] = append(runs[first(i)], l)
+	}
+	return slices.DeleteFunc(runs, func(run []*line) bool { return run == nil })
 }
 
 // count takes note of what has become of a line that was open before the round.
 func (r *importer) count(l *line) {
 	switch {
+	case l.skipped:
+		r.at.Skipped++
+		return
 	case l.mark == written:
 		r.at.Imported++
 		return
@@ -173,17 +193,14 @@ func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error
 			switch {
 			case untimely:
 				err = api.Errorf(api.Error_UNAVAILABLE, "the cluster takes no request id: %v", err)
-			case errors.Is(err, ErrInDoubt), l.mark == unwritten && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDuplicate)):
-				l.refusal = err
-				return nil
 			case l.mark == unwritten && mayPass(err):
 				time.Sleep(setbackPause + rand.N(setbackPause))
 			default:
-				return fmt.Errorf("line %d: %w", l.number, err)
+				return fmt.Errorf("%s %d: %w", r.unit, l.number, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if setback = fmt.Errorf("line %d: %w", l.number, err); untimely {
+			if setback = fmt.Errorf("%s %d: %w", r.unit, l.number, err); untimely {
 				r.usable, r.clockError = usable, time.Since(usable)
 			}
 			return nil
@@ -193,22 +210,41 @@ func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error
 	return setback, err
 }
 
-// putRun stops at the first line that is not written, and returns it.
+// putRun stops at the first line that is neither written nor refused, and returns it.
+// By the third rule it also stops after a refused line whose key comes again.
 func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	for i, l := range run {
 		if err := ctx.Err(); err != nil {
 			return l, err
 		}
-		if err := r.put(ctx, l); err != nil {
-			for _, later := range run[i+1:] {
-				if l.mark == unwritten { // By the third rule, no earlier run has sent them.
-					later.mark = unwritten
-				}
+		err := r.put(ctx, l)
+		if err == nil {
+			continue
+		}
+		var comesAgain bool
+		for _, later := range run[i+1:] {
+			if later.key != l.key {
+				continue
 			}
+			if comesAgain = true; l.mark == unwritten { // By the third rule, no earlier run has sent it.
+				later.mark = unwritten
+			}
+		}
+		if !refuses(err, l) {
 			return l, err
+		}
+		if l.refusal = err; comesAgain {
+			break
 		}
 	}
 	return nil, nil
+}
+
+// refuses reports whether an error is the last word on a line.
+func refuses(err error, l *line) bool {
+	_, untimely := idtime.Refused(err)
+	final := errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDuplicate)
+	return !untimely && (errors.Is(err, ErrInDoubt) || l.mark == unwritten && final)
 }
 
 // put sends a line under its id until its outcome is known, and marks it by that.
@@ -217,7 +253,7 @@ func (r *importer) put(ctx context.Context, l *line) error {
 	write := func(retry bool) error {
 		// A write that is abandoned would be in doubt.
 		reply, err := r.Cluster.Write(context.WithoutCancel(ctx), &api.WriteRequest{
-			Table: r.Table.Name, Fields: l.doc, RequestId: r.at.Batch.requestID(l), Retry: retry,
+			Table: r.Table.Name, Fields: l.doc, IfAbsent: r.IfAbsent, RequestId: r.at.Batch.requestID(l), Retry: retry,
 		})
 		if err == nil {
 			t, _ := token.Parse(reply.Token)
@@ -245,7 +281,9 @@ func (r *importer) put(ctx context.Context, l *line) error {
 	}); err != nil {
 		return err
 	}
-	if l.mark = written; outcome != nil {
+	if l.mark, l.skipped = written, errors.Is(outcome, client.ErrConditionFailed); l.skipped {
+		return nil
+	} else if outcome != nil {
 		l.mark = unwritten
 	} else if strayed {
 		return fmt.Errorf("table %s was dropped during the import, and the lines until then with it; the new table of that name has got this one, and perhaps others near it", r.Table.Name)

@@ -121,7 +121,7 @@ func stopAndResume(t *testing.T, seed uint64) {
 				saved = at
 				return nil
 			},
-		}.Run(ctx, strings.NewReader(text.String()[saved.Offset:]), saved)
+		}.Run(ctx, linesOf(text.String()[saved.Offset:]), saved)
 		cancel()
 		if !f.dead {
 			saved, done = at, err == nil
@@ -182,7 +182,7 @@ func (c *slowClocks) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 
 func TestAFastClockAndAFailoverLeaveNoLineInDoubt(t *testing.T) {
 	into := &slowClocks{}
-	at, err := importInto(into).Run(t.Context(), strings.NewReader(`{"id":1}`+"\n"+`{"id":2}`), Position{})
+	at, err := importInto(into).Run(t.Context(), linesOf(`{"id":1}`+"\n"+`{"id":2}`), Position{})
 	if err != nil || at.Imported != 2 || into.writes != 2 {
 		t.Errorf("ended at %+v with %v, after %d writes", at, err, into.writes)
 	}
@@ -205,7 +205,7 @@ func (c *madeAgain) Write(ctx context.Context, req *api.WriteRequest) (*api.Writ
 
 func TestAnImportStopsAtAnotherTableOfItsName(t *testing.T) {
 	into := &madeAgain{}
-	at, err := importInto(into).Run(t.Context(), strings.NewReader(strings.Repeat(`{"id":1}`+"\n", 10)), Position{})
+	at, err := importInto(into).Run(t.Context(), linesOf(strings.Repeat(`{"id":1}`+"\n", 10)), Position{})
 	if err == nil || into.writes != 1 {
 		t.Errorf("ended at %+v with %v, after %d writes", at, err, into.writes)
 	}

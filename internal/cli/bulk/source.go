@@ -3,18 +3,56 @@ package bulk
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// A source cuts a text of one format into items. Begun after any item, it must give the same ones from there on.
-type source interface {
+// Format is how an input spells its records.
+type Format string
+
+// These are the formats. Unnamed is JSON, of which the user has not said where it comes from.
+const (
+	Unnamed   Format = ""
+	JSONLines Format = "jsonl"
+	JSON      Format = "json"
+	CSV       Format = "csv"
+	DynamoDB  Format = "dynamodb"
+	Mongo     Format = "mongo"
+)
+
+// A decoder makes a record of one JSON value.
+type decoder func(text []byte) (record.Doc, error)
+
+var decoders = map[Format]decoder{
+	Unnamed: fromUnnamedJSON, JSONLines: record.FromJSON, JSON: record.FromJSON, DynamoDB: fromDynamoDB, Mongo: fromMongo,
+}
+
+// FormatOf returns the format that the user has named, or else the one that a file's name shows.
+func FormatOf(named, file string) (Format, error) {
+	format := Format(named)
+	switch extension := filepath.Ext(strings.TrimSuffix(strings.ToLower(file), ".gz")); {
+	case format == Unnamed && (extension == ".csv" || extension == ".tsv"):
+		return CSV, nil
+	case format != CSV && decoders[format] == nil:
+		return "", fmt.Errorf("there is no format %q: name jsonl, json, csv, dynamodb or mongo", named)
+	}
+	return format, nil
+}
+
+// A Source cuts an input into items. Opened at any item's end, it gives the same ones from there on.
+type Source interface {
 	// next returns io.EOF at the end.
 	next() (item, error)
+	// Unit says what a Position's lines are: "line", or "record" for the elements of an array.
+	Unit() string
 }
 
 // An item is one or more whole lines. They hold a record, or are refused, or else are blank.
@@ -26,19 +64,68 @@ type item struct {
 
 func (it *item) extend(by item) { it.lines, it.bytes = it.lines+by.lines, it.bytes+by.bytes }
 
-// TextAfter returns the text of a whole input from a position on, in UTF-8. A byte order mark may say that the input
-// is in UTF-16. So a position is no place in the file, and the lines before it are read again.
-func TextAfter(input io.Reader, at Position) (io.Reader, error) {
-	text := bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-	for lines := at.Lines; lines > 0; {
+// asText returns an input in UTF-8. A byte order mark may say that it is in UTF-16.
+func asText(input io.Reader) *bufio.Reader {
+	return bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+}
+
+// OpenJSON reads a whole input of any format but CSV from a position on.
+// A position is no place in the file, so what comes before it is read again.
+func OpenJSON(input io.Reader, format Format, file string, at Position) (Source, error) {
+	text := asText(input)
+	// A file of lines that begins with an array may be one that has lost its beginning, whose elements are no records.
+	named := strings.HasSuffix(strings.TrimSuffix(strings.ToLower(file), ".gz"), ".json")
+	if mayBeArray := format != JSONLines && (format != Unnamed || named); mayBeArray && beginsWithArray(text) {
+		items := newJSONArray(text, decoders[format])
+		return items, skipItems(items, at)
+	}
+	err := skipLines(text, at)
+	return newJSONLines(text, decoders[format]), err
+}
+
+func skipLines(text *bufio.Reader, to Position) error {
+	for lines := to.Lines; lines > 0; {
 		switch _, err := text.ReadSlice('\n'); {
 		case err == nil, errors.Is(err, io.EOF) && lines == 1:
 			lines--
 		case errors.Is(err, io.EOF):
-			return nil, errMisfit
+			return errMisfit
 		case !errors.Is(err, bufio.ErrBufferFull):
-			return nil, err
+			return err
 		}
 	}
-	return text, nil
+	return nil
+}
+
+func skipItems(items Source, to Position) error {
+	for lines := to.Lines; lines > 0; {
+		it, err := items.next()
+		if lines -= it.lines; errors.Is(err, io.EOF) || lines < 0 {
+			return errMisfit
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error { return api.Errorf(api.Error_INVALID, format, args...) }
+
+var errTooLong = errors.New("it is too long: a record may have 400 KB at most")
+
+// bounded keeps a parser from holding more than one record's text in memory. Its owner renews it for each record.
+type bounded struct {
+	input io.Reader
+	read  int
+}
+
+func (b *bounded) renew() { b.read = 0 }
+
+func (b *bounded) Read(into []byte) (int, error) {
+	if b.read > maxLineBytes {
+		return 0, errTooLong
+	}
+	n, err := b.input.Read(into)
+	b.read += n
+	return n, err
 }

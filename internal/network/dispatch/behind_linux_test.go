@@ -47,7 +47,7 @@ func TestOtherReplicasAreAskedOnlyOnceTheLeadersAnswersHaveBeenRead(t *testing.T
 	leader := d.link(1)
 	conn := framed.Open(t.Context(), near, framed.FromClient, "", nil)
 	leader.hangUp = func(error) {}
-	leader.open.Store(&connection{conn, leader.queue})
+	leader.open.Store(&connection{conn: conn, queue: leader.queue})
 	if _, err := far.Write([]byte{0}); err != nil {
 		t.Fatal(err)
 	}

@@ -43,9 +43,9 @@ func (s *stripe) init(d *Dispatcher) {
 	s.router = router.New(policy, cluster{d}, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 }
 
-// stripeOf hashes the id, since placement deals out consecutive ids in rounds.
+// stripeOf deals the shards out as a node does to its lanes.
 func (d *Dispatcher) stripeOf(shard api.ShardID) *stripe {
-	return &d.stripes[uint64(uint32(shard)*0x9E3779B1)*uint64(len(d.stripes))>>32]
+	return &d.stripes[api.LaneOf(shard, len(d.stripes))]
 }
 
 // lock begins an event, and returns its time. The time is read under the lock, so it never goes back.

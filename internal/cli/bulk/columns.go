@@ -1,0 +1,150 @@
+package bulk
+
+import (
+	"encoding/base64"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// CSV has only text, and a record has kinds: the number 7 and the text "7" are different keys. A cell cannot show its
+// kind alone, or the postcode 10115 would be a number and 01067 text. So a whole column has one kind.
+
+// cellKinds convert a cell that is not empty. They return nil if it is not of their kind.
+var cellKinds = map[string]func(cell string) record.Value{
+	"text":          record.Text,
+	"number":        func(cell string) record.Value { return number(cell, ",", ".") },
+	"decimal-comma": func(cell string) record.Value { return number(cell, ".", ",") },
+	"bool":          boolean,
+	"bytes": func(cell string) record.Value {
+		if data, err := base64.StdEncoding.DecodeString(cell); err == nil {
+			return record.Bytes(data)
+		}
+		return nil
+	},
+	"json": func(cell string) record.Value {
+		if value, err := record.ValueFromJSON([]byte(cell)); err == nil {
+			return value
+		}
+		return nil
+	},
+}
+
+func boolean(cell string) record.Value {
+	cell = strings.TrimSpace(cell)
+	if yes := strings.EqualFold(cell, "true"); yes || strings.EqualFold(cell, "false") {
+		return record.Bool(yes)
+	}
+	return nil
+}
+
+var (
+	// In anyNumber an underscore stands between groups of digits. Its parts are the sign, the whole part and the rest.
+	anyNumber = regexp.MustCompile(`^(?:\+|(-))?0*(\d+|[1-9]\d{0,2}(?:_\d{3})+)((?:\.\d+)?(?:[eE][-+]?\d+)?)$`)
+	// numberLike also matches what is a number only in some country, or may be a product's code, such as 12E3.
+	numberLike = regexp.MustCompile(`^[-−]?(\d{1,3}([,.' \x{a0}\x{202f}]\d{3})+([.,]\d+)?|\d*[.,]?\d+)([eE][-+]?\d+)?$`)
+)
+
+// number reads a cell by its sign for groups of thousands and its decimal point.
+func number(cell, group, point string) record.Value {
+	if cell = strings.TrimSpace(cell); point == "." && shapeOf(cell).isNumber() {
+		return record.Number(cell)
+	}
+	usual := strings.NewReplacer(group, "_", " ", "_", "'", "_", "\u00a0", "_", "\u202f", "_", point, ".", "−", "-")
+	if parts := anyNumber.FindStringSubmatch(usual.Replace(cell)); parts != nil {
+		return record.Number(strings.Join(parts[1:], ""))
+	}
+	return nil
+}
+
+// shape is what a cell looks like.
+type shape int
+
+const (
+	plainNumber   shape = iota // -12.5
+	threeDecimals              // 1.234, which is over a thousand where the decimal point is a comma
+	leadingZero                // 01067
+	localNumber                // 1,5 or 1 000 or 1.2E+15
+	truthValue
+	words
+	shapes
+)
+
+func (s shape) isNumber() bool { return s == plainNumber || s == threeDecimals }
+
+func shapeOf(cell string) shape {
+	digits := func(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+	whole, decimals, pointed := strings.Cut(strings.TrimPrefix(cell, "-"), ".")
+	switch plain := digits(whole) && (!pointed || digits(decimals)); {
+	case plain && len(whole) > 1 && whole[0] == '0':
+		return leadingZero
+	case plain && len(decimals) == 3 && len(whole) <= 3 && whole != "0":
+		return threeDecimals
+	case plain:
+		return plainNumber
+	case boolean(cell) != nil:
+		return truthValue
+	case numberLike.MatchString(cell):
+		return localNumber
+	}
+	return words
+}
+
+// column is one field of a CSV file.
+type column struct {
+	name string
+	// kind is a key of cellKinds, or empty until settle.
+	kind string
+	seen [shapes]sightings
+}
+
+// sightings counts a column's cells of one shape, and keeps the first for a message.
+type sightings struct {
+	count, line int64
+	first       string
+}
+
+func (c *column) see(cell string, line int64) {
+	if cell = strings.TrimSpace(cell); c.kind != "" || cell == "" {
+		return
+	}
+	s := &c.seen[shapeOf(cell)]
+	if s.count++; s.count == 1 {
+		s.first, s.line = cell, line
+	}
+}
+
+// settle gives the column a kind by all that it has seen, or says why the user must.
+func (c *column) settle(separator rune) error {
+	if c.kind != "" {
+		return nil
+	}
+	var all int64
+	for _, s := range c.seen {
+		all += s.count
+	}
+	numbers := c.seen[plainNumber].count + c.seen[threeDecimals].count + c.seen[localNumber].count
+	// A spreadsheet separates by something else than commas where those are decimal points. A column of
+	// which no more than half looks like numbers is one of names or codes, some of which happen to be digits.
+	doubtful := []shape{words, truthValue, localNumber}
+	if separator != ',' {
+		doubtful = append(doubtful, threeDecimals)
+	}
+	switch {
+	case c.seen[truthValue].count == all:
+		c.kind = "bool"
+	case c.seen[leadingZero].count > 0 || 2*numbers <= all:
+		c.kind = "text"
+	default:
+		c.kind = "number"
+		for _, odd := range doubtful {
+			if s := c.seen[odd]; s.count > 0 {
+				return fmt.Errorf("column %q may hold numbers or text: line %d has %.40q; add --type %q, or with number for 1,234.5 or decimal-comma for 1.234,5",
+					c.name, s.line, s.first, c.name+"=text")
+			}
+		}
+	}
+	return nil
+}

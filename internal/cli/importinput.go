@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/cli/bulk"
+)
+
+// importInput is what an import reads, and the flags that say how.
+type importInput struct {
+	format   string
+	types    []string
+	ifAbsent bool
+
+	// name is empty for standard input.
+	name   string
+	stream io.Reader
+	// file is nil unless the input can be read again. It is ours to close if it is a copy of the stream.
+	file   *os.File
+	copied bool
+}
+
+// options spells the flags, which a resumed import must repeat.
+func (in *importInput) options() string {
+	var flags []string
+	if in.format != "" {
+		flags = append(flags, "--format "+in.format)
+	}
+	for _, text := range slices.Sorted(slices.Values(in.types)) {
+		flags = append(flags, fmt.Sprintf("--type %q", text))
+	}
+	if in.ifAbsent {
+		flags = append(flags, "--if-absent")
+	}
+	return strings.Join(flags, " ")
+}
+
+func (in *importInput) open(table *api.Table, at bulk.Position) (bulk.Source, error) {
+	format, err := bulk.FormatOf(in.format, in.name)
+	switch {
+	case err != nil:
+		return nil, err
+	case format == bulk.CSV:
+		return in.openCSV(table, at)
+	case len(in.types) > 0:
+		return nil, errors.New("--type is only for CSV, since the other formats have their own kinds of values")
+	}
+	input, err := in.fromStart()
+	if err != nil {
+		return nil, err
+	}
+	return bulk.OpenJSON(input, format, in.name, at)
+}
+
+func (in *importInput) openCSV(table *api.Table, at bulk.Position) (bulk.Source, error) {
+	kinds := map[string]string{}
+	for _, text := range in.types {
+		sign := strings.LastIndexByte(text, '=')
+		if sign < 0 {
+			return nil, fmt.Errorf("%q is not a column's kind, such as postcode=text", text)
+		}
+		kinds[text[:sign]] = text[sign+1:]
+	}
+	if in.file == nil {
+		if err := in.copyStream(); err != nil {
+			return nil, fmt.Errorf("CSV is read twice, and copying it to a temporary file failed: %w", err)
+		}
+	}
+	return bulk.OpenCSV(in.fromStart, table, kinds, at)
+}
+
+// copyStream makes a file without a name, so that nothing is left if the import is killed.
+func (in *importInput) copyStream() (err error) {
+	if in.file, err = os.CreateTemp("", "ledgerline-import-"); err != nil {
+		return err
+	}
+	in.copied = true
+	if err := os.Remove(in.file.Name()); err != nil {
+		return err
+	}
+	_, err = io.Copy(in.file, in.stream)
+	return err
+}
+
+// fromStart returns the whole input, unpacked. For a stream it may be called only once.
+func (in *importInput) fromStart() (io.Reader, error) {
+	input := in.stream
+	if in.file != nil {
+		if _, err := in.file.Seek(0, io.SeekStart); err != nil {
+			return nil, err
+		}
+		input = in.file
+	}
+	if !strings.HasSuffix(strings.ToLower(in.name), ".gz") {
+		return input, nil
+	}
+	unpacked, err := gzip.NewReader(input)
+	if err != nil {
+		return nil, fmt.Errorf("cannot unpack %s: %w", in.name, err)
+	}
+	return unpacked, nil
+}
+
+// bytesRead is for the progress bar. Of a stream only the import's position tells.
+func (in *importInput) bytesRead(at bulk.Position) int64 {
+	if in.file == nil {
+		return at.Offset
+	}
+	offset, _ := in.file.Seek(0, io.SeekCurrent) // After an error the bar stays at 0.
+	return offset
+}
+
+func (in *importInput) close() {
+	if in.copied {
+		_ = in.file.Close()
+	}
+}

@@ -112,14 +112,12 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if r.holdUntilApplied(from, w) {
 			return
 		}
+		r.reviewTieBreak()
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough
 	case raftpb.MsgApp:
-		if r.leader == w.From {
-			r.heardAt = r.set.Lane.Now()
-		}
-		r.level = r.level || !w.Lagging && r.normal()
+		r.heardFromLeader(w)
 	case raftpb.MsgHeartbeatResp:
 		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
 			r.stepAnswer(w)
@@ -135,6 +133,14 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		return
 	}
 	r.step(r.decode(w))
+}
+
+// heardFromLeader notes a heartbeat or an append, which may be from a leader that this replica does not know yet.
+func (r *replica) heardFromLeader(w *wire.RaftMessage) {
+	if r.leader == w.From {
+		r.heardAt = r.set.Lane.Now()
+	}
+	r.level = r.level || !w.Lagging && r.normal()
 }
 
 // holdUntilApplied puts a hand-over off while a committed change of the group waits for this disk, since Raft applies only what is synced.
@@ -261,7 +267,9 @@ func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
 // may have logged. It has to fetch those entries, as one that recovers does, since nobody is left to send them.
 func (r *replica) leftWithRemoved(refusal *wire.RaftMessage) bool {
 	voters := r.voters()
-	return refusal.Voteless && r.normal() && r.leader == 0 && refusal.Commit > r.raft.BasicStatus().GetCommit() &&
+	// After a tie-break, a voter that has yet to apply its promotion may have such entries too.
+	lacks := refusal.Commit > r.raft.BasicStatus().GetCommit() || r.applied.Group.Unsealed
+	return refusal.Voteless && r.normal() && r.leader == 0 && lacks &&
 		len(voters) < len(r.applied.Group.Voting()) && membership.Find(voters, refusal.From) != nil
 }
 
@@ -365,6 +373,7 @@ func (r *replica) campaign() {
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
+	r.reviewTieBreak()
 	longest := maxCampaignWait
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term

@@ -387,6 +387,7 @@ func (e *env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, don
 
 func (e *env) Tell(to shard.Address, req *wire.Request) {
 	callee := e.stage.shards[to.Shard]
+	req = req.CloneVT()
 	e.stage.queue(&Step{Kind: Send, From: e.ID, To: to.Shard, Request: req, take: func() {
 		if callee.leader != nil && callee.leader.node == to.Node {
 			callee.serve(req, e.address(), time.Second, func(*wire.Reply) {})
@@ -461,6 +462,8 @@ func (t *term) Background(job func(finish func())) {
 func (t *term) AgreedTime() time.Time { return t.ClusterTime() }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
+
+func (t *term) Build(job func(finish func())) { t.Background(job) }
 
 func (t *term) Steady(job func(finish func())) { t.Background(job) }
 

@@ -3,3 +3,31 @@
 **The problem.** At 200,000 operations a second, 32 cores have 160 µs for each, servers and generator together. The generator and its 64 Go clients took
 62 µs at 90,000 a second and 130 at 12,000, and on eight CPUs they sent 5.8 ms late at the p99. [client-cost.md](client-cost.md) had tried to remove
 single wake-ups and gained a tenth. Each operation still crossed three goroutines: the schedule's, a worker and the connection's reader.
+
+## The design
+
+- **A call that is one try and its reply gets no goroutine.** The caller sends it and the reader ends it. Anything else, such as a redirect or a new catalog, starts a goroutine that runs
+  the blocking call's own code. A second state machine for retries was the alternative, and would have been the riskiest code written twice.
+- **A `Loop`** lets one goroutine of the application read the sockets, by the poller that nodes use.
+- **The generator's workers are coroutines** (`iter.Pull`) of such loops, so their code is the same for every store. Probes, the floor and racing sign-ups keep goroutines.
+  So the floor now has wake-ups that a lookup lacks, and a lookup can beat it. `--blocking` gives the old way, which is how the other stores are driven.
+- **A busy client opens a connection to each of a node's lanes.**
+
+## A loop needs a CPU of its own
+
+A quiet machine of 32 cores, nine nodes of a1792f80, five CPUs for the generator, three runs each of 3 to 5 s. The trials are in f04d8aff.
+
+| At 30,000 a second | Sent late, p99 ms | Lookups, p99 ms | Generator, µs |
+|---|--:|--:|--:|
+| Goroutines (a1792f80) | 0.7–1.0 | 1.5–3.4 | not printed |
+| Five loops | 3.3–20 | 5.7–24 | 88–102 |
+| Five, which nap for 40 µs instead of waiting for replies | 7.0–14 | 11–18 | 85–90 |
+| Three | 14–26 | 16–30 | 71–74 |
+| Four, which spin | 12–30 | 16–35 | 129–133 |
+| **Four, each pinned to a CPU** | 0.35–0.39 | 1.1–1.2 | 76–80 |
+| Four, pinned, which nap | 0.32–0.46 | 1.1–1.4 | 74–76 |
+| Four, pinned, which spin | 0.44–0.78 | 1.2–1.5 | 140 |
+
+The first version was far worse than what it replaced. We guessed at the collector and at the cost of sleeping, but loops that never sleep were just as late.
+That machine's kernel packs threads onto few CPUs, and leaves two busy ones together for long. Goroutines hide that, since any thread takes the work.
+At 80,000 a second the loops took 49 to 54 µs where goroutines took 90 to 97 and fell behind. About half of a loop's time is in `write` and `read`, and the write includes the node's side of the loopback.

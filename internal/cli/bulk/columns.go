@@ -54,7 +54,7 @@ func number(cell, group, point string) record.Value {
 	}
 	usual := strings.NewReplacer(group, "_", " ", "_", "'", "_", "\u00a0", "_", "\u202f", "_", point, ".", "−", "-")
 	if parts := anyNumber.FindStringSubmatch(usual.Replace(cell)); parts != nil {
-		return record.Number(strings.Join(parts[1:], ""))
+		return record.Number(parts[1] + strings.ReplaceAll(parts[2], "_", "") + parts[3])
 	}
 	return nil
 }

@@ -53,7 +53,8 @@ func openRows(open func() (io.Reader, error), table *api.Table) (*csvRows, error
 	text := asText(input)
 	r := &csvRows{input: bounded{input: text}}
 	r.parser = csv.NewReader(&r.input)
-	r.parser.Comma, r.parser.FieldsPerRecord = separatorOf(text), -1
+	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text)
+	r.parser.FieldsPerRecord = -1
 	header, line, err := r.next()
 	if err == nil && header[0] == "sep=" { // Excel's way to name the separator.
 		header, line, err = r.next()
@@ -81,7 +82,8 @@ func openRows(open func() (io.Reader, error), table *api.Table) (*csvRows, error
 }
 
 // separatorOf returns the comma, semicolon or tab that the first line has most of, outside of quotes.
-func separatorOf(text *bufio.Reader) rune {
+// It also reports whether a space follows each, which then belongs to no value.
+func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
 	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
 	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
 	counts, quoted := map[rune]int{}, false
@@ -90,7 +92,8 @@ func separatorOf(text *bufio.Reader) rune {
 			counts[rune(b)]++
 		}
 	}
-	return slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
+	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
+	return separator, separator != '\t' && bytes.Count(first, []byte{byte(separator), ' '}) >= max(counts[separator], 1)
 }
 
 // next returns a row and the line on which it begins.

@@ -4,6 +4,10 @@ import (
 	"context"
 	"iter"
 	"time"
+"os"
+"strconv"
+"unsafe"
+"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 )
@@ -83,7 +87,14 @@ func (d *dispatcher) newTask() *Task {
 
 // wait returns after some time, or sooner. A loop's replies are taken meanwhile, even if there is no time.
 func (d *dispatcher) wait(length time.Duration) {
-	if d.loop != nil {
+	if d.loop != nil && napUs > 0 && length < 200*time.Microsecond {
+		began := time.Now()
+		d.loop.Turn(0)
+		if length > time.Since(began) {
+			ts := unix.NsecToTimespec(int64(napUs) * 1000)
+			unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
+		}
+	} else if d.loop != nil {
 		d.loop.Turn(length)
 	} else if length > 0 {
 		sleep(length)
@@ -99,3 +110,4 @@ func (d *dispatcher) drain() {
 		t.stop()
 	}
 }
+var napUs, _ = strconv.Atoi(os.Getenv("NAP"))

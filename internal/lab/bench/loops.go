@@ -5,6 +5,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+"os"
+"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -20,6 +22,7 @@ func (c *Cluster) makeLoops() error {
 	if c.local != nil {
 		cpus = cmp.Or(len(c.ownCPUs), cpus/4, 1)
 	}
+	if n, _ := strconv.Atoi(os.Getenv("LOOPS")); n > 0 { cpus = n }
 	for range min(cpus, c.Clients) {
 		loop, err := client.NewLoop()
 		if err != nil {
@@ -36,6 +39,7 @@ func (c *Cluster) useLoops() {
 		c.generator.Loops = append(c.generator.Loops, loop)
 	}
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(c.loops)*3/2+2))
+ if n, _ := strconv.Atoi(os.Getenv("PROCS")); n > 0 { runtime.GOMAXPROCS(n) }
 }
 
 // suspending is a client whose calls suspend the generator's tasks, and block anybody else.

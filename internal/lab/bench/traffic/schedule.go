@@ -161,6 +161,7 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 }
 
 func (d *dispatcher) keep(ctx context.Context) {
+	d.pin()
 	defer d.drain()
 	defer close(d.jobs)
 	from, to := d.start.Add(-d.Warmup), d.start

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"time"
 "os"
+"runtime"
+"github.com/ledgerline/ledgerline/internal/sys/affinity"
 "strconv"
 "unsafe"
 "golang.org/x/sys/unix"
@@ -87,7 +89,9 @@ func (d *dispatcher) newTask() *Task {
 
 // wait returns after some time, or sooner. A loop's replies are taken meanwhile, even if there is no time.
 func (d *dispatcher) wait(length time.Duration) {
-	if d.loop != nil && napUs > 0 && length < 200*time.Microsecond {
+	if d.loop != nil && napUs < 0 {
+d.loop.Turn(0)
+} else if d.loop != nil && napUs > 0 && length < 200*time.Microsecond {
 		began := time.Now()
 		d.loop.Turn(0)
 		if length > time.Since(began) {
@@ -111,3 +115,11 @@ func (d *dispatcher) drain() {
 	}
 }
 var napUs, _ = strconv.Atoi(os.Getenv("NAP"))
+
+func (d *dispatcher) pin() {
+	if os.Getenv("PIN") == "" { return }
+	runtime.LockOSThread()
+	var set unix.CPUSet
+	set.Set(affinity.Usable()[d.index])
+	unix.SchedSetaffinity(0, &set)
+}

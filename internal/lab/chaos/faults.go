@@ -54,6 +54,9 @@ var faults = []fault{
 	{"reshard-table", 5, (*nemesis).reshardTable},
 	{"long-absence", 1, (*nemesis).longAbsence},
 	{"failpoint-tie-break", 2, (*nemesis).dieDuringOutage},
+	{"planned-reboot", 2, (*nemesis).plannedReboot},
+	{"redeem-twice", 2, (*nemesis).redeemTwice},
+	{"dark-machine", 1, (*nemesis).darkMachine},
 }
 
 // Failpoints are the steps at which a node may be told to die or stall. At
@@ -62,7 +65,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
 }
 
 func (n *nemesis) leader() int {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
@@ -119,7 +120,8 @@ func (q *query) locate(view *topology.View) (target, error) {
 	value, err := compiled.Value(req.Match)
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
-	if len(req.Tokens) == 0 && !index.Definition.Unique {
+	// Before data format 4, a relay takes no query that has tokens.
+	if !index.Definition.Unique && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
 		bucket = d.relays.draw(q.valueID)
 	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}

@@ -39,7 +39,11 @@ type RaftMessage struct {
 	// From a leader: the recipient could not yet stand in for another voter.
 	Lagging bool `protobuf:"varint,12,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	// With a refused pre-vote: the sender has lost its own vote, so it will not lead instead.
-	Voteless      bool `protobuf:"varint,40,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	Voteless bool `protobuf:"varint,40,opt,name=voteless,proto3" json:"voteless,omitempty"`
+	// With a heartbeat: the next may take so many seconds, if that is more than one.
+	IntervalS uint32 `protobuf:"varint,155,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	// With the answer to one: the follower wants another at once.
+	Doubts        bool `protobuf:"varint,156,opt,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +165,20 @@ func (x *RaftMessage) GetLagging() bool {
 func (x *RaftMessage) GetVoteless() bool {
 	if x != nil {
 		return x.Voteless
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIntervalS() uint32 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDoubts() bool {
+	if x != nil {
+		return x.Doubts
 	}
 	return false
 }
@@ -2471,7 +2489,7 @@ var File_internal_wire_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x93\x03\n" +
+	"\x1binternal/wire/replica.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xcc\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12!\n" +
@@ -2487,7 +2505,10 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	" \x01(\fR\acontext\x124\n" +
 	"\aentries\x18\v \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12\x18\n" +
 	"\alagging\x18\f \x01(\bR\alagging\x12\x1a\n" +
-	"\bvoteless\x18( \x01(\bR\bvoteless\"Q\n" +
+	"\bvoteless\x18( \x01(\bR\bvoteless\x12\x1e\n" +
+	"\n" +
+	"interval_s\x18\x9b\x01 \x01(\rR\tintervalS\x12\x17\n" +
+	"\x06doubts\x18\x9c\x01 \x01(\bR\x06doubts\"Q\n" +
 	"\tRaftEntry\x12\x1c\n" +
 	"\x04term\x18\x01 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

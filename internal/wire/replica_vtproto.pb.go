@@ -38,6 +38,8 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RejectHint = m.RejectHint
 	r.Lagging = m.Lagging
 	r.Voteless = m.Voteless
+	r.IntervalS = m.IntervalS
+	r.Doubts = m.Doubts
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -888,6 +890,12 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.Voteless != that.Voteless {
+		return false
+	}
+	if this.IntervalS != that.IntervalS {
+		return false
+	}
+	if this.Doubts != that.Doubts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2141,6 +2149,25 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Doubts {
+		i--
+		if m.Doubts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.IntervalS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalS))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Voteless {
 		i--
@@ -4596,6 +4623,12 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.Voteless {
 		n += 3
 	}
+	if m.IntervalS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntervalS))
+	}
+	if m.Doubts {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5819,6 +5852,45 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Voteless = bool(v != 0)
+		case 155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalS", wireType)
+			}
+			m.IntervalS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 156:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Doubts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

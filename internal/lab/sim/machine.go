@@ -221,6 +221,7 @@ func (m *machine) start(run uint64) {
 		Uptime:             func() time.Duration { return m.now },
 		LongAbsence:        m.longAbsence,
 		AbsentAfter:        m.absentAfter,
+		IdleInterval:       m.idleInterval,
 		CommitInterval:     m.commitInterval,
 		SnapshotChunkBytes: m.snapshotChunkBytes,
 		SnapshotChunkGap:   4 * time.Millisecond,

@@ -202,6 +202,8 @@ type settings struct {
 	longAbsence time.Duration
 	// With a long interval, a few writes make a node commit in groups. It goes by the seed, so that it draws nothing.
 	commitInterval time.Duration
+	// idleInterval has idle replicas sleep for as long as they would among thousands.
+	idleInterval time.Duration
 	// A link that gets no answer for this long is given up.
 	giveUpAfter time.Duration
 	// How often, in percent, lookups are left for later in the turn, or for another.
@@ -281,6 +283,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, tinyChunks, 4<<10),
 		patchBytes:         []int{0, 1, 70}[seed%3],
+		idleInterval:       map[uint64]time.Duration{2: 8 * time.Second, 5: time.Minute}[seed%11],
 		commitInterval:     map[uint64]time.Duration{3: 100 * time.Millisecond}[seed%7],
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),

@@ -94,6 +94,13 @@ func (k *Checker) Tick(now time.Duration) {
 	}
 }
 
+// Idle reports whether no check is under way. A routine one may be due, but that can wait for a later Tick.
+func (k *Checker) Idle() bool {
+	found := k.leader.Applied().Consistency
+	settled := len(k.leader.Applied().CheckCursor) == 0 && len(found.GetDiffering()) == 0 && !found.GetNoMajority()
+	return settled && k.open == nil && len(k.requests) == 0
+}
+
 // isDue goes by the wall clock, which decides nothing else here.
 func (k *Checker) isDue(now time.Duration) bool {
 	applied := k.leader.Applied()

@@ -133,3 +133,6 @@ func (job *hashing) release() {
 		job.state.Close()
 	}
 }
+
+// Idle reports whether Tick has nothing to do.
+func (h *Hasher) Idle() bool { return h.current == nil }

@@ -50,6 +50,7 @@ func (s *Set) tickAbsence() {
 	}
 	for _, r := range s.replicas {
 		if r.term != nil {
+			r.wake()
 			r.term.stepDownUnlessConfirmed()
 		}
 		if r.shard == api.CatalogShard {

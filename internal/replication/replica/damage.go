@@ -16,6 +16,9 @@ import (
 // Damage to what was written after the last summaries may concern any replica of the node.
 const summaryInterval = time.Second
 
+// summariesPerStep keeps the summaries of idle replicas to about 100 KB of log a second.
+const summariesPerStep = 1000
+
 // align makes the log go on from the state. After a crash it already does.
 func (r *replica) align() {
 	end := mend.KnownEnd(r.log)
@@ -47,8 +50,8 @@ func (r *replica) noteDamage(what string, details ...any) {
 
 // Damaged counts the replicas that have yet to get back what they have lost.
 func (s *Set) Damaged() (count uint32) {
-	for _, r := range s.replicas {
-		if r.meta.Damaged() {
+	for _, r := range s.awake {
+		if !r.closed && r.meta.Damaged() {
 			count++
 		}
 	}
@@ -57,10 +60,11 @@ func (s *Set) Damaged() (count uint32) {
 
 // summaries paces a lane's summaries. They end two rounds after the node's last entry,
 // so that an idle node writes none, and damage to one round leaves the other.
+// With very many replicas a round takes several steps that each cover an equal share of the replicas.
 type summaries struct {
-	dueAt      time.Duration
-	appended   uint64
-	roundsLeft int
+	dueAt           time.Duration
+	appended        uint64
+	step, stepsLeft int
 }
 
 func (s *Set) tickSummaries() {
@@ -69,14 +73,15 @@ func (s *Set) tickSummaries() {
 		return
 	}
 	pace.dueAt = now + summaryInterval
+	steps := 1 + len(s.replicas)/summariesPerStep
 	if appended := s.Logs.Appended(); appended != pace.appended {
-		pace.appended, pace.roundsLeft = appended, 2
+		pace.appended, pace.stepsLeft = appended, 2*steps
 	}
-	if pace.roundsLeft == 0 {
+	if pace.stepsLeft == 0 {
 		return
 	}
-	pace.roundsLeft--
-	for _, r := range s.replicas {
-		r.log.Summarize()
+	pace.step, pace.stepsLeft = (pace.step+1)%steps, pace.stepsLeft-1
+	for i := pace.step; i < len(s.replicas); i += steps {
+		s.replicas[i].log.Summarize()
 	}
 }

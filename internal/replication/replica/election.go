@@ -35,13 +35,16 @@ const (
 	rebiddenWithin                     = 30 * time.Second
 	minSuccessorWait, maxSuccessorWait = 500 * time.Millisecond, 3 * time.Second
 	// A leader whose node is alive is given up after this long without a word.
-	leaderTimeout = 4 * idleHeartbeat
+	leaderTimeout    = missedHeartbeats * idleHeartbeat
+	missedHeartbeats = 4
 )
 
 type election struct {
 	// The replica that leads, or 0.
 	leader            api.ReplicaID
 	heardAt, openedAt time.Duration
+	// leaderInterval is how long the leader has said that it may be silent, if that is longer than idleHeartbeat.
+	leaderInterval time.Duration
 	// The last replica that wrote, and its node. A replica that is behind may know neither.
 	sender     api.ReplicaID
 	senderNode api.NodeID
@@ -118,6 +121,9 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 	case raftpb.MsgApp:
 		r.heardFromLeader(w)
 	case raftpb.MsgHeartbeatResp:
+		if w.Doubts && r.term != nil {
+			r.term.heartbeatAt = r.set.Lane.Now()
+		}
 		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
 			r.stepAnswer(w)
 		}
@@ -137,7 +143,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 // heardFromLeader notes a heartbeat or an append, which may be from a leader that this replica does not know yet.
 func (r *replica) heardFromLeader(w *wire.RaftMessage) {
 	if r.leader == w.From {
-		r.heardAt = r.set.Lane.Now()
+		r.heardAt, r.leaderInterval = r.set.Lane.Now(), time.Duration(w.IntervalS)*time.Second
 	}
 	r.level = r.level || !w.Lagging && r.normal()
 }
@@ -169,7 +175,7 @@ func (r *replica) stepAnswer(w *wire.RaftMessage) {
 // lagging reports whether a voter is behind its leader. A shard that has none is no better off for a wait, unless one is about to speak.
 func (r *replica) lagging() bool {
 	plan := r.set.View().Shard(r.shard)
-	if m := membership.Find(plan.GetMembers(), r.id); r.level || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
+	if m := membership.Find(plan.GetMembers(), r.id); r.level || r.closed || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
 		return false
 	}
 	down := 0
@@ -195,6 +201,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	}
 	if preVote && r.leader != 0 {
 		r.heldVote, r.heldAt = w, now
+		r.doubtLeader()
 		if r.term != nil {
 			r.term.heartbeatAt = now // Let the doubter hear from us.
 		}
@@ -292,7 +299,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
-		r.succession.until = 0
+		r.succession.until, r.leaderInterval = 0, 0
 		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
@@ -356,7 +363,7 @@ func (r *replica) tickFollower(now time.Duration) {
 		if now >= max(r.campaignAt, r.succession.until) {
 			r.campaign()
 		}
-	case now-r.heardAt > leaderTimeout || r.set.Peer(r.nodeOf(r.leader)).Down:
+	case now > r.leaderDueAt() || r.set.Peer(r.nodeOf(r.leader)).Down:
 		r.leaderLost(stagger)
 	}
 }

@@ -43,8 +43,8 @@ func (s *Set) outliveShard(r *replica) {
 }
 
 func (s *Set) tickOutlived() {
-	for i := len(s.replicas) - 1; i >= 0; i-- {
-		if r := s.replicas[i]; r.outlived {
+	for _, r := range s.awake {
+		if r.outlived && !r.closed {
 			s.outliveShard(r)
 		}
 	}

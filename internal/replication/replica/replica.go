@@ -48,6 +48,7 @@ type replica struct {
 	term      *term // nil unless it leads
 	published published
 	rejoining
+	rest
 	election
 	requests
 	reader   shard.Reader
@@ -134,6 +135,7 @@ func (r *replica) close() {
 
 // touch has the replica flushed at the end of the turn.
 func (r *replica) touch() {
+	r.wake()
 	if !r.dirty {
 		r.dirty = true
 		r.set.dirty = append(r.set.dirty, r)
@@ -150,8 +152,11 @@ func (r *replica) step(m *raftpb.Message) {
 }
 
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
-	if r.raft.Fast() && e.GetRaft() == nil && e.GetReadIndex() == nil {
-		r.flush() // The rarer messages may rest on all that is committed being applied.
+	r.wake()
+	if e.GetRaft() == nil && e.GetReadIndex() == nil {
+		if r.doubtLeader(); r.raft.Fast() {
+			r.flush() // The rarer messages may rest on all that is committed being applied.
+		}
 	}
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
@@ -194,6 +199,7 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 
 func (r *replica) tick() {
 	now := r.set.Lane.Now()
+	r.ticked = true
 	r.expireRequests(now)
 	r.incoming.Tick(now)
 	r.hasher.Tick(now)
@@ -258,6 +264,7 @@ func (r *replica) flush() {
 func (r *replica) after(d time.Duration, f func()) {
 	r.set.Lane.After(d, func() {
 		if !r.closed {
+			r.wake()
 			f()
 		}
 	})

@@ -46,6 +46,12 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
+		r.wake()
+		r.doubtLeader()
+		if t := r.term; t != nil && t.slept {
+			t.slept = false
+			t.leader.Tick()
+		}
 		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
@@ -284,6 +290,15 @@ type env struct {
 	current func() bool
 }
 
+// resume reports whether a callback may run, and wakes the replica for whatever that leads to.
+func (e env) resume() bool {
+	current := e.current()
+	if current {
+		e.r.wake()
+	}
+	return current
+}
+
 func (e env) Now() time.Duration   { return e.r.set.Lane.Now() }
 func (e env) Wall() time.Time      { return e.r.set.Lane.Wall() }
 func (e env) Rand() *rand.Rand     { return e.r.set.Lane.Rand() }
@@ -301,7 +316,7 @@ func (e env) Share(req *shard.Request, work func()) {
 		share = &e.r.set.Lane.Writes
 	}
 	job.Run = func() {
-		if e.current() {
+		if e.resume() {
 			work()
 		}
 	}
@@ -314,7 +329,7 @@ func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
 
 func (e env) After(d time.Duration, f func()) {
 	e.r.set.Lane.After(d, func() {
-		if e.current() {
+		if e.resume() {
 			f()
 		}
 	})
@@ -326,7 +341,7 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 	}
 	e.r.countLoad(req)
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
-		if e.current() {
+		if e.resume() {
 			done(reply)
 		}
 	})
@@ -338,7 +353,7 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	}
 	e.r.countLoad(req)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
-		if e.current() {
+		if e.resume() {
 			done(reply)
 		}
 	})

@@ -19,9 +19,17 @@ type load struct {
 
 // countLoad leaves out routine requests, so that an idle shard has no load.
 func (r *replica) countLoad(req *wire.Request) {
-	if r.term != nil && req.Priority() != wire.Routine {
+	if r.term == nil {
+		return
+	}
+	if r.term.noteActivity(); req.Priority() != wire.Routine {
 		r.term.load.count++
 	}
+}
+
+// low reports whether neither the last window nor the present one has a load that the catalog need hear more of.
+func (l *load) low() bool {
+	return (l.last == nil || *l.last <= maxIdleLoad) && l.count <= maxIdleLoad*int(loadWindow/time.Second)
 }
 
 // perSecond returns the rate in the last whole window, or nil if there has been none.

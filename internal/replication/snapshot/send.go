@@ -176,6 +176,9 @@ func (s *Sender) Sending(follower api.ReplicaID) bool { return s.transferTo(foll
 // Idle reports whether no snapshot is on its way.
 func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
 
+// Done reports whether Tick has nothing to do: every follower has its snapshot, and has caught up from it.
+func (s *Sender) Done() bool { return s.Idle() && len(s.logs) == 0 && len(s.paces) == 0 }
+
 // Close ends all transfers, and deletes the catch-up logs.
 func (s *Sender) Close() {
 	for _, tr := range slices.Clone(s.transfers) {

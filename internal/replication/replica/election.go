@@ -143,7 +143,10 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 // heardFromLeader notes a heartbeat or an append, which may be from a leader that this replica does not know yet.
 func (r *replica) heardFromLeader(w *wire.RaftMessage) {
 	if r.leader == w.From {
-		r.heardAt, r.leaderInterval = r.set.Lane.Now(), time.Duration(w.IntervalS)*time.Second
+		r.heardAt = r.set.Lane.Now()
+	}
+	if r.leader == w.From || w.Term >= r.raftTerm() {
+		r.leaderInterval = time.Duration(w.IntervalS) * time.Second
 	}
 	r.level = r.level || !w.Lagging && r.normal()
 }
@@ -299,7 +302,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
-		r.succession.until, r.leaderInterval = 0, 0
+		r.succession.until = 0
 		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })

@@ -181,20 +181,22 @@ func (r *replica) sleepIfIdle() bool {
 	if !r.idle(now) {
 		return false
 	}
-	visitAt := r.nextVisit(now)
+	visitAt := min(r.nextVisit(now), nextSecond(max(now, r.leaderDueAt())))
 	if t := r.term; t != nil {
-		t.slept, visitAt = true, t.heartbeatAt
+		t.slept, visitAt = true, r.nextVisit(t.beatenAt)
 	}
 	if r.awake = false; r.visitAt != visitAt {
 		r.visitAt, s.visits[visitAt] = visitAt, append(s.visits[visitAt], r)
 	}
 	for _, v := range r.applied.Group.Voters {
 		if !slices.ContainsFunc(s.knownHealth, func(h nodeHealth) bool { return h.node == v.Node }) {
-			s.knownHealth = append(s.knownHealth, nodeHealth{node: v.Node})
+			s.knownHealth = append(s.knownHealth, nodeHealth{node: v.Node}) // The next tick finds a change.
 		}
 	}
 	return true
 }
+
+func nextSecond(now time.Duration) time.Duration { return now - now%idleHeartbeat + idleHeartbeat }
 
 // nextVisit returns a whole second within the next idle interval. The shard's id decides which, to spread the visits.
 func (r *replica) nextVisit(now time.Duration) time.Duration {
@@ -211,13 +213,13 @@ func (r *replica) idle(now time.Duration) bool {
 	case r.term != nil:
 		return r.term.idle(now)
 	}
-	return r.leader != 0 && now+r.set.idleInterval() < r.leaderDueAt() && r.report() == nil
+	return r.leader != 0 && r.report() == nil
 }
 
 func (t *term) idle(now time.Duration) bool {
 	r, group := t.r, t.r.applied.Group
-	// A heartbeat that is due at any other time than a visit has news for the followers.
-	told := t.heartbeatAt == t.promisedAt && t.heartbeatAt > now
+	// A heartbeat that is due at any other time than the next second has news for the followers.
+	told := t.heartbeatAt == nextSecond(t.beatenAt) && t.heartbeatAt > now
 	quiet := now-t.activeAt >= quietFor && t.load.low() && len(t.rounds.waiting) == 0 && !t.lease.Wanted(now)
 	if !told || !quiet || !t.placed || len(t.batches) > 0 || len(t.jobs) > 0 || len(group.Learners) > 0 || r.set.wasAbsent() {
 		return false

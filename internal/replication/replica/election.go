@@ -203,7 +203,7 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		r.flush()
 	}
 	if preVote && r.leader != 0 {
-		r.heldVote, r.heldAt = w, now
+		r.heldVote, r.heldAt, r.pressed = w, now, true
 		r.doubtLeader()
 		if r.term != nil {
 			r.term.heartbeatAt = now // Let the doubter hear from us.

@@ -22,6 +22,9 @@ import (
 // A heartbeat says how long the interval is, and the follower waits accordingly before it gives its leader up. That delays
 // no failover: a leader's death is noticed by its node's silence, and a follower that anybody asks for anything has its
 // leader speak at once. Sleep only puts off ticks and heartbeats, so no rule of safety is concerned.
+//
+// A power cut or a node's death wakes thousands at once. If all of them asked and campaigned at the usual pace, the answers
+// would come too late, and the retries would make them later still. So they take turns, and those in use go first.
 
 const (
 	// A lane visits about so many replicas each second, which takes under a hundredth of its time.
@@ -32,13 +35,18 @@ const (
 	quietFor = time.Second
 	// A leader that has reported a higher load stays awake until it has reported that this is over.
 	maxIdleLoad = 10
+
+	// Once more than a crowd of replicas are awake, only so many of those that are not in use get each tick. A lane that is
+	// late gives fewer. A turn of a replica that recovers costs the three nodes about 0.1 ms.
+	crowd, turnsPerTick = 512, 256
+	// A replica is in use for so long after a request.
+	inUseFor = 5 * time.Second
 )
 
 // sleeping is a lane's part in that.
 type sleeping struct {
-	// awake may hold closed replicas. It is put in the order of shards before each tick.
-	awake    []*replica
-	unsorted bool
+	// awake has first the replicas that have waited longest for a tick. It may hold closed ones.
+	awake []*replica
 	// visits has the sleepers that are due in each second, and visited is the last second that has been seen to.
 	visits  map[time.Duration][]*replica
 	visited time.Duration
@@ -57,9 +65,15 @@ type nodeHealth struct {
 
 // rest is a replica's part.
 type rest struct {
-	// ticked says that nothing has woken the replica since its last tick.
-	awake, ticked bool
-	visitAt       time.Duration
+	awake bool
+	// asked says that the replica has had a request since the last tick, other than a routine one. It is then in use for a while.
+	asked      bool
+	inUseUntil time.Duration
+	// pressed says that it needs the next tick, even if it is not in use.
+	pressed bool
+	// unreported says that it has had a tick since its last report.
+	unreported bool
+	visitAt    time.Duration
 }
 
 func (s *Set) idleInterval() time.Duration {
@@ -71,10 +85,10 @@ func (s *Set) idleInterval() time.Duration {
 }
 
 func (r *replica) wake() {
-	if r.ticked = false; r.awake {
+	if r.awake {
 		return
 	}
-	r.awake, r.set.awake, r.set.unsorted = true, append(r.set.awake, r), true
+	r.awake, r.set.awake = true, append(r.set.awake, r)
 	if r.term != nil {
 		r.term.majorityAt = r.set.Lane.Now() // It would have been woken by the loss of one.
 	}
@@ -93,9 +107,56 @@ func (s *Set) wakeDue() {
 	}
 	s.wakeForView()
 	s.wakeForHealth()
-	if s.unsorted {
-		slices.SortStableFunc(s.awake, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
-		s.unsorted = false
+}
+
+// hasMany reports whether the lane would be crowded if all its replicas woke.
+func (s *Set) hasMany() bool { return len(s.replicas) > crowd }
+
+// shunsSickNode reports whether a leader should hand over because its node is sick. Thousands of hand-overs would make
+// the node slower still, and would help nobody, so among many replicas only those in use do.
+func (r *replica) shunsSickNode(now time.Duration) bool {
+	return r.set.Peer(r.set.Self).Sick && (now < r.inUseUntil || r.shard == api.CatalogShard || !r.set.hasMany())
+}
+
+// crowded reports whether so many replicas are awake that those which are not in use take turns at the ticks.
+func (s *Set) crowded() bool { return len(s.awake) > crowd }
+
+// tickReplicas ticks those that are due, in the order of their shards, and lets the idle ones sleep.
+func (s *Set) tickReplicas() {
+	s.wakeDue()
+	now, turns := s.Lane.Now(), crowd
+	if s.crowded() {
+		if turns = turnsPerTick; s.Lane.Delay() > shard.TickInterval/2 {
+			turns /= 4
+		}
+	}
+	var due []*replica
+	s.awake = slices.DeleteFunc(s.awake, func(r *replica) bool {
+		if r.asked {
+			r.asked, r.inUseUntil = false, now+inUseFor
+		}
+		switch {
+		case r.closed:
+			return true
+		case r.pressed || now < r.inUseUntil || r.shard == api.CatalogShard:
+		case turns > 0:
+			turns--
+		default:
+			return false
+		}
+		due = append(due, r)
+		return true
+	})
+	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
+	for _, r := range due {
+		if !r.closed {
+			r.pressed, r.unreported = false, true
+			r.tick()
+		}
+		if !r.closed && !r.sleepIfIdle() {
+			s.awake = append(s.awake, r)
+		}
+		s.Lane.Yield()
 	}
 }
 
@@ -117,9 +178,10 @@ func (s *Set) wakeForView() {
 }
 
 // healthOf leaves out whether a node is behind with its work, since waking every replica would only add to that.
+// For the same reason it leaves out sickness, if the lane has many replicas.
 func (s *Set) healthOf(node api.NodeID) nodeHealth {
 	peer := s.Peer(node)
-	peer.Behind, peer.Since = false, 0
+	peer.Behind, peer.Since, peer.Sick = false, 0, peer.Sick && !s.hasMany()
 	return nodeHealth{node, peer}
 }
 
@@ -146,12 +208,12 @@ func (s *Set) wakeAll() {
 // One that says nothing new is the same pointer as last time, and if all are, so is the slice.
 func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 	for _, r := range s.awake {
-		if !r.closed {
+		if r.unreported && !r.closed {
+			r.unreported = false
 			s.noteReport(r.shard, r.report())
+			s.Lane.Yield()
 		}
-		s.Lane.Yield()
 	}
-	s.awake = slices.DeleteFunc(s.awake, func(r *replica) bool { return r.closed || r.sleepIfIdle() })
 	s.reportsShared = true
 	return s.reports, len(s.replicas)
 }
@@ -181,6 +243,7 @@ func (r *replica) sleepIfIdle() bool {
 	if !r.idle(now) {
 		return false
 	}
+	s.noteReport(r.shard, r.report())
 	visitAt := min(r.nextVisit(now), nextSecond(max(now, r.leaderDueAt())))
 	if t := r.term; t != nil {
 		t.slept, visitAt = true, r.nextVisit(t.beatenAt)
@@ -206,7 +269,7 @@ func (r *replica) nextVisit(now time.Duration) time.Duration {
 
 func (r *replica) idle(now time.Duration) bool {
 	switch {
-	case !r.ticked || r.raft.Fast() || r.applied.Index != r.log.LastIndex() || len(r.syncing) > 0 || r.open() > 0:
+	case r.raft.Fast() || r.raft.HasReady() || r.applied.Index != r.log.LastIndex() || len(r.syncing) > 0 || r.open() > 0:
 		return false
 	case r.shard == api.CatalogShard || !r.level || !r.recoveryIdle() || !r.incoming.Idle() || !r.hasher.Idle():
 		return false
@@ -241,9 +304,16 @@ func (t *term) noteActivity() {
 	t.r.wake()
 }
 
+// sleepsThrough reports whether a message is only the answer to the heartbeat with which a leader went to sleep.
+func (r *replica) sleepsThrough(m *wire.RaftMessage) bool {
+	return !r.awake && r.term != nil && m.GetType() == uint32(raftpb.MsgHeartbeatResp) && m.Term == r.term.number && !m.Doubts
+}
+
 // leaderDueAt returns when a follower gives up a leader whose node is alive.
 func (r *replica) leaderDueAt() time.Duration {
-	return r.heardAt + max(leaderTimeout, missedHeartbeats*r.leaderInterval)
+	// The leader's lane may be as crowded as this one, and then ticks it as seldom.
+	round := time.Duration(len(r.set.awake)/turnsPerTick) * shard.TickInterval
+	return r.heardAt + missedHeartbeats*max(idleHeartbeat, r.leaderInterval, round)
 }
 
 // doubtLeader has a leader that may be silent for long speak at once, or else be given up after the usual time.

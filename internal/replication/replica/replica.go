@@ -152,7 +152,11 @@ func (r *replica) step(m *raftpb.Message) {
 }
 
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
+	if r.sleepsThrough(e.GetRaft()) && e.VectorHash == r.rejoin.Hash() {
+		return
+	}
 	r.wake()
+	r.pressed = r.pressed || len(e.GetRaft().GetEntries()) > 0 // A tick frees their memory.
 	if e.GetRaft() == nil && e.GetReadIndex() == nil {
 		if r.doubtLeader(); r.raft.Fast() {
 			r.flush() // The rarer messages may rest on all that is committed being applied.
@@ -199,7 +203,6 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 
 func (r *replica) tick() {
 	now := r.set.Lane.Now()
-	r.ticked = true
 	r.expireRequests(now)
 	r.incoming.Tick(now)
 	r.hasher.Tick(now)

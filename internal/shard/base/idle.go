@@ -22,6 +22,9 @@ func (l *leader) Idle() bool {
 			return false
 		}
 	}
+	if len(l.unacknowledged)+len(l.wakes.refused) > 0 || l.wakes.logEnd != l.state.LogEnd {
+		return false
+	}
 	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls) + len(l.scanners)
 	defined := l.table != nil && l.table.Version == l.term.View().Table(l.table.Id).GetVersion()
 	building := slices.ContainsFunc(l.builds, func(b *build) bool { return b.State == api.Index_BUILDING })

@@ -159,6 +159,7 @@ func (m *Group) CloneVT() *Group {
 	r.Index = m.Index
 	r.PlacementVersion = m.PlacementVersion
 	r.Demoted = m.Demoted
+	r.TieBreaks = m.TieBreaks
 	r.Unsealed = m.Unsealed
 	r.Outgoing = m.Outgoing
 	r.Incoming = m.Incoming
@@ -304,6 +305,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	r.PlacementVersion = m.PlacementVersion
 	r.Kind = m.Kind
 	r.Restart = m.Restart.CloneVT()
+	r.TieBreaks = m.TieBreaks
 	r.Outgoing = m.Outgoing
 	if rhs := m.Member; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Member }); ok {
@@ -667,6 +669,7 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Lineage = m.Lineage.CloneVT()
 	r.Copied = m.Copied
 	r.Presumed = m.Presumed
+	r.ForBothVoters = m.ForBothVoters
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1125,6 +1128,9 @@ func (this *Group) EqualVT(that *Group) bool {
 	if this.Incoming != that.Incoming {
 		return false
 	}
+	if this.TieBreaks != that.TieBreaks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1290,6 +1296,9 @@ func (this *GroupChange) EqualVT(that *GroupChange) bool {
 		return false
 	}
 	if this.Outgoing != that.Outgoing {
+		return false
+	}
+	if this.TieBreaks != that.TieBreaks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1933,6 +1942,9 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 	if this.Presumed != that.Presumed {
 		return false
 	}
+	if this.ForBothVoters != that.ForBothVoters {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2535,6 +2547,18 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TieBreaks {
+		i--
+		if m.TieBreaks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Incoming != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
 		i--
@@ -2915,6 +2939,18 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TieBreaks {
+		i--
+		if m.TieBreaks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Outgoing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
@@ -3992,6 +4028,18 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForBothVoters {
+		i--
+		if m.ForBothVoters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Presumed {
 		i--
 		if m.Presumed {
@@ -4798,6 +4846,9 @@ func (m *Group) SizeVT() (n int) {
 	if m.Incoming != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
 	}
+	if m.TieBreaks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4907,6 +4958,9 @@ func (m *GroupChange) SizeVT() (n int) {
 	}
 	if m.Outgoing != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
+	}
+	if m.TieBreaks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5394,6 +5448,9 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Presumed {
+		n += 3
+	}
+	if m.ForBothVoters {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6863,6 +6920,26 @@ func (m *Group) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TieBreaks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TieBreaks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7537,6 +7614,26 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TieBreaks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TieBreaks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10686,6 +10783,26 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Presumed = bool(v != 0)
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForBothVoters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForBothVoters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -309,6 +309,11 @@ type watchedLeader struct {
 	term api.Term
 }
 
+func (l watchedLeader) Idle() bool {
+	idler, may := l.Leader.(shard.Idler)
+	return may && idler.Idle()
+}
+
 func (l watchedLeader) Serve(req *shard.Request) {
 	if req.CallerChecks {
 		l.process.stats.CallerChecked++

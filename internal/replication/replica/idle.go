@@ -147,6 +147,7 @@ func (s *Set) tickReplicas() {
 		due = append(due, r)
 		return true
 	})
+	s.Counters.Ticks.Add(uint64(len(due)))
 	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
 	for _, r := range due {
 		if !r.closed {

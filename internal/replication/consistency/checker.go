@@ -86,7 +86,7 @@ func (k *Checker) Tick(now time.Duration) {
 		k.trust(k.requests[0])
 	case len(k.requests) > 0:
 		k.begin(&comparison{from: bytes.Clone(k.requests[0].GetCheckReplicas().Cursor), beganAt: now})
-	case k.site.isTurnOf(k.shard, now) && k.isDue(now):
+	case k.site.isTurnOf(k.shard, now) && k.IsDue(now):
 		k.begin(&comparison{from: k.leader.Applied().CheckCursor, beganAt: now, routine: true})
 	}
 	if k.open != nil && k.open.routine {
@@ -94,15 +94,15 @@ func (k *Checker) Tick(now time.Duration) {
 	}
 }
 
-// Idle reports whether no check is under way. A routine one may be due, but that can wait for a later Tick.
+// Idle reports whether no check is under way.
 func (k *Checker) Idle() bool {
 	found := k.leader.Applied().Consistency
 	settled := len(k.leader.Applied().CheckCursor) == 0 && len(found.GetDiffering()) == 0 && !found.GetNoMajority()
 	return settled && k.open == nil && len(k.requests) == 0
 }
 
-// isDue goes by the wall clock, which decides nothing else here.
-func (k *Checker) isDue(now time.Duration) bool {
+// IsDue reports whether a routine check waits for its turn. It goes by the wall clock, which decides nothing else here.
+func (k *Checker) IsDue(now time.Duration) bool {
 	applied := k.leader.Applied()
 	found := applied.Consistency
 	differed := len(found.GetDiffering()) > 0 || found.GetNoMajority()

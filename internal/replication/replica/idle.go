@@ -295,6 +295,9 @@ func (t *term) idle(now time.Duration) bool {
 			return false
 		}
 	}
+	if !r.set.hasMany() && t.checker.IsDue(now) {
+		return false // Among many replicas the wait for a turn may take hours, and each visit is a chance.
+	}
 	idler, may := t.leader.(shard.Idler)
 	return may && t.snapshots.Done() && t.checker.Idle() && idler.Idle()
 }

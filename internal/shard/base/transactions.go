@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
@@ -127,6 +128,30 @@ func (l *leader) endsTransaction(req *shard.Request) bool {
 		return false
 	}
 	return true
+}
+
+// keysOfTransaction passes on the keys that a step, a transaction or a transactional get names at this shard.
+func (l *leader) keysOfTransaction(req *shard.Request, found func(key []byte, _ error)) {
+	ifOwned := func(key []byte, err error) {
+		if err == nil && schema.RecordShard(l.table, key) == l.id {
+			found(key, nil)
+		}
+	}
+	for _, part := range req.GetTxnStep().GetParts() {
+		found(part.Key, nil)
+	}
+	for _, w := range req.GetTransact().GetWrites() {
+		if w.Table == l.table.Name && w.Op == api.WriteRequest_PUT {
+			ifOwned(schema.WriteKey(l.table, w))
+		} else if w.Table == l.table.Name {
+			ifOwned(schema.ExactKey(l.table, w.Key))
+		}
+	}
+	for _, get := range req.GetTransactGet().GetGets() {
+		if get.Table == l.table.Name {
+			ifOwned(schema.ExactKey(l.table, get.Key))
+		}
+	}
 }
 
 // awaitsTransactions reports whether a definition cannot be logged yet. A prepared branch would lack the mutations

@@ -12,7 +12,6 @@
 package locks
 
 import (
-	"bytes"
 	"iter"
 	"unsafe"
 
@@ -48,8 +47,6 @@ type Guard struct {
 	Key []byte
 	// Owner may be nil for a guard that never waits.
 	Owner Owner
-	// Age is empty unless the guard is a transaction's. Of two transactions, the one with the lesser bytes is the older.
-	Age []byte
 
 	line           *line
 	before, behind *Guard
@@ -70,7 +67,6 @@ type line struct {
 	// next is the first guard that waits.
 	next             *Guard
 	holders, waiters int
-	transactions     int
 	position         int // in Table.lines
 	advancing        bool
 }
@@ -93,17 +89,11 @@ const (
 	Held Outcome = iota
 	// Waiting means that the guard is in line, and that its owner will be called.
 	Waiting
-	// Refused means that a transaction at least as old is in the line, so the guard has not joined it.
-	Refused
 )
 
-// Acquire puts a guard at the end of its key's line. A transaction waits only for single writes, which hold
-// one key, and for younger transactions. So no cycle of waits can form, on one shard or across several.
+// Acquire puts a guard at the end of its key's line. An owner of several guards must itself get out of deadlocks.
 func (t *Table) Acquire(g *Guard) Outcome {
 	l := t.lineOf(g.Key)
-	if len(g.Age) > 0 && l.hasTransactionAsOldAs(g.Age) {
-		return Refused
-	}
 	l.join(g)
 	if l.next != g || !l.mayGrant() {
 		return Waiting
@@ -232,15 +222,6 @@ func (t *Table) retire(l *line) {
 	}
 }
 
-func (l *line) hasTransactionAsOldAs(age []byte) bool {
-	for g := l.first; g != nil && l.transactions > 0; g = g.behind {
-		if len(g.Age) > 0 && bytes.Compare(g.Age, age) <= 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // mayGrant reports whether the first guard that waits may have the latch.
 func (l *line) mayGrant() bool {
 	ahead := l.next.before
@@ -269,9 +250,7 @@ func (l *line) join(g *Guard) {
 	if l.last = g; l.next == nil {
 		l.next = g
 	}
-	if l.waiters++; len(g.Age) > 0 {
-		l.transactions++
-	}
+	l.waiters++
 }
 
 func (l *line) leave(g *Guard) {
@@ -293,8 +272,5 @@ func (l *line) leave(g *Guard) {
 	} else {
 		l.waiters--
 	}
-	if len(g.Age) > 0 {
-		l.transactions--
-	}
-	*g = Guard{Key: g.Key, Owner: g.Owner, Age: g.Age}
+	*g = Guard{Key: g.Key, Owner: g.Owner}
 }

@@ -94,6 +94,9 @@ func (l *Ledger) Prepare(b *wire.TxnBranch) *Prepared {
 	return p
 }
 
+// AllPrepared returns the prepared branches, which the caller must not change.
+func (l *Ledger) AllPrepared() []*Prepared { return l.prepared }
+
 // Take removes a prepared branch and returns it. A leader resolves only what is prepared, and only once.
 func (l *Ledger) Take(t *wire.TxnID) *wire.TxnBranch {
 	at := slices.IndexFunc(l.prepared, func(p *Prepared) bool { return idOf(p.Id) == idOf(t) })

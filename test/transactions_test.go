@@ -44,7 +44,8 @@ func httpTransactions(c curl) {
 	_ = json.Unmarshal(sold.fields["tokens"], &tokens)
 	page := c.ok("POST sales/indexes/by_sku/query", `{"match": {"sku": "pen"}, "tokens": [%q]}`, tokens["sales"])
 	c.equal(page.get("rows"), `[{"record":{"id":1,"sku":"pen"}}]`)
-	both := c.ok(transactGet, `{"gets": [{"table": "stock", "key": {"sku": "pen"}}, {"table": "sales", "key": {"id": 2}}]}`)
+	both := c.ok(transactGet, `{"gets": [
+		{"table": "stock", "key": {"sku": "pen"}}, {"table": "sales", "key": {"id": 2}}]}`)
 	if !strings.Contains(both.text, `[{"record":{"sku":"pen","left":0}`) || !strings.Contains(both.text, `"not_found"`) {
 		c.Errorf("the transactional get found %s", both.text)
 	}
@@ -74,7 +75,8 @@ func httpLimitsOfTransactions(c curl) {
 	for n := range 20 {
 		c.ok(transact, `{"writes": [`+large+`]}`, n)
 	}
-	const get, update = `{"table": "parts", "key": {"id": %d}}`, `{"table": "parts", "update": {"key": {"id": %d}, "set": {"a": 1}}}`
+	const get = `{"table": "parts", "key": {"id": %d}}`
+	const update = `{"table": "parts", "update": {"key": {"id": %d}, "set": {"a": 1}}}`
 	c.ok(transactGet, `{"gets": %s}`, manyParts(15, get))
 	c.refused(c.do(transactGet, `{"gets": `+manyParts(20, get)+`}`), "400 invalid", "split it")
 	c.equal(c.ok(transact, `{"writes": %s}`, manyParts(20, update)).get("cut"), "true")

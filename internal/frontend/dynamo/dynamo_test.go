@@ -45,6 +45,7 @@ func newFake(t testing.TB) *fake {
 	item, _ := record.FromJSON([]byte(`{"pk":"a","sk":1,"tag":"t","l":[1,{"x":2}]}`))
 	return &fake{item: item, table: &api.Table{
 		Name: c.Name, Key: c.Key, PartitionFields: c.PartitionFields, Types: c.Types, Labels: c.Labels, LocalIndexes: index(c.Indexes[0]), Indexes: index(c.Indexes[1]),
+		Ranges: []*api.Range{{Shard: 2}},
 	}}
 }
 

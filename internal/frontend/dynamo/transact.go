@@ -108,7 +108,8 @@ func (r *transactWriteRequest) translate() ([]itemWrite, error) {
 	return writes, nil
 }
 
-// transaction has the table of each part that has been checked, and the reason for which that part is refused, if it is.
+// transaction has the table of each part that has been checked, and the reason for which that part is refused, if it
+// is.
 type transaction struct {
 	*call
 	tables  []table

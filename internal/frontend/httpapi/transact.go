@@ -60,7 +60,8 @@ func ParseTransactGet(text []byte) (*api.TransactGetRequest, error) {
 	return b.request()
 }
 
-// parts only counts those beyond the most that a transaction may have, since they would take far more memory than their JSON.
+// parts only counts those beyond the most that a transaction may have, since they would take far more memory than
+// their JSON.
 type parts[Part interface{ elements() int }] struct {
 	first []Part
 	count int

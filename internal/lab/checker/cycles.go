@@ -127,7 +127,8 @@ func (g *dependencies) addRecord(l *life) {
 
 // addRealTime links the events through a chain of instants, one for each answer, which takes few edges.
 func (g *dependencies) addRealTime() {
-	events := slices.SortedStableFunc(slices.Values(g.events), func(a, b *event) int { return cmp.Compare(a.done, b.done) })
+	events := slices.Clone(g.events)
+	slices.SortStableFunc(events, func(a, b *event) int { return cmp.Compare(a.done, b.done) })
 	instants := make([]event, len(events))
 	for i, e := range events {
 		e.later = append(e.later, dependency{to: &instants[i]})
@@ -183,7 +184,7 @@ func shortestCycle(start *event) (cycle []dependency) {
 
 func (c *checker) reportCycle(cycle []dependency) {
 	var text strings.Builder
-	text.WriteString("no order of these calls is possible, since each must come before the next, and the last before the first:")
+	text.WriteString("no order of these calls is possible, since each must precede the next, and the last the first:")
 	at, from := c.Start, cycle[len(cycle)-1].to
 	for _, d := range cycle {
 		text.WriteString(c.list(from.calls))

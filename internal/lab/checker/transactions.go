@@ -98,7 +98,8 @@ func joinTransfers(steps []ownerChange) []step[owners] {
 			o, secondFits := second.apply(o)
 			return o, firstFits && secondFits
 		}
-		joined[at] = change(max(first.from, second.from), min(first.to, second.to), both, first.what+" and "+second.what, s.op)
+		from, to := max(first.from, second.from), min(first.to, second.to)
+		joined[at] = change(from, to, both, first.what+" and "+second.what, s.op)
 	}
 	return joined
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// Each part of a transaction is an operation of its own, so that every promise about single calls is checked for it too.
+// Each part of a transaction is an operation of its own, so that every promise about single calls is checked for it
+// too.
 
 // Transact records one try of a transaction, which must have a request id. Its updates must ask for their records.
 func Transact(call Call, req *api.TransactRequest, reply *api.TransactReply, err error) []*Op {

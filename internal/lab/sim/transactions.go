@@ -31,7 +31,8 @@ func (s TransactionStats) plus(t TransactionStats) TransactionStats {
 
 func (l *workload) createAccounts() {
 	l.accountCount = between(l.schedule, 2, 6)
-	l.history.Tables = append(l.history.Tables, history.Table{Name: accounts, Key: []string{"id"}, Conserved: randgen.Balance})
+	table := history.Table{Name: accounts, Key: []string{"id"}, Conserved: randgen.Balance}
+	l.history.Tables = append(l.history.Tables, table)
 	l.createPlainTable(accounts, l.retentionOfShop())
 	l.createPlainTable(drafts, nil)
 }
@@ -184,7 +185,9 @@ func (l *workload) getInTurn(c *client, ids []int, done func()) {
 		done()
 		return
 	}
-	c.get(&api.GetRequest{Table: accounts, Key: numbered(ids[0]).Encode()}, func(*api.GetReply) { l.getInTurn(c, ids[1:], done) })
+	c.get(&api.GetRequest{Table: accounts, Key: numbered(ids[0]).Encode()}, func(*api.GetReply) {
+		l.getInTurn(c, ids[1:], done)
+	})
 }
 
 // snapshot makes a transactional get, and passes on its results, or nil.
@@ -197,7 +200,8 @@ func (l *workload) snapshot(c *client, table string, ids []int, done func([]*api
 		id := fmt.Sprint("get ", len(c.history.Ops))
 		return c.recordAll(history.TransactGet(call, id, req, reply.GetTransactGet(), err))
 	}
-	c.callAnyHome(&wire.Request{Op: &wire.Request_TransactGet{TransactGet: req}}, record, func(reply *wire.Reply, err error) {
+	sent := &wire.Request{Op: &wire.Request_TransactGet{TransactGet: req}}
+	c.callAnyHome(sent, record, func(reply *wire.Reply, err error) {
 		if err == nil {
 			l.stats.Transactions.Snapshots++
 		}
@@ -275,7 +279,9 @@ func writeIn(req *wire.Request) *api.WriteRequest {
 }
 
 // recordTransaction is recordTry for a transaction.
-func (c *client) recordTransaction(call history.Call, req *api.TransactRequest, reply *api.TransactReply, err error) []*history.Op {
+func (c *client) recordTransaction(
+	call history.Call, req *api.TransactRequest, reply *api.TransactReply, err error,
+) []*history.Op {
 	if refusal := asRefusal(err); refusal != nil && req.Retry && !refusal.Logged {
 		err = errNoReply
 	}

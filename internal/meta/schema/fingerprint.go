@@ -37,6 +37,9 @@ func Fingerprint(w *api.WriteRequest) uint64 {
 	if w.Upsert {
 		sum = chain(sum, 4)
 	}
+	if w.MayBeAbsent {
+		sum = chain(sum, 5)
+	}
 	return sum
 }
 

@@ -70,7 +70,7 @@ func withID(req *api.WriteRequest, id []byte) *api.WriteRequest {
 	return &api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
 		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
-		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition,
+		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}
 }

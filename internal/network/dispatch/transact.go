@@ -37,7 +37,9 @@ func checkSize(req *api.TransactRequest) *api.Error {
 }
 
 // transact sends a transaction to the shard of the part that home names. With -1 it chooses the part itself.
-func (d *Dispatcher) transact(ctx context.Context, req *api.TransactRequest, id []byte, home int) (*api.TransactReply, error) {
+func (d *Dispatcher) transact(
+	ctx context.Context, req *api.TransactRequest, id []byte, home int,
+) (*api.TransactReply, error) {
 	var places []schema.Place
 	sent := &api.TransactRequest{Writes: req.Writes, RequestId: id, Retry: req.Retry, Stamped: req.Stamped}
 	k := d.newCall()

@@ -101,7 +101,8 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 }
 
 // awaitIntents answers an index shard that may have forgotten its intents (index/unique/vouch.go), once the attempts
-// that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are prepared.
+// that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are
+// prepared.
 func (l *leader) awaitIntents(req *shard.Request) {
 	open := map[*write]*wire.Attempt{}
 	isTheirs := func(e *wire.Mutation) bool { return e.Shard == req.From.Shard }

@@ -13,8 +13,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Package txn has the protocol of transactions. This file applies their commands, and has the rest of the shard wait for
-// them where it must. branch.go works out what a transaction does to this shard's records.
+// Package txn has the protocol of transactions. This file applies their commands, and has the rest of the shard wait
+// for them where it must. branch.go works out what a transaction does to this shard's records.
 
 const (
 	// A fetch waits so long for the branches that are prepared, and is then answered without a proof or a lease.
@@ -172,7 +172,8 @@ func (l *leader) awaitsTransactions(table *api.Table) bool {
 }
 
 func (l *leader) delaysFetch(req *shard.Request, fetch *wire.Fetch) bool {
-	return l.txns.DelaysFetch(req, []api.ShardID{req.From.Shard}, fetchPatience, func() { l.answerFetch(req, fetch, true) })
+	again := func() { l.answerFetch(req, fetch, true) }
+	return l.txns.DelaysFetch(req, []api.ShardID{req.From.Shard}, fetchPatience, again)
 }
 
 func (l *leader) delaysRefreshes(req *shard.Request, all *wire.Refreshes) bool {

@@ -40,7 +40,8 @@ type watcher struct {
 
 func (w *watcher) ended() bool { return w.woken || w.Answered() }
 
-// watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged write.
+// watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged
+// write.
 func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
 	l.afterPrepared(req, func() { l.watchNow(req, ask) })
 }

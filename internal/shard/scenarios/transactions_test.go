@@ -186,7 +186,8 @@ func TestATransactionalGetBeginsAgainIfItHasLostALatch(t *testing.T) {
 	s.transact("ann", 1, addOne("ann"), addOne("bob")).succeeds()
 	held := s.Hold(answered(txnStep))
 	gets := []*api.GetRequest{{Table: s.table.Name, Key: keyOf("ann")}, {Table: s.table.Name, Key: keyOf("bob")}}
-	both := s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_TransactGet{TransactGet: &api.TransactGetRequest{Gets: gets}}})
+	op := &wire.Request_TransactGet{TransactGet: &api.TransactGetRequest{Gets: gets}}
+	both := s.submit(s.home("ann"), &wire.Request{Op: op})
 	held.Await()
 	bobsVote := held.Steal()
 	s.home("bob").FailOver()

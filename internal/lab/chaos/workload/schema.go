@@ -93,7 +93,8 @@ func (w *Workload) create(ctx context.Context) error {
 			return fmt.Errorf("set the catalog's replicas: %w", err)
 		}
 	}
-	shares, conserved := map[string]int{w.Accounts: 30, w.Orders: 270, w.Wallets: 4}, map[string]string{w.Wallets: randgen.Balance}
+	shares := map[string]int{w.Accounts: 30, w.Orders: 270, w.Wallets: 4}
+	conserved := map[string]string{w.Wallets: randgen.Balance}
 	for _, name := range w.tables() {
 		t := &api.CreateTable{Name: name, Key: []string{"id"}, Shards: w.share(shares[name]), Replicas: w.Replicas}
 		w.recorder.Table(history.Table{Name: t.Name, Key: t.Key, Conserved: conserved[name]})

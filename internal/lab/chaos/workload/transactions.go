@@ -63,7 +63,10 @@ func (k *worker) swapEmails() {
 		return
 	}
 	a, b := found[0].Rows[0].Record, found[1].Rows[0].Record
-	parts := []*api.WriteRequest{k.update(k.Accounts, a["id"], b.Pick("email")), k.update(k.Accounts, b["id"], a.Pick("email"))}
+	parts := []*api.WriteRequest{
+		k.update(k.Accounts, a["id"], b.Pick("email")),
+		k.update(k.Accounts, b["id"], a.Pick("email")),
+	}
 	for _, third := range found[2:] {
 		check := k.delete(k.Accounts, third.Key["id"])
 		check.Op, check.IfVersion = api.WriteRequest_CHECK, &third.Rows[0].Version

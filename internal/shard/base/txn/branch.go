@@ -17,7 +17,8 @@ import (
 //
 //	latch each key → evaluate → announce → prepare → resolve
 //
-// It goes as far as the goal that its home has set, and then votes. The home's own branch commits in place of the last two.
+// It goes as far as the goal that its home has set, and then votes. The home's own branch commits in place of the
+// last two.
 type branch struct {
 	owner *Participant
 	// step is the first that the branch got.

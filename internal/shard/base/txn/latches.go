@@ -11,12 +11,13 @@ import (
 )
 
 // A transaction holds some latches while it waits for others, so transactions can wait for each other in a circle.
-// In any such circle some transaction waits for an older one, and the line does not move. So a branch gives way once the
-// same older transaction has held the latch for all of its patience. Its home then tries again with the same age, so
-// in the end it is the oldest, which never gives way.
+// In any such circle some transaction waits for an older one, and the line does not move. So a branch gives way once
+// the same older transaction has held the latch for all of its patience. Its home then tries again with the same age,
+// so in the end it is the oldest, which never gives way.
 //
 // That is wait-die, but with two kinds of waiting that it would refuse. A line that moves is no deadlock, so a busy
-// key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no circle.
+// key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no
+// circle.
 
 const (
 	// A branch's patience is what a deadlock costs. It lasts for some of its shard's commits, within these bounds.

@@ -1,11 +1,13 @@
 // Package txn makes writes to records on several base shards take effect together, by two-phase commit.
 //
 // The shard that gets a transaction is its home, and all that the transaction does at one shard is a branch. The other
-// shards, the participants, each prepare their branch: they latch its keys, work out its changes, and log them. The home
-// then logs its own branch together with a decision, and that is the commit. An attempt without a decision is aborted.
+// shards, the participants, each prepare their branch: they latch its keys, work out its changes, and log them. The
+// home then logs its own branch together with a decision, and that is the commit. An attempt without a decision is
+// aborted.
 //
 // The package knows the protocol, and nothing of records and indexes, which it reaches through a Store. It promises
-// that transactions are strictly serializable with each other and with single writes and gets, if its owner sees to this:
+// that transactions are strictly serializable with each other and with single writes and gets, if its owner sees to
+// this:
 //
 //   - Whatever answers a read first asks Participant.DelaysRead, and whatever tells an index shard that it is current
 //     first asks Participant.DelaysFetch and Participant.Unsettled.

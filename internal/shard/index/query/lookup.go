@@ -18,7 +18,7 @@ import (
 //   - The only holder is a trusted entry that carries its record. After a barrier, that is the record as it is now.
 //   - A holder's record is read at its base shard, and has the value. That is right however
 //     stale the holder was, so it needs no barrier here, and a follower may do it.
-//   - No holder's record has the value, and the holders were read after a barrier, and no transaction was passing it on.
+//   - No holder's record has the value, the holders were read after a barrier, and no transaction was passing it on.
 //     Then there was an instant during the call when nobody had it.
 //
 // A shard that is in doubt may have forgotten holders and marks, so it has only the second way.

@@ -147,6 +147,14 @@ active proctype failover() {
 #define holds(s) (s.entry != NONE || s.claim)
 #endif
 
+/* A change that has arrived and is not yet applied stands for its entry, if the entry's mark is that change's own. */
+#ifdef NO_OWN_MARK
+#define ownsMark(s, k) true
+#else
+#define ownsMark(s, k) (c[k].attempt == s.mark)
+#endif
+#define standsIn(s, k) (k > applied[0] && c[k].record == 0 && c[k].has && !c[k].large && s.entry != NONE && s.leased && ownsMark(s, k))
+
 /* The call begins as late as it can, which leaves the fewest right answers. */
 inline look(a, b) {
   asking = true; began = last; sawFree = !c[last].has;
@@ -161,6 +169,10 @@ active proctype login() {
   bool hint[2];
   if
   :: d_step { look(x[0], x[1]) }
+  :: d_step { look(x[0], x[1]);
+       for (i : 1 .. last) { found = (found == NONE && !hint[1] && standsIn(x[0], i) -> i : found) };
+       i = 0
+     }
 #ifdef NO_BARRIER
   :: d_step { failedOver -> look(deposed[0], deposed[1]) }
 #endif

@@ -150,3 +150,37 @@ func TestAReplacedIndexIsMarkedUntilItsLeasesHaveEnded(t *testing.T) {
 	s.put("ann", `"email":"a@x","password":"new"`).succeeds()
 	s.expect(emails.logsIn() == 1, "an outdated entry was trusted")
 }
+
+func TestALoginUsesAnUnloggedUpdateOnlyIfThatIsTheLatest(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.signUp("ann", "a@").succeeds()
+	s.Run(tick)
+	s.Hold(commits(emails.shard()))
+	seesNextUpdate := func() {
+		t.Helper()
+		want := s.signUp("ann", "a@").version()
+		s.Run(moment)
+		got := emails.lookUp("a@").succeedsAtOnce().reply.GetQuery().Versions[0]
+		s.expect(got == want, "the login has version %d, want %d", got, want)
+	}
+	checks := s.Hold(sent(check))
+	seesNextUpdate()
+	seesNextUpdate()
+	checks.Release()
+
+	s.Hold(changes)
+	seesNextUpdate() // Only its mark arrives.
+}
+
+func TestALoginUsesNoUnloggedUpdateWithoutALease(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.signUp("ann", "a@").succeeds()
+	s.Run(tick)
+	s.Hold(commits(emails.shard()))
+	s.signUp("ann", "a@").succeedsAtOnce()
+	emails.cutOff()
+	s.delete("ann").succeeds()
+	emails.lookUp("a@").shows()
+}

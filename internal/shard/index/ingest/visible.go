@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,6 +17,32 @@ import (
 // until it has done so it has no lease and knows no lag.
 //
 // In a unique index only what is logged is visible, since that is what its claims are judged by.
+// But a change that only replaces the record which an entry carries bears on no claim, and a lookup may use it at once.
+
+// Successor returns what a change that is not yet logged makes of a marked entry, if that is known to be the record now.
+// It is if the source's lease holds and the entry's mark is that change's own, for any later write would have raised it.
+// The change may be hidden, so a barrier must follow, as it does a page.
+func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
+	mark := in.marks.In(e.Key)
+	if mark == nil {
+		return e, false
+	}
+	s := in.sources[in.state.SourceOf(e.RecordKey())]
+	for i, left := len(in.queue.batches)-1, s.queued; left > 0 && i >= 0; i-- {
+		b := in.queue.batches[i]
+		if b.source != s {
+			continue
+		}
+		left--
+		for _, change := range b.feed.Mutations {
+			if change.Attempt.EqualVT(mark.Attempt) && bytes.Equal(change.Key, e.Key) {
+				e.Fields, e.Version = change.Fields, change.Version
+				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && s.proven.leased(freshness.Now(in.term))
+			}
+		}
+	}
+	return e, false
+}
 
 // Scan visits the visible entries in [lo, hi), which is what is left of a query's range.
 // A trusted entry is known to match its record now. The entries may lack their versions.

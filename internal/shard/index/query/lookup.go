@@ -56,7 +56,27 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 		s.lookUpAfterBarrier(req, p)
 		return
 	}
+	if len(holders) == 1 && s.lookUpSuccessor(req, p, holders[0]) {
+		return
+	}
 	s.findOwner(req, p, append([]state.Holder(nil), holders...), func() { s.lookUpAfterBarrier(req, p) })
+}
+
+// lookUpSuccessor answers from a change that has yet to be logged here, and reports whether it could.
+// Otherwise every login of an account that is often written would go to its base shard.
+func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) bool {
+	next, known := s.entries.Successor(h.Entry)
+	if !known || h.Claim || s.state.InDoubt(s.env) {
+		return false
+	}
+	s.term.Barrier(req, func() {
+		if s.state.Refusal(s.env.View()) != nil || s.state.InDoubt(s.env) {
+			s.lookUpAfterBarrier(req, p)
+			return
+		}
+		s.replyIfAccepted(req, p, next.Fields, next.Version)
+	})
+	return true
 }
 
 func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {

@@ -49,6 +49,8 @@ type Entries interface {
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
 	// Trusts reports whether an entry that was just read is known to match its record now.
 	Trusts(state.Entry) bool
+	// Successor returns a later form of an entry that is not trusted, if that is known to match its record now.
+	Successor(state.Entry) (_ state.Entry, known bool)
 	// Width returns over how many buckets a value is spread. It is no further behind than Scan.
 	Width(value []byte) int
 	// Lag returns how far behind Scan may be.

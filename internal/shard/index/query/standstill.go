@@ -103,3 +103,5 @@ func (*storedEntries) Trusts(state.Entry) bool { return false }
 func (*storedEntries) Lag() freshness.Lag      { return freshness.Unknown }
 func (*storedEntries) LacksLeases() bool       { return false }
 func (*storedEntries) Expensive() bool         { return false }
+
+func (*storedEntries) Successor(e state.Entry) (state.Entry, bool) { return e, false }

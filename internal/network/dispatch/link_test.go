@@ -24,7 +24,7 @@ func TestANodeOwesAWordAlsoForATryThatIsWithdrawn(t *testing.T) {
 	d.Adopt(new(topology.View).Apply(&api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1, Address: silent.Addr().String()}}}))
 
 	l := d.link(1)
-	id, refusal := l.send(&api.NativeRequest{}, make(inbox, 1))
+	id, refusal := l.send(d.newCall())
 	if refusal != nil {
 		t.Fatal(refusal)
 	}
@@ -45,7 +45,7 @@ func TestADialEndsBeforeItsPausesGrow(t *testing.T) {
 		return nil, net.ErrClosed
 	}})
 	defer d.Close()
-	if _, err := d.openFramed(context.Background(), "nowhere", 1); err == nil {
+	if _, _, err := d.openFramed(context.Background(), "nowhere", &api.NativeHello{}); err == nil {
 		t.Fatal("it has connected")
 	}
 	if left := <-patience; left < -time.Minute || left > 2*time.Second {

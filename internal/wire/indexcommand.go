@@ -1,6 +1,15 @@
 package wire
 
-import "github.com/ledgerline/ledgerline/api"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// AppendWithFeed serializes a command onto dst, and gives it a feed that has been serialized already.
+func AppendWithFeed(dst []byte, c *IndexCommand, feed []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(Append(dst, c), 2, protowire.BytesType), feed)
+}
 
 // A decoder keeps room for so many mutations. Only a fetch after a pause brings more.
 const keptMutations = 8

@@ -127,6 +127,7 @@ type Proposer struct {
 	state   *State
 	term    shard.Term
 	scratch []byte
+	command wire.IndexCommand // scratch too
 	// shifted says that a cutover has been proposed in this term, so that positions may change before a command applies.
 	shifted bool
 }
@@ -137,18 +138,32 @@ func NewProposer(s *State, term shard.Term) *Proposer { return &Proposer{state: 
 // Propose logs a command. Unless it is nil, done gets the result of [Machine.Apply].
 func (p *Proposer) Propose(c *wire.IndexCommand, done func(result any)) {
 	p.shifted = p.shifted || c.Cutover != nil
-	p.scratch = wire.Append(p.scratch[:0], c)
-	p.term.Propose(p.scratch, done)
-	p.scratch = wire.Emptied(p.scratch)
+	p.proposeEncoded(wire.Append(p.scratch[:0], c), done)
+}
+
+func (p *Proposer) proposeEncoded(command []byte, done func(result any)) {
+	p.term.Propose(command, done)
+	p.scratch = wire.Emptied(command)
 }
 
 // ProposeFrom logs a command that a base shard has caused. It names the source by position for as long as that cannot
 // change, since nodes of data format 3 know no other way, and there is no cutover before format 4.
 func (p *Proposer) ProposeFrom(source api.ShardID, c *wire.IndexCommand, done func(result any)) {
+	p.nameSource(c, source)
+	p.Propose(c, done)
+}
+
+// ProposeFeed is ProposeFrom for a feed that has been encoded.
+func (p *Proposer) ProposeFeed(source api.ShardID, feed []byte, done func(result any)) {
+	p.command = wire.IndexCommand{}
+	p.nameSource(&p.command, source)
+	p.proposeEncoded(wire.AppendWithFeed(p.scratch[:0], &p.command, feed), done)
+}
+
+func (p *Proposer) nameSource(c *wire.IndexCommand, source api.ShardID) {
 	if position, isSource := p.state.Source(source); isSource && !p.shifted {
 		c.Source = uint32(position)
 	} else {
 		c.SourceShard = source
 	}
-	p.Propose(c, done)
 }

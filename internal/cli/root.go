@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Main runs the command line and returns the exit code. The first SIGINT or
@@ -33,7 +35,9 @@ func rootCommand() *cobra.Command {
 		Short:         "A sharded record store with global secondary indexes",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Version:       describeBuild(version.This()),
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	addGroup(root, "Run a cluster:",
 		demoCommand(),
 		devCommand(),

@@ -23,8 +23,13 @@ func versionCommand() *cobra.Command {
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(b)
 		}
-		_, err := fmt.Fprintf(cmd.OutOrStdout(), "ledgerline %s\ncommit %s\ndata format %d (the oldest that it reads is %d)\n", b.Version, b.Commit, b.Format, b.OldestFormat)
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), describeBuild(b))
 		return err
 	}
 	return cmd
+}
+
+func describeBuild(b version.Build) string {
+	return fmt.Sprintf("ledgerline %s\ncommit %s\ndata format %d (the oldest that it reads is %d)",
+		b.Version, b.Commit, b.Format, b.OldestFormat)
 }

@@ -5,6 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
+from urllib.parse import urlsplit
 
 from ._errors import Error, Invalid, Unavailable
 from ._steps import Pause, Steps, T
@@ -21,6 +22,20 @@ _SHARE_FOR_THE_TIME = 0.1
 _CLOCK_TOLERANCE_NS = 5 * 10**9
 
 
+def _host_and_port(address: str, has_tls: bool) -> str:
+    """Takes a URL too. Its scheme must agree with `tls`, so that no https:// address is ever called in the clear."""
+    if "://" not in address:
+        return address
+    url = urlsplit(address)
+    if url.scheme not in ("http", "https") or not url.hostname or "@" in url.netloc or url.path.strip("/") or url.query:
+        raise ValueError("an address is host:port, or a URL with no more than that, such as http://localhost:7101")
+    if url.scheme == "https" and not has_tls:
+        raise ValueError(f"{address} needs the cluster's certificate: pass tls=ssl.create_default_context(cafile=...)")
+    if url.scheme == "http" and has_tls:
+        raise ValueError(f"{address} is not encrypted, but tls is given: write https://")
+    return url.netloc if url.port else f"{url.netloc}:{443 if has_tls else 80}"
+
+
 class ClientCalls:
     def __init__(
         self, addresses: Sequence[str], timeout: float, has_tls: bool, api_key: str | None, cluster: str | None
@@ -32,7 +47,8 @@ class ClientCalls:
                 raise ValueError(f"{name} has a character that cannot be sent, such as the newline that ends a file")
         self.timeout = timeout
         self._clock_error_ns: int | None = None
-        self._transport = Transport([addresses] if isinstance(addresses, str) else addresses, api_key, cluster)
+        given = [addresses] if isinstance(addresses, str) else addresses
+        self._transport = Transport([_host_and_port(address, has_tls) for address in given], api_key, cluster)
 
     @property
     def cluster(self) -> str | None:

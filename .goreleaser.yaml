@@ -1,0 +1,38 @@
+# tools/release runs this, and adds the wheel and the container images.
+version: 2
+project_name: ledgerline
+
+builds:
+  - main: ./cmd/ledgerline
+    env: [CGO_ENABLED=0]
+    goos: [linux]
+    goarch: [amd64, arm64]
+    flags: [-trimpath]
+    # The symbols stay, for profiles. The go command itself records the version and the commit.
+    ldflags: [-w]
+    mod_timestamp: "{{ .CommitTimestamp }}"
+
+archives:
+  - files: [LICENSE, README.md, CHANGELOG.md, docs/*, deploy/*.*]
+
+nfpms:
+  - formats: [deb]
+    maintainer: The Ledgerline project
+    description: A sharded record store with global secondary indexes
+    license: Apache-2.0
+    section: database
+    dependencies: [passwd]
+    contents:
+      - {src: deploy/ledgerline.service, dst: /usr/lib/systemd/system/ledgerline.service}
+      - {src: deploy/node.yaml, dst: /etc/ledgerline/node.yaml, type: config|noreplace}
+      - {src: docs/*.md, dst: /usr/share/doc/ledgerline/}
+      - {src: LICENSE, dst: /usr/share/doc/ledgerline/copyright}
+    scripts:
+      postinstall: deploy/debian/postinst
+
+checksum:
+  disable: true
+changelog:
+  disable: true
+release:
+  disable: true

@@ -7,7 +7,7 @@ builds:
     env: [CGO_ENABLED=0]
     goos: [linux]
     goarch: [amd64, arm64]
-    flags: [-trimpath]
+    flags: [-trimpath, -buildvcs=true]
     # The symbols stay, for profiles. The go command itself records the version and the commit.
     ldflags: [-w]
     mod_timestamp: "{{ .CommitTimestamp }}"

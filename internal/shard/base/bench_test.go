@@ -36,6 +36,8 @@ var mixes = []mix{
 	{"create", 0, 300, 1, "", 2 * time.Millisecond},
 	{"create, ids in order", 0, 300, 1, "", 0},
 	{"create, ids in any order", 0, 300, 1, "", time.Minute},
+	{"create, no index", 0, 300, 0, "", 2 * time.Millisecond},
+	{"create, 16 indexes", 0, 300, 16, "", 2 * time.Millisecond},
 	{"create 2 KB", 0, 2000, 1, "", 2 * time.Millisecond},
 	{"update", 400_000, 300, 1, "n", 2 * time.Millisecond},
 	{"update hot", 1000, 300, 1, "n", 2 * time.Millisecond},
@@ -160,6 +162,9 @@ func (s *benchShard) Rand() *rand.Rand            { return s.rng }
 func (s *benchShard) View() *topology.View        { return s.view }
 func (s *benchShard) Number() api.Term            { return 1 }
 func (s *benchShard) AgreedTime() time.Time       { return s.ClusterTime() }
+
+func (s *benchShard) CrashVector() []*wire.Incarnation    { return nil }
+func (s *benchShard) Share(_ *shard.Request, work func()) { work() }
 
 func (s *benchShard) WatchCopies() func() []api.ReplicaID { return nil }
 

@@ -86,7 +86,7 @@ func (k *Checker) Tick(now time.Duration) {
 		k.trust(k.requests[0])
 	case len(k.requests) > 0:
 		k.begin(&comparison{from: bytes.Clone(k.requests[0].GetCheckReplicas().Cursor), beganAt: now})
-	case k.site.isTurnOf(k.shard, now) && k.isDue(now):
+	case k.site.isTurnOf(k.shard, now) && k.IsDue(now):
 		k.begin(&comparison{from: k.leader.Applied().CheckCursor, beganAt: now, routine: true})
 	}
 	if k.open != nil && k.open.routine {
@@ -94,8 +94,15 @@ func (k *Checker) Tick(now time.Duration) {
 	}
 }
 
-// isDue goes by the wall clock, which decides nothing else here.
-func (k *Checker) isDue(now time.Duration) bool {
+// Idle reports whether no check is under way.
+func (k *Checker) Idle() bool {
+	found := k.leader.Applied().Consistency
+	settled := len(k.leader.Applied().CheckCursor) == 0 && len(found.GetDiffering()) == 0 && !found.GetNoMajority()
+	return settled && k.open == nil && len(k.requests) == 0
+}
+
+// IsDue reports whether a routine check waits for its turn. It goes by the wall clock, which decides nothing else here.
+func (k *Checker) IsDue(now time.Duration) bool {
 	applied := k.leader.Applied()
 	found := applied.Consistency
 	differed := len(found.GetDiffering()) > 0 || found.GetNoMajority()

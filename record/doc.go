@@ -71,6 +71,9 @@ func FieldSize(name string, v Value) int {
 // remove. Fields keep their places, so setting what is there changes nothing.
 // The result may be over [MaxBytes].
 func Update(doc, set Doc, remove []string) Doc {
+	if name, v, rest, ok := set.next(); ok && len(rest) == 0 && len(remove) == 0 {
+		return setOne(doc, name, v)
+	}
 	// A nil value stands for a field that is removed, or written already.
 	changes := make(map[string]Value)
 	for name, v := range set.All() {
@@ -95,6 +98,21 @@ func Update(doc, set Doc, remove []string) Doc {
 		}
 	}
 	return out
+}
+
+// setOne is Update for a single field. It copies the fields before and after that one without taking them apart.
+func setOne(doc Doc, name []byte, v Value) Doc {
+	before, after := doc, Doc(nil)
+	for from := doc; len(from) > 0; {
+		field, _, rest, ok := from.next()
+		if ok && string(field) == string(name) {
+			before, after = doc[:len(doc)-len(from)], rest
+			break
+		}
+		from = rest
+	}
+	size := len(before) + 1 + protowire.SizeBytes(fieldBodySize(len(name), len(v))) + len(after)
+	return append(appendField(append(make(Doc, 0, size), before...), name, v), after...)
 }
 
 func fieldBodySize(name, value int) int {

@@ -17,6 +17,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
+const hotClients = 16
+
 var (
 	binary   = flag.String("binary", "bin/ledgerline", "the program that the nodes run")
 	duration = flag.Duration("duration", 3*time.Second, "the length of each phase")
@@ -57,17 +59,19 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer cluster.Stop()
-	c, err := client.Dial(ctx, client.Config{Addresses: cluster.Addresses()})
-	if err != nil {
-		return err
+	clients := make([]*client.Client, 1+hotClients)
+	for i := range clients {
+		if clients[i], err = client.Dial(ctx, client.Config{Addresses: cluster.Addresses()}); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, clients[i].Close()) }()
 	}
-	defer func() { err = errors.Join(err, c.Close()) }()
 	for _, spec := range tables {
-		t := &table{client: c, name: spec.name}
+		t := &table{client: clients[0], name: spec.name}
 		if err := t.create(ctx, spec.indexes); err != nil {
 			return err
 		}
-		if err := t.measure(ctx, cluster.Addresses()); err != nil {
+		if err := t.measure(ctx, clients); err != nil {
 			return err
 		}
 	}

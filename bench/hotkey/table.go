@@ -44,17 +44,14 @@ func (t *table) create(ctx context.Context, indexes []*api.IndexDefinition) erro
 	return err
 }
 
-func (t *table) measure(ctx context.Context, addresses []string) (err error) {
-	others, err := client.Dial(ctx, client.Config{Addresses: addresses})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, others.Close()) }()
+// measure uses the first client for the other records, and the rest for the hot one.
+func (t *table) measure(ctx context.Context, clients []*client.Client) error {
+	others, crowd := clients[0], clients[1:]
 	phase := func(name string, load func(write func(int))) float64 {
 		var hot, bystanders tally
 		var both sync.WaitGroup
 		began := time.Now()
-		both.Go(func() { load(func(int) { hot.send(ctx, t.client, t.increment(0)) }) })
+		both.Go(func() { load(func(n int) { hot.send(ctx, crowd[n%len(crowd)], t.increment(0)) }) })
 		offer(bystanderRate)(func(n int) { bystanders.send(ctx, others, t.increment(1+n%bystanderRate)) })
 		both.Wait()
 		t.acknowledged, t.unknown = t.acknowledged+len(hot.acknowledged), t.unknown+hot.failed

@@ -22,8 +22,44 @@ type edit struct {
 	leaf  bool
 	value record.Value // of a leaf, or nil to remove
 	// inner is in the order of the actions, which new fields keep.
-	inner  []*edit
+	inner []*edit
+	// byStep has the same edits once there are more than fewEdits.
 	byStep map[step]*edit
+	// old is the value that is edited, once rewriteFields has come to it.
+	old record.Value
+}
+
+// fewEdits are quicker to look through than to put into a map.
+const fewEdits = 4
+
+// find returns the inner edit at a step, or nil.
+func (d *edit) find(s step) *edit {
+	if d.byStep != nil {
+		return d.byStep[s]
+	}
+	for _, inner := range d.inner {
+		if inner.step == s {
+			return inner
+		}
+	}
+	return nil
+}
+
+// enter returns the inner edit at a step, and adds it if there is none.
+func (d *edit) enter(s step) *edit {
+	if found := d.find(s); found != nil {
+		return found
+	}
+	added := &edit{step: s}
+	if d.inner = append(d.inner, added); len(d.inner) > fewEdits {
+		if d.byStep == nil {
+			d.byStep = map[step]*edit{}
+		}
+		for _, inner := range d.inner[len(d.byStep):] {
+			d.byStep[inner.step] = inner
+		}
+	}
+	return added
 }
 
 // place is where an action applies, and what is there now.
@@ -300,14 +336,7 @@ func (u *updater) add(steps []step, v record.Value) *api.Error {
 		if at.leaf && (at.value != nil || v != nil) {
 			return overlap()
 		}
-		if at.byStep[s] == nil {
-			if at.byStep == nil {
-				at.byStep = map[step]*edit{}
-			}
-			at.byStep[s] = &edit{step: s}
-			at.inner = append(at.inner, at.byStep[s])
-		}
-		at = at.byStep[s]
+		at = at.enter(s)
 	}
 	if (at.leaf || len(at.inner) > 0) && (v != nil || at.sets()) {
 		return overlap()
@@ -334,14 +363,13 @@ func (d *edit) rewriteFields(doc record.Doc) record.Doc {
 		set    record.Doc
 		remove []string
 	)
-	old := make(map[*edit]record.Value, len(d.inner))
 	for name, v := range doc.All() {
-		if inner := d.byStep[step{string(name), byName}]; inner != nil {
-			old[inner] = v
+		if inner := d.find(step{string(name), byName}); inner != nil {
+			inner.old = v
 		}
 	}
 	for _, inner := range d.inner {
-		if v := inner.rewrite(old[inner]); v != nil {
+		if v := inner.rewrite(inner.old); v != nil {
 			set = set.With(inner.name, v)
 		} else {
 			remove = append(remove, inner.name)

@@ -220,6 +220,9 @@ func (u *unlogged) forget() {
 
 // forgetAbsent stops waiting for the index shards that are out of service.
 func (l *leader) forgetAbsent(now time.Duration) {
+	if l.largeBytes == 0 {
+		return
+	}
 	for _, f := range l.feeds {
 		u := &f.unlogged
 		if len(u.entries) == 0 {

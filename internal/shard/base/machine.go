@@ -120,21 +120,26 @@ type Options struct {
 	Timers int
 }
 
-type machine struct {
-	id        api.ShardID
-	options   Options
-	space     kv.Space
-	state     *wire.BaseState
-	table     *api.Table // nil until defined
-	primary   *schema.Index
-	locals    []*schema.Index
-	fenced    bool // the definition gives this shard's records to its children
-	builds    []*build
-	timelines wire.Timelines
+// mutationHints is more than most tables have index shards. Those of one index have consecutive ids.
+const mutationHints = 256
 
-	// No change after this LSN has a mutation for the index shard. For a shard
-	// that is absent it is openedAt. Not replicated: it only saves reads.
-	lastMutation map[api.ShardID]api.LSN
+type machine struct {
+	id      api.ShardID
+	options Options
+	space   kv.Space
+	state   *wire.BaseState
+	table   *api.Table // nil until defined
+	primary *schema.Index
+	locals  []*schema.Index
+	fenced  bool // the definition gives this shard's records to its children
+	// The definition gives this shard the records with hashes from firstHash to lastHash, unless it is fenced.
+	firstHash, lastHash uint64
+	builds              []*build
+	timelines           wire.Timelines
+
+	// No change after lastMutation, or after openedAt if that is later, has a mutation for an index shard.
+	// Shards whose ids have the same remainder share a place. Not replicated: it only saves reads.
+	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
@@ -145,7 +150,6 @@ type machine struct {
 	key, value []byte
 	decoded    wire.CommitSlot
 	stored     wire.Stored
-	outcome    wire.IdempotencyRecord
 	change     wire.ChangeBatch
 }
 
@@ -166,7 +170,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	options.Retention = cmp.Or(options.Retention, schema.DefaultRequestRetention)
 	options.PullRows = cmp.Or(options.PullRows, defaultPullRows)
 	options.MinDirtyCommits = cmp.Or(options.MinDirtyCommits, defaultMinDirtyCommits)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt, m.state.Gathered = m.state.Lsn, bytes.Clone(m.state.Gathered) // That is changed in place.
 	m.loadTimelines()
@@ -189,7 +193,7 @@ func (m *machine) dropScratch() {
 	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
 	m.decoded.Reset()
 	m.change = wire.ChangeBatch{}
-	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
+	m.stored = wire.Stored{}
 }
 
 // Rows makes a base shard a shard.Counted.
@@ -343,6 +347,9 @@ func (m *machine) adopt(table *api.Table) {
 		m.locals = append(m.locals, schema.NewIndex(table, x.Definition))
 	}
 	m.fenced = !topology.Has(table.Ranges, m.id)
+	if at := topology.Position(table.Ranges, m.id); at >= 0 {
+		m.firstHash, m.lastHash = table.Ranges[at].Start, topology.LastHash(table.Ranges, at)
+	}
 	m.builds = nil
 	m.state.Scans = nil
 	for _, x := range table.Indexes {

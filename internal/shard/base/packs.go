@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,7 +45,11 @@ type (
 
 func (p pack) with(request []byte, result *wire.IdempotencyRecord) pack {
 	p = protowire.AppendBytes(p, request)
-	return wire.Append(protowire.AppendVarint(p, uint64(result.SizeVT())), result)
+	size := result.SizeVT()
+	p = slices.Grow(protowire.AppendVarint(p, uint64(size)), size)
+	p = p[:len(p)+size]
+	_, _ = result.MarshalToSizedBufferVT(p) // It cannot fail. Unlike wire.Append, this lets the result stay on the stack.
+	return p
 }
 
 func (p pack) all() iter.Seq[packed] {

@@ -63,7 +63,7 @@ func (l *leader) owns(key []byte, err error) *api.Error {
 	if err != nil {
 		return shard.AsError(err)
 	}
-	if schema.RecordShard(l.table, key) != l.id {
+	if hash := schema.RecordHash(l.table, key); l.fenced || hash < l.firstHash || hash > l.lastHash {
 		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", l.id)
 	}
 	return nil

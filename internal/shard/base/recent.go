@@ -66,7 +66,7 @@ func (r *recent) sliceHasRoom(request []byte) bool {
 
 // find looks among the last few first, which are in the processor's cache.
 func (r *recent) find(mark uint64) (at int, found bool) {
-	from := max(0, len(r.marks)-32)
+	from := max(0, len(r.marks)-4)
 	if from > 0 && mark <= r.marks[from] {
 		from = 0
 	}

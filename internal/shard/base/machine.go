@@ -10,11 +10,12 @@
 // watermark is the lowest attempt that may still commit, so the intents of all below it can be dropped.
 //
 // The leader works out everything that a write does, and the replicas apply that
-// without reading. This is sound because a key's latch is held until its commit
-// is applied, a commit counts only in the term that made it, and a leader starts
-// only after all earlier terms: so nothing can come between the read and the apply.
+// without reading. This is sound because a key's latch is held until its commit is proposed,
+// commits apply in that order and only in the term that made them, and a leader starts
+// only after all earlier terms. So a commit meets just the record that it was worked out on.
 //
 //	machine.go, changelog.go, idempotency.go   the replicated state
+//	packs.go     storing many results in one row
 //	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
 //	eras.go      keeping the versions and tokens of lost changes from passing for others
@@ -28,7 +29,12 @@
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
 //	tombstones.go  deleting on a full disk, which has no room for those
-//	write.go     a write, from latch to commit
+//	locks/       who may change a record, and when an answer may show it
+//	write.go     a write, from latch to answer
+//	evaluate.go  its conditions, and its new record
+//	intents.go   its claims and marks
+//	pipeline.go  working a write out on the proposed ones before it
+//	slots.go     using a write's memory again
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value

@@ -31,9 +31,9 @@ const (
 	maxFollowedBytes = 32 << 10
 
 	// A write is refused if more than minWaiters wait for its key, and the first of them has for maxLatchWait.
-	// So a burst may queue, but a key that is offered more than it can take keeps only a short line.
-	minWaiters   = 64
-	maxLatchWait = 100 * time.Millisecond
+	// So a burst or a pool of callers may queue, but a key that is offered too much keeps only a short line.
+	minWaiters   = 256
+	maxLatchWait = 250 * time.Millisecond
 	// maxWaiters leaves most of a shard's places for requests to its other keys.
 	maxWaiters = 1024
 )

@@ -126,7 +126,7 @@ func TestAKeyThatIsOfferedTooMuchRefusesTheExcessAtOnce(t *testing.T) {
 	s.put("ann", `"n":0`).succeeds()
 	hold := s.Hold(commits(s.home("ann")))
 	_, burst := s.incrementAnn(500)
-	s.Run(3 * tick)
+	s.Run(5 * tick)
 	excess := s.write("ann", increment("ann"))
 	s.expect(excess.reply.GetError().GetCode() == api.Error_OVERLOADED, "a write joined a line that stands still")
 	other := s.put(s.neighbours("ann", 1)[0], `"n":0`)

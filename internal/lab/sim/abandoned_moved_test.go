@@ -153,6 +153,7 @@ func (w *lostGiveUp) restoreInAnyOrder(backups map[*machine]*disk) {
 func (w *lostGiveUp) demand(history string) {
 	w.await("the shard to serve", func() bool { return w.termOf(w.id) != 0 })
 	w.sleep(5 * time.Second)
+	w.await("a move that has just begun", func() bool { return len(w.view.Shard(w.id).Joining) == 0 })
 	for _, m := range w.holders(w.id) {
 		if !w.truths[w.id].descends(w.copyOn(m, w.id).reach, w.written) {
 			w.fail("%s lacks the writes of %s", m, history)

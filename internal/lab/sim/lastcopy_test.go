@@ -8,22 +8,21 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // The newcomer has every write, and the catalog has heard that it votes. It has yet to hear that itself when the others are lost.
-// Only some seeds show the bug, and which they are shifts with any change.
+// Only some seeds stage that, and which they are shifts with any change.
 func TestALastCopyThatHasMissedItsPromotionServes(t *testing.T) {
 	t.Parallel()
-	var stopped error
-	for seed := uint64(1); seed <= 16 && stopped == nil; seed++ {
-		stopped = loseAllButTheNewcomer(t, seed)
+	for seed := uint64(1); seed <= 16; seed++ {
+		if err := loseAllButTheNewcomer(t, seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	xfail.Known(t, "a last copy that takes itself for a learner does not go on", stopped)
 }
 
-func loseAllButTheNewcomer(t *testing.T, seed uint64) (stopped error) {
+func loseAllButTheNewcomer(t *testing.T, seed uint64) error {
 	w, _ := worldWithTables(t, seed, 3)
 	id, _, followers := w.baseShardWith()
 	var last *machine
@@ -41,9 +40,10 @@ func loseAllButTheNewcomer(t *testing.T, seed uint64) (stopped error) {
 	w.sleep(2 * time.Second)
 	last.parted = 0
 	if w.sleep(20 * time.Second); !slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }) {
-		stopped = errors.New("the shard has no leader")
+		return errors.New("the shard has no leader")
 	}
-	return stopped
+	w.settle("from the last copy")
+	return nil
 }
 
 // In the abandoned history the other two replicas were given up. The later backup has heard that from a crash vector, and its saved view does not show it.

@@ -32,6 +32,7 @@
 //	fence.go        exchanging crash vectors
 //	giveup.go       going on without replicas that an operator has given up
 //	tiebreak.go     going on with a demoted voter, once the catalog has chosen between the other two
+//	stranded.go     a group that can never elect a leader
 //	informant.go    an empty replica that has its vector from a stale disk
 //	listing.go      when a replica that the catalog has dropped may go
 //	report.go       what a replica waits for

@@ -132,10 +132,13 @@ func (s *State) VotersOf(g *wire.Group) []*api.Member {
 	if voting := s.WithoutGivenUp(g.Voting()); len(voting) > 0 {
 		return voting
 	}
-	if voters := s.WithoutGivenUp(g.GetVoters()); len(voters) > 0 || g.GetRemoved() == nil {
+	if voters := s.WithoutGivenUp(g.GetVoters()); len(voters) > 0 {
 		return voters
 	}
-	return s.WithoutGivenUp([]*api.Member{g.Removed})
+	if removed := g.GetRemoved(); removed != nil && !s.IsGivenUp(removed.Replica) {
+		return []*api.Member{removed}
+	}
+	return s.lastCopy
 }
 
 // WithoutGivenUp returns the members that are not given up. The result must not be changed.

@@ -141,7 +141,8 @@ type Machine struct {
 	// of the live history.
 	accuser *peer
 	// unlisted says that the saved view has dropped this replica, and no member has yet shown that the shard has too.
-	unlisted bool
+	unlisted  bool
+	stranding stranding
 }
 
 // New returns the machine of a replica whose record is complete, which includes any damage that its start has found.

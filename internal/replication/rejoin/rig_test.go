@@ -28,6 +28,7 @@ type fake struct {
 	standing    shard.Standing
 	down        api.NodeID
 	draws       uint64
+	now         time.Duration
 
 	applied *wire.Applied
 	commit  uint64
@@ -76,7 +77,7 @@ func (f *fake) View() *topology.View      { return f.view }
 func (f *fake) SavedView() *topology.View { return f.saved }
 func (f *fake) Standing() *shard.Standing { return &f.standing }
 func (f *fake) Copied() bool              { return false }
-func (f *fake) Now() time.Duration        { return 0 }
+func (f *fake) Now() time.Duration        { return f.now }
 func (f *fake) Wall() time.Time           { return time.Time{} }
 func (f *fake) Random() uint64            { f.draws += 100; return f.draws }
 

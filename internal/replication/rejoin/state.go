@@ -48,6 +48,8 @@ type State struct {
 	presumedAt *Position
 	// tieBrokenAt is the index of the group whose demoted voter this replica counts, or 0.
 	tieBrokenAt uint64
+	// lastCopy holds this replica, if its last recovery found that it is to lead a group with no voter left.
+	lastCopy []*api.Member
 }
 
 // resume returns the state of a replica that is known to have forgotten nothing.
@@ -94,7 +96,7 @@ func (s *State) recover(start Start) {
 	if s.phase == GivenUp {
 		return
 	}
-	s.phase, s.tieBrokenAt = Recovering, 0
+	s.phase, s.tieBrokenAt, s.lastCopy = Recovering, 0, nil
 	s.recovery = &recovery{
 		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
 		discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},

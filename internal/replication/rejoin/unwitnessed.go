@@ -263,7 +263,8 @@ func (s *State) mustFetch(a *wire.RejoinAnswer, f Facts) bool {
 	voters := group.Voting()
 	// A demoted voter goes on alone once all the others are given up, so it too must first reach the newest group.
 	votes := contains(voters, s.self) || group.GetDemoted() == s.self && s.givenUpAmong(voters) == len(voters)
-	if a.GetUnled() == nil || s.phase != Recovering || !votes || !later(f.Last, s.target()).Before(PositionOf(a.Unled)) {
+	if a.GetUnled() == nil || s.phase != Recovering || !votes && !s.isLastCopy(f) ||
+		!later(f.Last, s.target()).Before(PositionOf(a.Unled)) {
 		return false
 	}
 	if contains(voters, a.From) || a.From == group.Demoted && s.mayHaveCountedDemoted(f) {

@@ -365,7 +365,7 @@ func (r *replica) tickFollower(now time.Duration) {
 }
 
 func (r *replica) campaign() {
-	if !r.normal() {
+	if !r.normal() || r.rejoin.RecoverIfStranded() {
 		return
 	}
 	if wait := r.stopPromising(); wait > 0 {

@@ -114,6 +114,22 @@ func TestDeletesFreeANodeThatHasLongBeenFull(t *testing.T) {
 	}
 }
 
+// A second failure would otherwise bring the shard to a standstill.
+func TestANodeThatStaysFullLosesItsReplicaAsIfItWereAway(t *testing.T) {
+	t.Parallel()
+	d := withSmallDisk(t, shortLog, 1<<30, func(s *settings) { s.aim, s.awayAfter = aimAt(5), 20*time.Second })
+	d.write(api.WriteRequest_PUT, 0, 20)
+	d.fill()
+	if d.sleep(d.awayAfter / 2); !slices.Contains(d.holders(d.shard), d.small) || len(d.holders(d.shard)) > 3 {
+		d.fail("the replica is moved before its time")
+	}
+	d.await("the move", func() bool { return !slices.Contains(d.holders(d.shard), d.small) })
+	d.other.crash(true)
+	d.sleep(2 * time.Second)
+	d.write(api.WriteRequest_DELETE, 0, 1)
+	d.write(api.WriteRequest_PUT, 0, 1)
+}
+
 func TestASnapshotNeedsNoRoomBesideTheStateThatItReplaces(t *testing.T) {
 	t.Parallel()
 	d := withSmallDisk(t, shortLog, 600*recordBytes)

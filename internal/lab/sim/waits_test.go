@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// In each of these a connected majority waits, since its disks look the same as in a history where going on would lose a write.
-// The wait is the expected failure. That the dead machine is named, and that its return loses nothing, is demanded as usual.
+// In each of these a connected majority waits, since its disks look the same as in a history where going on would lose
+// a write. The wait is the expected failure. That the dead machine is named, and that its return loses nothing, is
+// demanded as usual.
 func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 	t.Parallel()
 	const long = shard.DefaultAbsentAfter + 2*time.Second
@@ -69,4 +71,33 @@ func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 			w.serves("once the machine is back")
 		})
 	}
+}
+
+// A backup from before a re-imaging is of another store, so to restore it is to lose the present one. That store and
+// the rebooted machine may have committed writes by themselves, and the rebooted disk may be a snapshot from before
+// those.
+func TestABackupFromBeforeAReImagingWaitsBesideARebootAndIsNamed(t *testing.T) {
+	t.Parallel()
+	w, load := worldWithTables(t, 1, 4)
+	_, restored, others := w.baseShardWith()
+	backup := restored.copyDisk()
+	restored.crash(true)
+	restored.replaceDisk()
+	restored.boot()
+	w.rest()
+	load.startClients()
+	w.sleep(2 * time.Second)
+
+	lost := &wire.Lost{Nodes: []api.NodeID{restored.disk.node}}
+	restored.crash(true)
+	restored.disk = backup
+	restored.boot()
+	others[0].reboot()
+	w.sleep(2 * shard.DefaultAbsentAfter)
+	if said := strings.Join(w.status().Problems, " "); !strings.Contains(said, "give-up "+restored.String()+" --") {
+		w.fail("status says: %s", said)
+	}
+	w.declareLost(lost) // Every shard must keep all its commands.
+	load.stopped = true
+	w.settle("after the give-up")
 }

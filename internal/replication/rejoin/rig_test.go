@@ -26,6 +26,7 @@ type fake struct {
 	Actions
 	view, saved *topology.View
 	standing    shard.Standing
+	watched     bool
 	down        api.NodeID
 	draws       uint64
 	now         time.Duration
@@ -81,7 +82,9 @@ func (f *fake) Now() time.Duration        { return f.now }
 func (f *fake) Wall() time.Time           { return time.Time{} }
 func (f *fake) Random() uint64            { f.draws += 100; return f.draws }
 
-func (f *fake) Peer(node api.NodeID) liveness.Peer { return liveness.Peer{Down: node == f.down} }
+func (f *fake) Peer(node api.NodeID) liveness.Peer {
+	return liveness.Peer{Down: node == f.down, Watched: f.watched}
+}
 
 func (f *fake) Applied() *wire.Applied             { return f.applied }
 func (f *fake) Commit() uint64                     { return f.commit }

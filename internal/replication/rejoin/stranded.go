@@ -59,7 +59,13 @@ func (m *Machine) isStranded() bool {
 // Two such replicas could each lead. So the latest plan must name just this one: every other member is given up, or has
 // yet to join. If two are left, the operator chooses by giving one up. model/lastcopy.pml checks the rule.
 func (s *State) isLastCopy(f Facts) bool {
-	if f.Group.GetIndex() == 0 || len(s.VotersOf(f.Group))+len(s.VotersOf(s.newestGroup(f))) > 0 || s.recovery.Damaged {
+	voters := len(s.VotersOf(f.Group)) + len(s.VotersOf(s.newestGroup(f)))
+	return voters == 0 && !s.recovery.Damaged && s.isOnlyMemberLeft(f)
+}
+
+// isOnlyMemberLeft reports whether this replica holds something, and the plan has no other member that could.
+func (s *State) isOnlyMemberLeft(f Facts) bool {
+	if f.Group.GetIndex() == 0 {
 		return false
 	}
 	left := slices.DeleteFunc(slices.Clone(f.Plan.GetMembers()), func(m *api.Member) bool {

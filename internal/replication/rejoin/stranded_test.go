@@ -22,7 +22,7 @@ func TestWhichReplicaWithoutAVoteGoesOnAlone(t *testing.T) {
 		}, false},
 	} {
 		r := newRig(&api.Shard{Members: members("abc"), Founders: members("c"), Joining: []api.ReplicaID{2}})
-		r.fake.standing.Confirmed = true
+		r.fake.standing.Confirmed, r.fake.watched = true, true
 		r.giveUpEach(members("c"))
 		r.RecoverAgain()
 		group := r.fake.applied.Group

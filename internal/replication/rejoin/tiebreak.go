@@ -20,7 +20,7 @@ import (
 //
 //   - A does without C's answer if B says that it holds the tie-break, since A has then been in no majority with C.
 //   - B or C may have forgotten a tie-break, and the writes that only A shares. So it does without A's answer only once
-//     the catalog has recorded its node's new incarnation, and shows no tie-break for the group. The catalog grants none
+//     the catalog has recorded its node's new incarnation, and shows no tie-break for the group. It grants none
 //     to an earlier incarnation after that, which keeps a hung original from getting one.
 //   - A may help to commit entries before it knows that it votes, so they are fetched from it.
 //

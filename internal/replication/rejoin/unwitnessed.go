@@ -120,7 +120,8 @@ func (s *State) maybeHandedTo(f Facts) (asked []*api.Member) {
 	}
 	group := s.newestGroup(f)
 	// A plan has only the last removal from each node, so any of them may have held a replica that is disputed.
-	dispute := slices.ContainsFunc(s.disputed(f.Plan), func(id api.ReplicaID) bool { return !contains(f.Plan.Members, id) })
+	unlisted := func(id api.ReplicaID) bool { return !contains(f.Plan.Members, id) }
+	dispute := slices.ContainsFunc(s.disputed(f.Plan), unlisted)
 	for _, r := range f.Plan.GetRemovals() {
 		known := group.GetPlacementVersion() >= r.Version || slices.Contains(group.GetFormer(), r.Replica)
 		if contains(slices.Concat(group.GetVoters(), group.GetLearners()), r.Replica) {
@@ -237,7 +238,7 @@ func (s *State) unlistedPromotees(f Facts) (promotees []*api.Member) {
 
 // deletedVoters returns the voters that the caller must give up. Every commit of their removal has been set back, and
 // their nodes have deleted them. That takes no operator, since nothing is left to wait for. It is for a voter to do, or
-// else for one that has only just been removed.
+// else for the last copy.
 func (s *State) deletedVoters(f Facts) []*api.Member {
 	if !s.mayDecide(f) || !s.lacksOnlyPlan(f) || s.recovery.Damaged {
 		return nil
@@ -248,8 +249,8 @@ func (s *State) deletedVoters(f Facts) []*api.Member {
 	})
 	group := s.newestGroup(f)
 	left := func(v *api.Member) bool { return !s.IsGivenUp(v.Replica) && !contains(deleted, v.Replica) }
-	if contains(group.Voting(), s.self) ||
-		group.GetRemoved().GetReplica() == s.self && !slices.ContainsFunc(group.Voters, left) {
+	mayBeLast := group.GetRemoved().GetReplica() == s.self || s.isOnlyMemberLeft(f)
+	if contains(group.Voting(), s.self) || mayBeLast && !slices.ContainsFunc(group.Voters, left) {
 		return deleted
 	}
 	return nil

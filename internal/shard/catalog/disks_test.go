@@ -67,3 +67,22 @@ func TestCopiesThatFillADiskGoElsewhere(t *testing.T) {
 	w.rest()
 	w.holds(small.node.Id, before+1, len(w.view().Shards()))
 }
+
+func TestANodeThatStaysFullIsEmptiedAndNotFilledAgain(t *testing.T) {
+	w := worldWithOrders(t, 4)
+	full := w.nodes[3]
+	full.disk = &api.Disk{State: api.Disk_FULL, SizeBytes: 100, ReserveBytes: 10, FreeBytes: 5}
+	w.run(awayAfter / 2)
+	w.holds(4, 9, 10)
+	w.run(awayAfter)
+	w.rest()
+	w.holds(4, 0, 0)
+
+	full.disk = &api.Disk{SizeBytes: 100, ReserveBytes: 10, FreeBytes: 15}
+	w.run(awayAfter)
+	w.holds(4, 0, 0)
+	full.disk = &api.Disk{SizeBytes: 200, ReserveBytes: 10, FreeBytes: 115}
+	w.run(5 * time.Second)
+	w.rest()
+	w.holds(4, 9, 10)
+}

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 // A copy that fills its disk is called off and deleted, and the disk then seems to have room for it again.
-// So a node that has failed one in that way gets no other for a while, unless its disk is enlarged. The rest doubles each time.
+// So a node that has failed one in that way gets no other for a while, unless its disk is enlarged. The rest doubles
+// each time.
 const minCopyRest, maxCopyRest = 15 * time.Second, 10 * time.Minute
 
 type copyRest struct {
@@ -27,5 +29,36 @@ func (r *roll) restIfFull(node api.NodeID) {
 // lacksRoom reports whether no replica should be copied to a node.
 func (r *roll) lacksRoom(node api.NodeID) bool {
 	disk, rest := r.heard[node].Disk, r.contact(node).rest
-	return disk.GetState() != api.Disk_OK || r.env.Now() < rest.until && disk.GetSizeBytes() <= rest.diskBytes
+	return disk.GetState() != api.Disk_OK || r.contact(node).relief.lately ||
+		r.env.Now() < rest.until && disk.GetSizeBytes() <= rest.diskBytes
+}
+
+// A node whose disk is full takes no entries, so each of its shards is one failure from a standstill. If that lasts as
+// long as a node may be silent, its replicas are moved like those of one that is away. They stay where no other node
+// has room, and no further ones go once it has room again.
+
+// relief is how far that has got for one node.
+type relief struct {
+	full      bool
+	fullSince time.Duration
+	// begun says that its replicas are being moved, and lately that they were. Balance would bring them back at once.
+	begun, lately bool
+}
+
+// watchDisks notes which nodes are to be relieved, given how long a disk may be full.
+func (r *roll) watchDisks(view *topology.View, patience time.Duration) {
+	for _, n := range view.Nodes() {
+		disk, relief, now := r.heard[n.Id].Disk, &r.contact(n.Id).relief, r.env.Now()
+		switch {
+		case disk == nil: // It is down, which does not make room.
+		case disk.State == api.Disk_OK:
+			relief.full, relief.begun = false, false
+			relief.lately = relief.lately && disk.FreeBytes < disk.ReserveBytes+disk.SizeBytes/4
+		case !relief.full:
+			relief.full, relief.fullSince = true, now
+		case !relief.begun && now-relief.fullSince >= patience:
+			relief.begun, relief.lately = true, true
+			r.env.Log().Warn("node's disk stays full; moving replicas elsewhere until it has room", "name", n.Name)
+		}
+	}
 }

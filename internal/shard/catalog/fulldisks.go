@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -61,4 +62,12 @@ func (r *roll) watchDisks(view *topology.View, patience time.Duration) {
 			r.env.Log().Warn("node's disk stays full; moving replicas elsewhere until it has room", "name", n.Name)
 		}
 	}
+}
+
+// withoutRelieved takes those nodes out of a pool, so that placement empties them. That is only for moves.
+// A new shard may have no other node to make up its number, and must then wait for room.
+func (r *roll) withoutRelieved(p pool) pool {
+	p.nodes = maps.Clone(p.nodes)
+	maps.DeleteFunc(p.nodes, func(node api.NodeID, _ bool) bool { return r.contact(node).relief.begun })
+	return p
 }

@@ -1,8 +1,27 @@
-# A last copy that takes itself for a learner (open)
+# A last copy that takes itself for a learner
 
 **How it showed.** In random restores, about once in 1,500 seeds. Every voter of a shard is given up or deleted, and the only copy left is that of a replica which has not applied its promotion, or has applied its removal.
-It never campaigns, so the shard has no leader. Nothing is deleted, and `extract` reads the records.
+It never campaigned, so the shard had no leader.
 
-**Why it is open.** Such a replica could take itself for the only voter, as a demoted one does. But two learners may know different groups, and each would then lead. No model covers that, and a stall is the lesser harm.
+**Why it was long open.** Such a replica could take itself for the only voter, as a demoted one does. But two learners may know different groups, and each would then lead.
 
-**Test.** `TestALastCopyThatHasMissedItsPromotionServes` is expected to fail.
+| Option | Verdict |
+|---|---|
+| The learners compare logs, and the longest leads | Not built. Each would have to await just the same others. |
+| `give-up` gets an option that names the survivor | Not needed. The give-up already names it, by leaving it. |
+| **It leads if the confirmed plan has no other member that has joined and is not given up** | Chosen. It first recovers, and fetches what a joining member has. If two are left, the operator gives one up. |
+
+Our first try failed 14 of the test's 16 seeds. The learner's group still had a voter that the catalog had dropped, and that was in no give-up which the learner had seen. It now gives such voters up, as a voter does.
+
+**Still waiting** is a last copy that the catalog lists as joining. No give-up takes a table's last voters in that case, since the copy may be incomplete. `extract` reads its records.
+
+**Tests.** `TestALastCopyThatHasMissedItsPromotionServes`, `TestWhichReplicaWithoutAVoteGoesOnAlone` with a planted bug, and `model/lastcopy.pml`.
+
+## A catalog without a leader, and without a report
+
+Random restore 930000 left one current replica of the catalog in a group of three. One of the others was given up. The other was restored, found stale and deleted, since the catalog had long dropped it.
+The survivor was normal, so it asked nobody and reported nothing. A reboot would have mended it, because a recovery gives up voters that were deleted.
+
+So a replica whose group has too few listed voters now recovers again. It waits ten seconds first, and only while all members' nodes are up: one that has merely missed two moves may be needed for its vote, and a recovery would wait for a dead node.
+It tries once for each version of the plan, since each try uses up one of the 512 incarnations that a disk remembers. The seed passes with only this change applied to c57cadeb, where it fails without.
+`TestWhenAReplicaWithoutALeaderRecoversAgain` holds the rule.

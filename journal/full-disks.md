@@ -49,3 +49,15 @@ The writes' p99 was 12 to 25 ms in the second in which it filled, and 49 to 137 
 
 **What is left.** If another program takes all the space and then the ballast's too, the node goes down, and [starts again by itself](bug-node-stops-for-good.md) once there is room. If it takes only part, deletes may
 free nothing until a compaction fits; a drop still does. The Raft log's segments are given back only below half of the reserve. None of this was measured on disks of a realistic size.
+
+## A disk that stays full
+
+A full node's shards are one failure from [a standstill](bug-52-full-disk-and-dead-node.md), and stayed so until an operator acted. After `--away-after` the catalog now moves its replicas, until it has room.
+
+| Option | Verdict |
+|---|---|
+| Mark the node `AWAY` | Not built. That state ends as soon as a node is heard, and `status` would call it down. |
+| Placement takes the node for one that is emptying | Our first try. New shards were then planned without it, so the check for room passed, and it was added to make up the number. One merge began and was cancelled 73 times in a minute. |
+| **The same, but only for moves** | Chosen. |
+
+Balance would bring the replicas straight back. So such a node gets none until a quarter of its disk is free beyond the reserve. The catalog's leader keeps all this in memory, so a new one starts the count again.

@@ -19,7 +19,9 @@ func (w *world) playActs(load *workload) {
 		}
 		return w.act+1 < acts
 	}
-	load.start(length)
+	if load.start(length); w.hammering {
+		load.hammer()
+	}
 	w.hurt(length)
 	for w.recovers(load) && (w.suspect.held == 0 || w.chance(50) || w.rebootBesideLost()) && more() && w.beginAct() {
 		load.startClients()
@@ -55,7 +57,7 @@ func (w *world) drawLoss() func() {
 		return w.damageDisk
 	}
 	return oneOf(w.schedule, w.oldDisk, w.oldDisk, w.oldDisk, w.takeTurns, w.takeTurns, w.cloneAndWake, w.cloneAndWake, w.cloneNewcomer, w.emptyDisk, w.loseMachine, w.loseMachine, w.alterState, w.reviveFormerGroup, w.giveUpMidMove,
-		w.startCopiesByMistake)
+		w.startCopiesByMistake, w.redeemTwice, w.redeemTwice)
 }
 
 func (w *world) hurt(length time.Duration) {

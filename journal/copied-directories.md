@@ -4,7 +4,7 @@
 and a power cut must recover unaided. [The rule for restores](restore-rule.md) had called that beyond any fix. That was wrong for copied *files*:
 their bytes are the same, but the file system knows that they are other files.
 
-**The rule** is in [the design](../docs/design.md#a-copied-directory). `model/copies.pml` was written first, and breaks without each of its seven rules.
+**The rule** is in [the design](../docs/restarts.md#a-copied-directory). `model/copies.pml` was written first, and breaks without each of its seven rules.
 
 ## How a copy shows
 

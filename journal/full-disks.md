@@ -60,4 +60,4 @@ A full node's shards are one failure from [a standstill](bug-52-full-disk-and-de
 | Placement takes the node for one that is emptying | Our first try. New shards were then planned without it, so the check for room passed, and it was added to make up the number. One merge began and was cancelled 73 times in a minute. |
 | **The same, but only for moves** | Chosen. |
 
-Balance would bring the replicas straight back. So such a node gets none until a quarter of its disk is free beyond the reserve. The catalog's leader keeps all this in memory, so a new one starts the count again.
+Balance would bring the replicas straight back. So such a node gets none for an hour, or until a quarter of its disk is free beyond the reserve. The catalog's leader keeps all this in memory, so a new one starts the count again.

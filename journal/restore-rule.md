@@ -1,6 +1,6 @@
 # One rule for restores
 
-**The problem.** A majority that has rebooted may be old copies, and may have handed its shard on since. The [restart rule](restart-rule.md) had it doubt its log, but not its group or its view. [The design](../docs/design.md#a-majority-of-old-disks) has the rule that we came to.
+**The problem.** A majority that has rebooted may be old copies, and may have handed its shard on since. The [restart rule](restart-rule.md) had it doubt its log, but not its group or its view. [The design](../docs/restarts.md#two-histories) has the rule that we came to.
 
 | Option | Verdict |
 |---|---|

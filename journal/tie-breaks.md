@@ -49,7 +49,8 @@ The last two need C to die within about a second of that change. A catalog that 
 
 ## Checks
 
-`model/demotion.pml` has the rule under `-DTIE`, and was extended first. @MODEL@
+`model/demotion.pml` has the rule under `-DTIE`, and was extended first. It holds with three entries whichever disk is copied (9 million states), and with four if that is the leader's or the demoted voter's (36 and 13 million).
+With four and the follower's disk the search ended unfinished after 45 million, having found nothing. It has one old disk, and a catalog that forgets nothing.
 It breaks without each of eight rules. Seven planted bugs hold the code to them.
 
 One simulated schedule in fifty aims at tie-breaks, and at forgetting them. The simulation's operator no longer gives a node up for a shard that a tie-break can save. `chaos` has the fault `failpoint-tie-break`.

@@ -30,7 +30,7 @@ func (r *roll) restIfFull(node api.NodeID) {
 // lacksRoom reports whether no replica should be copied to a node.
 func (r *roll) lacksRoom(node api.NodeID) bool {
 	disk, rest := r.heard[node].Disk, r.contact(node).rest
-	return disk.GetState() != api.Disk_OK || r.contact(node).relief.lately ||
+	return disk.GetState() != api.Disk_OK || r.env.Now() < r.contact(node).relief.sparedUntil ||
 		r.env.Now() < rest.until && disk.GetSizeBytes() <= rest.diskBytes
 }
 
@@ -42,23 +42,31 @@ func (r *roll) lacksRoom(node api.NodeID) bool {
 type relief struct {
 	full      bool
 	fullSince time.Duration
-	// begun says that its replicas are being moved, and lately that they were. Balance would bring them back at once.
-	begun, lately bool
+	// begun says that its replicas are being moved.
+	begun bool
+	// Balance would bring them straight back, so it gets none before sparedUntil, unless it has plenty of room.
+	sparedUntil time.Duration
 }
+
+const spareFor = time.Hour
 
 // watchDisks notes which nodes are to be relieved, given how long a disk may be full.
 func (r *roll) watchDisks(view *topology.View, patience time.Duration) {
 	for _, n := range view.Nodes() {
 		disk, relief, now := r.heard[n.Id].Disk, &r.contact(n.Id).relief, r.env.Now()
 		switch {
-		case disk == nil: // It is down, which does not make room.
-		case disk.State == api.Disk_OK:
+		case !r.heard.up(n.Id): // That does not make room.
+		case disk.GetState() == api.Disk_OK:
 			relief.full, relief.begun = false, false
-			relief.lately = relief.lately && disk.FreeBytes < disk.ReserveBytes+disk.SizeBytes/4
+			if disk.GetFreeBytes() >= disk.GetReserveBytes()+disk.GetSizeBytes()/4 {
+				relief.sparedUntil = 0
+			}
 		case !relief.full:
 			relief.full, relief.fullSince = true, now
-		case !relief.begun && now-relief.fullSince >= patience:
-			relief.begun, relief.lately = true, true
+		case relief.begun:
+			relief.sparedUntil = now + spareFor
+		case now-relief.fullSince >= patience:
+			relief.begun = true
 			r.env.Log().Warn("node's disk stays full; moving replicas elsewhere until it has room", "name", n.Name)
 		}
 	}

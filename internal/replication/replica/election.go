@@ -35,13 +35,16 @@ const (
 	rebiddenWithin                     = 30 * time.Second
 	minSuccessorWait, maxSuccessorWait = 500 * time.Millisecond, 3 * time.Second
 	// A leader whose node is alive is given up after this long without a word.
-	leaderTimeout = 4 * idleHeartbeat
+	leaderTimeout    = missedHeartbeats * idleHeartbeat
+	missedHeartbeats = 4
 )
 
 type election struct {
 	// The replica that leads, or 0.
 	leader            api.ReplicaID
 	heardAt, openedAt time.Duration
+	// leaderInterval is how long the leader has said that it may be silent, if that is longer than idleHeartbeat.
+	leaderInterval time.Duration
 	// The last replica that wrote, and its node. A replica that is behind may know neither.
 	sender     api.ReplicaID
 	senderNode api.NodeID
@@ -119,6 +122,9 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 	case raftpb.MsgApp:
 		r.heardFromLeader(w)
 	case raftpb.MsgHeartbeatResp:
+		if w.Doubts && r.term != nil {
+			r.term.heartbeatAt = r.set.Lane.Now()
+		}
 		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
 			r.stepAnswer(w)
 		}
@@ -139,6 +145,9 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 func (r *replica) heardFromLeader(w *wire.RaftMessage) {
 	if r.leader == w.From {
 		r.heardAt = r.set.Lane.Now()
+	}
+	if r.leader == w.From || w.Term >= r.raftTerm() {
+		r.leaderInterval = time.Duration(w.IntervalS) * time.Second
 	}
 	r.level = r.level || !w.Lagging && r.normal()
 }
@@ -170,7 +179,7 @@ func (r *replica) stepAnswer(w *wire.RaftMessage) {
 // lagging reports whether a voter is behind its leader. A shard that has none is no better off for a wait, unless one is about to speak.
 func (r *replica) lagging() bool {
 	plan := r.set.View().Shard(r.shard)
-	if m := membership.Find(plan.GetMembers(), r.id); r.level || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
+	if m := membership.Find(plan.GetMembers(), r.id); r.level || r.closed || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
 		return false
 	}
 	down := 0
@@ -195,7 +204,8 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		r.flush()
 	}
 	if preVote && r.leader != 0 {
-		r.heldVote, r.heldAt = w, now
+		r.heldVote, r.heldAt, r.pressed = w, now, true
+		r.doubtLeader()
 		if r.term != nil {
 			r.term.heartbeatAt = now // Let the doubter hear from us.
 		}
@@ -359,7 +369,7 @@ func (r *replica) tickFollower(now time.Duration) {
 		if now >= max(r.campaignAt, r.succession.until) {
 			r.campaign()
 		}
-	case now-r.heardAt > leaderTimeout || r.set.Peer(r.nodeOf(r.leader)).Down:
+	case now > r.leaderDueAt() || r.set.Peer(r.nodeOf(r.leader)).Down:
 		r.leaderLost(stagger)
 	}
 }

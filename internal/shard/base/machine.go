@@ -10,11 +10,12 @@
 // watermark is the lowest attempt that may still commit, so the intents of all below it can be dropped.
 //
 // The leader works out everything that a write does, and the replicas apply that
-// without reading. This is sound because a key's latch is held until its commit
-// is applied, a commit counts only in the term that made it, and a leader starts
-// only after all earlier terms: so nothing can come between the read and the apply.
+// without reading. This is sound because a key's latch is held until its commit is proposed,
+// commits apply in that order and only in the term that made them, and a leader starts
+// only after all earlier terms. So a commit meets just the record that it was worked out on.
 //
 //	machine.go, changelog.go, idempotency.go   the replicated state
+//	packs.go     storing many results in one row
 //	recent.go    telling that a request is new, without a read
 //	timelines.go  telling this shard's changes from any that it has lost
 //	eras.go      keeping the versions and tokens of lost changes from passing for others
@@ -28,7 +29,12 @@
 //	records.go   how records are stored, and which the leader keeps in memory
 //	undo.go      the earlier versions that retries are answered with
 //	tombstones.go  deleting on a full disk, which has no room for those
-//	write.go     a write, from latch to commit
+//	locks/       who may change a record, and when an answer may show it
+//	write.go     a write, from latch to answer
+//	evaluate.go  its conditions, and its new record
+//	intents.go   its claims and marks
+//	pipeline.go  working a write out on the proposed ones before it
+//	slots.go     using a write's memory again
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value
@@ -120,21 +126,26 @@ type Options struct {
 	Timers int
 }
 
-type machine struct {
-	id        api.ShardID
-	options   Options
-	space     kv.Space
-	state     *wire.BaseState
-	table     *api.Table // nil until defined
-	primary   *schema.Index
-	locals    []*schema.Index
-	fenced    bool // the definition gives this shard's records to its children
-	builds    []*build
-	timelines wire.Timelines
+// mutationHints is more than most tables have index shards. Those of one index have consecutive ids.
+const mutationHints = 256
 
-	// No change after this LSN has a mutation for the index shard. For a shard
-	// that is absent it is openedAt. Not replicated: it only saves reads.
-	lastMutation map[api.ShardID]api.LSN
+type machine struct {
+	id      api.ShardID
+	options Options
+	space   kv.Space
+	state   *wire.BaseState
+	table   *api.Table // nil until defined
+	primary *schema.Index
+	locals  []*schema.Index
+	fenced  bool // the definition gives this shard's records to its children
+	// The definition gives this shard the records with hashes from firstHash to lastHash, unless it is fenced.
+	firstHash, lastHash uint64
+	builds              []*build
+	timelines           wire.Timelines
+
+	// No change after lastMutation, or after openedAt if that is later, has a mutation for an index shard.
+	// Shards whose ids have the same remainder share a place. Not replicated: it only saves reads.
+	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
@@ -145,7 +156,6 @@ type machine struct {
 	key, value []byte
 	decoded    wire.CommitSlot
 	stored     wire.Stored
-	outcome    wire.IdempotencyRecord
 	change     wire.ChangeBatch
 }
 
@@ -166,7 +176,7 @@ func Open(id api.ShardID, space kv.Space, state []byte, options Options) shard.M
 	options.Retention = cmp.Or(options.Retention, schema.DefaultRequestRetention)
 	options.PullRows = cmp.Or(options.PullRows, defaultPullRows)
 	options.MinDirtyCommits = cmp.Or(options.MinDirtyCommits, defaultMinDirtyCommits)
-	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}, lastMutation: map[api.ShardID]api.LSN{}}
+	m := &machine{id: id, options: options, space: space, state: &wire.BaseState{}}
 	wire.MustDecode(m.state, state)
 	m.openedAt, m.state.Gathered = m.state.Lsn, bytes.Clone(m.state.Gathered) // That is changed in place.
 	m.loadTimelines()
@@ -189,7 +199,7 @@ func (m *machine) dropScratch() {
 	m.value, m.batch = wire.Emptied(m.value), wire.Emptied(m.batch)
 	m.decoded.Reset()
 	m.change = wire.ChangeBatch{}
-	m.stored, m.outcome = wire.Stored{}, wire.IdempotencyRecord{}
+	m.stored = wire.Stored{}
 }
 
 // Rows makes a base shard a shard.Counted.
@@ -343,6 +353,9 @@ func (m *machine) adopt(table *api.Table) {
 		m.locals = append(m.locals, schema.NewIndex(table, x.Definition))
 	}
 	m.fenced = !topology.Has(table.Ranges, m.id)
+	if at := topology.Position(table.Ranges, m.id); at >= 0 {
+		m.firstHash, m.lastHash = table.Ranges[at].Start, topology.LastHash(table.Ranges, at)
+	}
 	m.builds = nil
 	m.state.Scans = nil
 	for _, x := range table.Indexes {

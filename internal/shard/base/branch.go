@@ -123,6 +123,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	}
 	c := w.slot.parts.Reset()
 	c.Key, c.Request, c.Fingerprint = w.key, w.request, b.step.Fingerprint
+	c.PackResult = b.mayPack(w.request)
 	w.commit, w.follows = c, ahead.last
 	refusal := b.evaluate(w)
 	if refusal == nil && c.Op != wire.Commit_ABORT {

@@ -20,15 +20,15 @@ func manyParts(count int, format string) string {
 }
 
 func httpTransactions(c curl) {
-	c.ok("PUT stock", `{"key": ["sku"], "shards": 2}`)
+	c.ok("PUT shelf", `{"key": ["sku"], "shards": 2}`)
 	c.ok("PUT sales", `{"key": ["id"], "shards": 3}`)
 	c.build("sales/indexes/by_sku", `{"partition": ["sku"]}`)
-	c.ok("POST stock/put", `{"record": {"sku": "pen", "left": 1}}`)
+	c.ok("POST shelf/put", `{"record": {"sku": "pen", "left": 1}}`)
 	const checkout = `{"request_id": %q, "writes": [
 		{"table": "sales", "put": {"record": {"id": %d, "sku": "pen"}, "if_absent": true}},
-		{"table": "stock", "update": {"key": {"sku": "pen"}, "add": {"left": -1}, "return_on_failure": true,
+		{"table": "shelf", "update": {"key": {"sku": "pen"}, "add": {"left": -1}, "return_on_failure": true,
 			"condition": {"field": "left", "op": "gte", "value": 1}}},
-		{"table": "stock", "check": {"key": {"sku": "recall"}, "if_absent": true}}]}`
+		{"table": "shelf", "check": {"key": {"sku": "recall"}, "if_absent": true}}]}`
 	id := uuid.Must(uuid.NewV7())
 	sold := c.ok(transact, checkout, id, 1)
 	c.equal(c.ok(transact, checkout, id, 1).text, sold.text)
@@ -45,7 +45,7 @@ func httpTransactions(c curl) {
 	page := c.ok("POST sales/indexes/by_sku/query", `{"match": {"sku": "pen"}, "tokens": [%q]}`, tokens["sales"])
 	c.equal(page.get("rows"), `[{"record":{"id":1,"sku":"pen"}}]`)
 	both := c.ok(transactGet, `{"gets": [
-		{"table": "stock", "key": {"sku": "pen"}}, {"table": "sales", "key": {"id": 2}}]}`)
+		{"table": "shelf", "key": {"sku": "pen"}}, {"table": "sales", "key": {"id": 2}}]}`)
 	if !strings.Contains(both.text, `[{"record":{"sku":"pen","left":0}`) || !strings.Contains(both.text, `"not_found"`) {
 		c.Errorf("the transactional get found %s", both.text)
 	}

@@ -23,7 +23,7 @@ the rules. This page has the choices. We modelled before we built, so the design
 - **Feeds to index shards listed the prepared attempts.** The same wait, and a watermark that is held back, need no
   change to the feed at all.
 - **Wait-die** aborts a younger transaction whenever it meets an older one. On one busy item that is nearly all of them.
-  A branch now gives way only when the line has stood still for 4 ms.
+  A branch now gives way only when the line has stood still for some commits.
 
 ## The models
 

@@ -78,6 +78,10 @@ func TestSchedules(t *testing.T) {
 	if f := total.Feeds; failed == 0 && played >= 200 && *stride == 1 && *kind == "" && min(f.Changes, f.Cuts, f.Divided, f.Expired) == 0 {
 		t.Errorf("something never happened to a change feed: %+v", f)
 	}
+	if x := total.Transactions; failed == 0 && played >= 200 && *stride == 1 && *kind == "" &&
+		min(x.Committed, x.Refused, x.Snapshots, x.Swaps) == 0 {
+		t.Errorf("something never happened to a transaction: %+v", x)
+	}
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {
 		t.Error("no client had a try forwarded")
 	}

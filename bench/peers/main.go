@@ -26,7 +26,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "peers", SilenceUsage: true}
-	root.AddCommand(postgresCommand(), cassandraCommand(), bench.EchoCommand(), &cobra.Command{
+	root.AddCommand(postgresCommand(), checkoutCommand(), cassandraCommand(), bench.EchoCommand(), &cobra.Command{
 		Use:   "rows SYSTEM SWEEP.json",
 		Short: "Print the results of a sweep as lines of CSV",
 		Args:  cobra.ExactArgs(2),
@@ -56,6 +56,51 @@ func postgresCommand() *cobra.Command {
 			cfg.Readers, cfg.Writers = max(cfg.Readers, options.Clients), max(cfg.Writers, options.Clients)
 			return postgres.Start(ctx, g, cfg, options.Timeout)
 		})
+	return withPostgresFlags(cmd, &cfg)
+}
+
+func checkoutCommand() *cobra.Command {
+	var cfg postgres.Config
+	var stock bench.Stock
+	options := bench.Defaults()
+	options.Rates = []float64{20_000}
+	cmd := &cobra.Command{
+		Use:   "postgres-checkout",
+		Short: "Install and start postgres, and run the transactions of `ledgerline bench checkout`",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return checkOut(cmd.Context(), options, cfg, stock) },
+	}
+	options.Bind(cmd.Flags())
+	stock.Bind(cmd.Flags())
+	return withPostgresFlags(cmd, &cfg)
+}
+
+func checkOut(ctx context.Context, options bench.Options, cfg postgres.Config, stock bench.Stock) error {
+	runner, err := bench.NewRunner(options, os.Stderr)
+	if err != nil {
+		return err
+	}
+	group, err := process.NewGroup()
+	if err != nil {
+		return err
+	}
+	defer group.Stop()
+	if group.CPUs, err = runner.DivideCPUs(); err != nil {
+		return err
+	}
+	store, err := postgres.Start(ctx, group, cfg, options.Timeout)
+	if err != nil {
+		return err
+	}
+	runner.Meter = &usage.Processes{PIDs: group.PIDs, Children: true, Dir: group.Dir}
+	result, err := runner.Checkouts(ctx, store, stock, store.Settle)
+	if err == nil {
+		result.Print(os.Stdout)
+	}
+	return err
+}
+
+func withPostgresFlags(cmd *cobra.Command, cfg *postgres.Config) *cobra.Command {
 	cmd.Flags().IntVar(&cfg.Readers, "readers", 32, "connections for lookups, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")

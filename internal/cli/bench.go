@@ -128,14 +128,16 @@ func hotCommand() *cobra.Command {
 }
 
 func checkoutCommand() *cobra.Command {
-	s := newScenario("checkout", "Run transactions of three records at --rate, on items of which a few are wanted most")
-	s.options.Rate, s.options.Audit = 20_000, false
+	s := newScenario("checkout", "Run transactions of three records at each of --rates, and then on a single item")
+	s.options.Rates, s.options.Audit = []float64{20_000}, false
 	s.options.Size.Orders = 1000 // The main job's tables lie idle.
 	var stock bench.Stock
-	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.Checkout(ctx, stock) })
-	cmd.Flags().Int64Var(&stock.Items, "items", 100_000, "how many items there are; with 1, every checkout wants the same")
-	cmd.Flags().Float64Var(&stock.Skew, "item-skew", 0.9, "the Zipf exponent of items; 0 is uniform")
-	cmd.Flags().IntVar(&stock.Shards, "checkout-shards", 16, "shards of each of the three tables")
+	var shards int
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) {
+		return c.Checkout(ctx, stock, shards)
+	})
+	stock.Bind(cmd.Flags())
+	cmd.Flags().IntVar(&shards, "checkout-shards", 16, "shards of each of the three tables")
 	return cmd
 }
 

@@ -10,98 +10,101 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
-	"github.com/ledgerline/ledgerline/record"
 )
 
-// A checkout is a transaction of three records. It takes one item from stock if there is one, charges a
-// wallet, and adds a purchase, which a global index lists by its merchant.
-const (
-	stockTable, walletTable, purchaseTable = "checkout_stock", "checkout_wallets", "checkout_purchases"
+// Till is a store that makes checkouts. quillmart.Till explains the calls.
+type Till interface {
+	FillStock(ctx context.Context, items int64) error
+	CheckOut(context.Context, quillmart.Purchase) error
+	Totals(context.Context) (quillmart.Totals, error)
+}
 
-	firstStock = 1_000_000_000
-)
-
-// Stock says what there is to check out.
+// Stock says what there is to check out. Bind explains it.
 type Stock struct {
-	Items int64
-	// Skew is the Zipf exponent by which checkouts choose among them.
-	Skew   float64
-	Shards int
+	Items        int64
+	Skew         float64
+	OneItemRates []float64
 }
 
-// Checkout sends checkouts at a rate, whether or not earlier ones have been answered, and then counts the stock,
-// the money and the purchases.
-func (c *Cluster) Checkout(ctx context.Context, stock Stock) (*report.Result, error) {
-	if c.Rate < 1 || stock.Items < 1 {
-		return nil, errors.New("--rate and --items must be 1 or more")
+// Bind makes flags, and sets the defaults.
+func (s *Stock) Bind(f *pflag.FlagSet) {
+	f.Int64Var(&s.Items, "items", 100_000, "how many items there are")
+	f.Float64Var(&s.Skew, "item-skew", 0.9, "the Zipf exponent of items; 0 is uniform")
+	f.Float64SliceVar(&s.OneItemRates, "one-item-rates", []float64{500}, "further runs, in which all want the same item")
+}
+
+// Checkout runs Checkouts on tables of so many shards.
+func (c *Cluster) Checkout(ctx context.Context, stock Stock, shards int) (*report.Result, error) {
+	return c.Checkouts(ctx, quillmart.Till{Clients: c.others, Shards: shards}, stock, func(ctx context.Context) error {
+		c.calm(ctx)
+		return nil
+	})
+}
+
+// Checkouts fills a till's stock and lets it settle. It then sends checkouts at each rate, whether or not earlier
+// ones have been answered. In the end the stock, the money and the purchases must agree.
+func (r *Runner) Checkouts(
+	ctx context.Context, till Till, stock Stock, settle func(context.Context) error,
+) (*report.Result, error) {
+	rates := r.Rates
+	if r.Rate > 0 {
+		rates = []float64{r.Rate}
 	}
-	if err := c.fillStock(ctx, stock); err != nil {
+	all := slices.Concat(rates, stock.OneItemRates)
+	if stock.Items < 1 || slices.ContainsFunc(all, func(rate float64) bool { return rate < 1 }) {
+		return nil, errors.New("--items and all rates must be 1 or more")
+	}
+	if err := errors.Join(till.FillStock(ctx, stock.Items), settle(ctx), r.keepToOwnCPUs()); err != nil {
 		return nil, err
 	}
-	c.calm(ctx)
-	run := &checkouts{Cluster: c, items: quillmart.NewZipf(stock.Items, stock.Skew)}
-	run.result = &report.Result{Scenario: "checkout", ErrorsByCode: map[string]int64{}, ErrorExamples: map[string]string{}}
-	if err := run.measure(ctx); err != nil {
-		return nil, err
-	}
-	return run.result, run.audit(ctx, stock.Items)
-}
-
-// fillStock begins with new tables, since the audit counts all that they have.
-func (c *Cluster) fillStock(ctx context.Context, stock Stock) error {
-	for _, name := range []string{stockTable, walletTable, purchaseTable} {
-		table := c.client.Table(name)
-		if err := table.Drop(ctx); err != nil && !errors.Is(err, client.ErrNoTable) {
-			return err
+	c := &checkouts{Runner: r, till: till}
+	c.result = &report.Result{Scenario: "checkout", ErrorsByCode: map[string]int64{}, ErrorExamples: map[string]string{}}
+	for i, rate := range all {
+		name, items := "skewed", stock.Items
+		if i >= len(rates) {
+			name, items = "one_item", 1
 		}
-		if err := table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: stock.Shards}); err != nil {
-			return err
+		if err := c.measure(ctx, fmt.Sprintf("%s_%.0f", name, rate), rate, quillmart.NewZipf(items, stock.Skew)); err != nil {
+			return nil, err
 		}
 	}
-	index := c.client.Table(purchaseTable).Index("by_merchant")
-	spec := client.IndexSpec{Partition: []string{"merchant"}, Shards: max(stock.Shards/2, 1)}
-	if err := errors.Join(index.Create(ctx, spec), index.AwaitReady(ctx, nil)); err != nil {
-		return err
-	}
-	return quillmart.Each(ctx, stock.Items+1, func(ctx context.Context, item int64) error {
-		_, err := c.client.Table(stockTable).Put(ctx, client.Fields{"id": item, "n": firstStock})
-		return err
-	}, nil)
+	return c.result, c.audit(ctx, stock.Items)
 }
 
-// checkouts is one run.
+// checkouts is all the runs on one till.
 type checkouts struct {
-	*Cluster
-	items quillmart.Zipf
+	*Runner
+	till Till
 
-	inFlight, committed, unknown atomic.Int64
+	sent, inFlight, committed, unknown atomic.Int64
 
 	mu     sync.Mutex
 	result *report.Result
 }
 
-func (r *checkouts) measure(ctx context.Context) error {
-	warmup, start := int(r.Rate*r.Warmup.Seconds()), time.Now().Add(r.Warmup)
-	waits := make([]time.Duration, warmup+int(r.Rate*r.Duration.Seconds()))
+func (c *checkouts) measure(ctx context.Context, name string, rate float64, items quillmart.Zipf) error {
+	warmup, start := int(rate*c.Warmup.Seconds()), time.Now().Add(c.Warmup)
+	waits := make([]time.Duration, warmup+int(rate*c.Duration.Seconds()))
 	var running sync.WaitGroup
 	var unprofiled error
 	var cpu float64
-	running.Go(func() { unprofiled = r.profile(ctx, start, r.Duration, trial{scenario: "checkout"}) })
+	running.Go(func() { unprofiled = c.profile(ctx, start, c.Duration, trial{name: name}) })
 	running.Go(func() {
 		sleepUntil(ctx, start)
-		before := r.Meter.Read()
-		sleepUntil(ctx, start.Add(r.Duration))
-		cpu = r.Meter.Read().CPU - before.CPU
+		before := c.Meter.Read()
+		sleepUntil(ctx, start.Add(c.Duration))
+		cpu = c.Meter.Read().CPU - before.CPU
 	})
 	for i := 0; i < len(waits) && ctx.Err() == nil; i++ {
-		due := start.Add(time.Duration(float64(i-warmup) / r.Rate * float64(time.Second)))
+		due := start.Add(time.Duration(float64(i-warmup) / rate * float64(time.Second)))
 		time.Sleep(time.Until(due))
 		running.Go(func() {
-			if waits[i] = report.Failed; r.checkOut(ctx, int64(i)) {
+			if waits[i] = report.Failed; c.checkOut(ctx, items.Rank(rand.Float64())) {
 				waits[i] = time.Since(due)
 			}
 		})
@@ -112,78 +115,50 @@ func (r *checkouts) measure(ctx context.Context) error {
 	slices.Sort(waits)
 	answered, _ := slices.BinarySearch(waits, report.Failed)
 	ms := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() * 1000 }
-	r.result.AtLeast("checkouts_per_s", float64(answered)/r.Duration.Seconds(), 0.999*r.Rate)
-	r.result.Note("checkout_p50_ms", ms(0.5))
-	r.result.AtMost("checkout_p99_ms", ms(0.99), 25)
-	r.result.Note("checkout_max_ms", ms(1))
-	r.result.Note("server_cpu_us_per_checkout", cpu*1e6/float64(max(answered, 1)))
+	c.result.AtLeast(name+"_per_s", float64(answered)/c.Duration.Seconds(), 0.999*rate)
+	c.result.AtMost(name+"_p99_ms", ms(0.99), 25)
+	c.logf("checkout %s: %d failed; p50 %.1f, p99 %.1f, max %.0f ms; %.0f us of CPU",
+		name, len(waits)-answered, ms(0.5), ms(0.99), ms(1), cpu*1e6/float64(max(answered, 1)))
 	return errors.Join(unprofiled, ctx.Err())
 }
 
-// checkOut reports whether the checkout of some number has committed.
-func (r *checkouts) checkOut(ctx context.Context, number int64) bool {
-	var err error = api.Errorf(api.Error_OVERLOADED, "the generator has --max-in-flight checkouts under way")
-	if r.inFlight.Add(1) <= int64(r.MaxInFlight) {
-		_, err = r.others[int(number)%len(r.others)].Transact(ctx, r.request(number))
+// checkOut reports whether the checkout has committed.
+func (c *checkouts) checkOut(ctx context.Context, item int64) bool {
+	var err error = errTooManyCheckouts
+	if c.inFlight.Add(1) <= int64(c.MaxInFlight) {
+		buyer, merchant := rand.Int64N(c.Size.Accounts), item%c.Size.Merchants
+		err = c.till.CheckOut(ctx, quillmart.Purchase{ID: c.sent.Add(1), Item: item, Buyer: buyer, Merchant: merchant})
 	}
-	if r.inFlight.Add(-1); err == nil {
-		r.committed.Add(1)
+	c.inFlight.Add(-1)
+	code := quillmart.Code(err)
+	switch code {
+	case api.Error_UNSPECIFIED:
+		c.committed.Add(1)
 		return true
+	case api.Error_OUTCOME_UNKNOWN:
+		c.unknown.Add(1)
 	}
-	if errors.Is(err, client.ErrOutcomeUnknown) {
-		r.unknown.Add(1)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	code := quillmart.Code(err).String()
-	r.result.ErrorsByCode[code]++
-	r.result.ErrorExamples[code] = err.Error()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.result.ErrorsByCode[code.String()]++
+	c.result.ErrorExamples[code.String()] = err.Error()
 	return false
 }
 
-var (
-	inStock         = &api.Condition{Op: api.Condition_GE, Field: "n", Value: record.Int(1)}
-	takeOne, addOne = addToCount(-1), addToCount(1)
-)
-
-func addToCount(n int64) []*api.Action {
-	return []*api.Action{{Op: api.Action_ADD, Path: &api.Path{Dotted: "n"}, Operand: &api.Operand{Value: record.Int(n)}}}
-}
-
-// request names the item last, so that the client has to find out which record is the busiest.
-func (r *checkouts) request(number int64) *api.TransactRequest {
-	id := func(n int64) record.Doc { return record.Doc{}.With("id", record.Int(n)) }
-	item, buyer := r.items.Rank(rand.Float64()), rand.Int64N(r.Size.Accounts)
-	purchase := id(number).With("merchant", record.Int(item%r.Size.Merchants)).With("n", record.Int(1))
-	return &api.TransactRequest{Writes: []*api.WriteRequest{
-		{Table: purchaseTable, Fields: purchase, IfAbsent: true},
-		{Table: walletTable, Op: api.WriteRequest_UPDATE, Key: id(buyer), Actions: addOne, Upsert: true},
-		{Table: stockTable, Op: api.WriteRequest_UPDATE, Key: id(item), Actions: takeOne, Condition: inStock},
-	}}
-}
+var errTooManyCheckouts = api.Errorf(api.Error_OVERLOADED, "the generator has --max-in-flight checkouts under way")
 
 // audit wants as many items gone, charged and purchased as there were checkouts.
-func (r *checkouts) audit(ctx context.Context, items int64) error {
-	sums := map[string]int64{}
-	for _, table := range []string{stockTable, walletTable, purchaseTable} {
-		for req, more := (&api.ScanRequest{Table: table, Limit: 1000}), true; more; more = len(req.Cursor) > 0 {
-			page, err := r.client.Scan(ctx, req)
-			if err != nil {
-				return err
-			}
-			for _, doc := range page.Records {
-				value, _ := record.Doc(doc).Get("n")
-				n, _ := value.Int()
-				sums[table] += n
-			}
-			req.Cursor = page.Cursor
-		}
+func (c *checkouts) audit(ctx context.Context, items int64) error {
+	totals, err := c.till.Totals(ctx)
+	if err != nil {
+		return err
 	}
-	gone, committed := (items+1)*firstStock-sums[stockTable], r.committed.Load()
-	if gone != sums[walletTable] || gone != sums[purchaseTable] || gone < committed || gone > committed+r.unknown.Load() {
+	gone, committed := items*quillmart.FirstStock-totals.InStock, c.committed.Load()
+	if gone != totals.Charged || gone != totals.Purchases || gone < committed || gone > committed+c.unknown.Load() {
 		text := fmt.Sprintf("%d checkouts took %d items, charged %d and made %d purchases",
-			committed, gone, sums[walletTable], sums[purchaseTable])
-		r.result.AddWrong(map[string]int64{"checkout": 1}, []string{text})
+			committed, gone, totals.Charged, totals.Purchases)
+		c.result.AddWrong(map[string]int64{"checkout": 1}, []string{text})
 	}
+	c.result.Audited = true
 	return nil
 }

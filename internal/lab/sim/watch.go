@@ -365,6 +365,11 @@ func (e watchedEnv) Call(to api.ShardID, req *wire.Request, timeout time.Duratio
 		e.After(r.pullsHeldUntil-e.process.now, func() { e.Call(to, req, timeout, done) })
 		return
 	}
+	// A branch is usually prepared for too short a time for anything to meet it.
+	if p := e.process; req.GetTxnResolution().GetCommit() && !p.healed && p.chance(10) {
+		e.After(p.upTo(3*time.Second), func() { e.Call(to, req, timeout, done) })
+		return
+	}
 	if intent := req.GetIntent(); intent != nil && intent.Committed == 0 {
 		done = e.late(done)
 	}

@@ -37,6 +37,8 @@ func TestWhatALeaderAtAStandstillReads(t *testing.T) {
 		"a revealed change":   {applied: commands{closing, {Revealed: 1 << 62}}, answers: true},
 		"a hidden change":     {applied: commands{closing}},
 		"an undecided change": {undecided: commands{closing}},
+		"a prepared branch":   {applied: commands{prepare("a")}},
+		"an undecided branch": {undecided: commands{prepare("a")}},
 		"a definition":        {undecided: commands{{Define: table}}},
 		"an undecided era":    {undecided: commands{era}},
 		"an unreconciled era": {applied: commands{era}},

@@ -228,3 +228,53 @@ func TestATransactionThatMayMoveIsTurnedBackByABusyRecord(t *testing.T) {
 	moved.succeeds()
 	s.get("bob").counts(3)
 }
+
+func TestAFeedStopsShortOfABranchThatWasPreparedWhileItWaited(t *testing.T) {
+	s := begin(t)
+	s.keepChanges(true, false)
+	feed, others := s.consume("bob", api.ChangesRequest_NOW), s.neighbours("bob", 2)
+	first, second := s.Hold(of(s.home("ann"), sent(resolution))), s.Hold(of(s.home("cat"), sent(resolution)))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	first.Await()
+	page := feed.next().waits(moment)
+	s.transact("cat", 2, addOne("cat"), addOne(others[0]))
+	second.Await()
+	s.write(others[1], addOne(others[1])).succeeds()
+	first.Release()
+	feed.at = page.succeeds().reply.GetChanges().To
+	second.Release()
+	feed.reads(others...)
+}
+
+func TestTheClaimOfAPreparedBranchOutlastsLaterWrites(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	held := s.Hold(sent(resolution))
+	s.transact("ann", 1, addOne("ann"), emailOf("bob", "b"))
+	s.Run(tick)
+	s.signUp(s.neighbours("bob", 1)[0], "c").succeeds()
+	s.Run(2 * tick)
+	login, rival := emails.lookUp("b").waits(moment), s.signUp("cat", "b").waits(moment)
+	held.Release()
+	login.shows("bob")
+	rival.gets(api.Error_DUPLICATE)
+}
+
+func TestALoginBeginsAgainIfTheEmailHasLeftEachHolderThatItRead(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(uniqueHints("email"))
+	s.signUp("ann", "a").succeeds()
+	s.Run(2 * tick)
+	reads := s.Hold(sent(check))
+	login := emails.lookUp("a")
+	for i, pair := range [][]string{words("ann bob"), words("bob cat")} {
+		reads.Await()
+		s.transact("ann", uint64(i), emailOf(pair[0], pair[0]), emailOf(pair[1], "a")).succeeds()
+		s.Run(2 * tick)
+		late := reads.Steal()
+		reads = s.Hold(sent(check))
+		takeAll(late)
+	}
+	reads.Release()
+	login.shows("cat")
+}

@@ -1,0 +1,36 @@
+package base
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// prepare returns the command of a branch that creates the record "key", with a value at index shard 9.
+func prepare(value string) *wire.BaseCommand {
+	gain := &wire.Mutation{Shard: 9, Key: []byte(value + "key"), RecordAt: uint32(len(value))}
+	return &wire.BaseCommand{Txn: &wire.TxnCommand{Prepare: &wire.TxnBranch{
+		Id:     &wire.TxnID{},
+		Change: &wire.Commit{Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Mutations: []*wire.Mutation{gain}},
+		Parts:  []*wire.Commit{{Op: wire.Commit_CREATE, Key: []byte("key"), Record: []byte("record")}},
+	}}}
+}
+
+func TestATestimonyListsTheValuesOfPreparedBranches(t *testing.T) {
+	index := &api.Index{
+		Build: 1, State: api.Index_READY, Ranges: []*api.Range{{Shard: 9}},
+		Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true},
+	}
+	table := &api.Table{Name: "t", Version: 1, Ranges: []*api.Range{{Shard: 1}}, Indexes: []*api.Index{index}}
+	m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
+	m.Begin(2)
+	m.Apply(wire.Encode(&wire.BaseCommand{Define: table}))
+	m.Apply(wire.Encode(prepare("applied")))
+	values, ok := m.Testify(9, &wire.Testify{Build: 1}, [][]byte{wire.Encode(prepare("logged"))})
+	if got := fmt.Sprintf("%s", values); !ok || got != "[applied logged]" {
+		t.Errorf("the testimony is %s (%t)", got, ok)
+	}
+}

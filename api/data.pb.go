@@ -137,6 +137,8 @@ const (
 	Error_ID_REUSED Error_Reason = 196
 	// With OVERLOADED, from a transaction: others are in line for the record of this part.
 	Error_RECORD_BUSY Error_Reason = 197
+	// With INVALID, from a transaction: with this part it has too many bytes or terms.
+	Error_TRANSACTION_TOO_LARGE Error_Reason = 198
 )
 
 // Enum value maps for Error_Reason.
@@ -157,23 +159,25 @@ var (
 		195: "KEY_TWICE",
 		196: "ID_REUSED",
 		197: "RECORD_BUSY",
+		198: "TRANSACTION_TOO_LARGE",
 	}
 	Error_Reason_value = map[string]int32{
-		"OTHER":               0,
-		"NO_TABLE":            1,
-		"NO_INDEX":            2,
-		"ABSENT_OPERAND":      3,
-		"WRONG_KIND":          4,
-		"BAD_PATH":            5,
-		"OVERLAP":             6,
-		"CHANGES_KEY":         7,
-		"NUMBER_OUT_OF_RANGE": 8,
-		"RECORD_TOO_LARGE":    9,
-		"OTHER_SEGMENT":       20,
-		"NEEDS_UPGRADE":       21,
-		"KEY_TWICE":           195,
-		"ID_REUSED":           196,
-		"RECORD_BUSY":         197,
+		"OTHER":                 0,
+		"NO_TABLE":              1,
+		"NO_INDEX":              2,
+		"ABSENT_OPERAND":        3,
+		"WRONG_KIND":            4,
+		"BAD_PATH":              5,
+		"OVERLAP":               6,
+		"CHANGES_KEY":           7,
+		"NUMBER_OUT_OF_RANGE":   8,
+		"RECORD_TOO_LARGE":      9,
+		"OTHER_SEGMENT":         20,
+		"NEEDS_UPGRADE":         21,
+		"KEY_TWICE":             195,
+		"ID_REUSED":             196,
+		"RECORD_BUSY":           197,
+		"TRANSACTION_TOO_LARGE": 198,
 	}
 )
 
@@ -2315,7 +2319,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xf1\a\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\x8d\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2351,7 +2355,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\x86\x02\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xa2\x02\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2368,7 +2372,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rNEEDS_UPGRADE\x10\x15\x12\x0e\n" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
 	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
-	"\vRECORD_BUSY\x10\xc5\x01B\t\n" +
+	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
+	"\x15TRANSACTION_TOO_LARGE\x10\xc6\x01B\t\n" +
 	"\a_lag_msB\a\n" +
 	"\x05_item\"\x86\x05\n" +
 	"\fWriteRequest\x12\x14\n" +

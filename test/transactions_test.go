@@ -56,10 +56,17 @@ func httpLimitsOfTransactions(c curl) {
 	const put = `{"table": "parts", "put": {"record": {"id": %d}}}`
 	first := fmt.Sprintf("["+put+",", 0)
 	large := `{"table": "parts", "put": {"record": {"id": %d, "text": "` + strings.Repeat("x", 390_000) + `"}}}`
+	var terms []string
+	for n := range 30 {
+		terms = append(terms, fmt.Sprintf(`"n%d": 1`, n))
+	}
+	wordy := `{"table": "parts", "update": {"key": {"id": %d}, "upsert": true, "add": {` + strings.Join(terms, ",") + `}}}`
+	tooWordy := strings.Replace(wordy, `"add"`, `"remove": `+manyParts(90, `"r%d"`)+`, "add"`, 1)
 	for _, bad := range []struct{ writes, want, mention string }{
 		{`[]`, "400 invalid", "empty"},
 		{manyParts(101, put), "400 invalid", "part 100 "},
 		{manyParts(6, large), "400 invalid", "part 5 "},
+		{manyParts(100, tooWordy), "400 invalid", "terms"},
 		{first + `{"table": "parts", "delete": {"key": {"id": 0.0}}}]`, "400 invalid", "part 0 has the same key"},
 		{first + `{"table": "parts", "delete": {"key": {"id": 1}}}]`, "404 not_found", "part 1 "},
 		{first + `{"table": "parts", "check": {"key": {"id": 1}}}]`, "400 invalid", "needs a condition"},
@@ -71,7 +78,9 @@ func httpLimitsOfTransactions(c curl) {
 	}
 	c.equal(c.ok("POST parts/scan", "").get("rows"), "[]")
 
-	c.ok(transact, `{"writes": %s}`, manyParts(100, put))
+	for range c.nodes { // Some must send it on.
+		c.ok(transact, `{"writes": %s}`, manyParts(100, wordy))
+	}
 	for n := range 20 {
 		c.ok(transact, `{"writes": [`+large+`]}`, n)
 	}
@@ -86,5 +95,5 @@ func httpLimitsOfTransactions(c curl) {
 		changes += strings.Count(page.text, `"transaction":`)
 		cursor, more = page.get("cursor"), page.get("more") == "true"
 	}
-	c.equal(fmt.Sprint(changes), "140")
+	c.equal(fmt.Sprint(changes), fmt.Sprint(100*len(c.nodes)+40))
 }

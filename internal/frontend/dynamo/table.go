@@ -152,20 +152,30 @@ func (t table) checkItem(item record.Doc) error {
 
 // checkIndexed checks some attributes that an item is to have against the keys of the indexes.
 func (t table) checkIndexed(attributes record.Doc) error {
+	var refusal error
+	var named string
 	for x := range t.indexes {
-		k := keySchemaOf(x)
-		for _, typed := range k.types {
-			name := typed.Field
-			switch v, ok := attributes.Get(name); {
-			case !ok:
-			case !k.fits(name, v):
-				return invalidValues("Type mismatch for Index Key %s Expected: %s Actual: %s IndexName: %s", name, k.typeOf(name), attribute.Type(v), x.Name)
-			case emptiness(v) != "":
-				return invalid("One or more parameter values are not valid. A value specified for a secondary index key is not supported. "+
-					"The AttributeValue for a key attribute cannot contain an empty %s value. IndexName: %s, IndexKey: %s", emptiness(v), x.Name, name)
-			case k.checkSize(name, v) != nil:
-				return invalidValues("Size limit exceeded for Index Key %s Actual Size: %d bytes Max Size: %d bytes IndexName: %s", name, len(v.Raw()), typed.MaxBytes, x.Name)
-			}
+		// Of several indexes, DynamoDB names the first in the alphabet.
+		if err := checkKeyOf(x, attributes); err != nil && (refusal == nil || x.Name < named) {
+			refusal, named = err, x.Name
+		}
+	}
+	return refusal
+}
+
+func checkKeyOf(x *api.Index, attributes record.Doc) error {
+	k := keySchemaOf(x)
+	for _, typed := range k.types {
+		name := typed.Field
+		switch v, ok := attributes.Get(name); {
+		case !ok:
+		case !k.fits(name, v):
+			return invalidValues("Type mismatch for Index Key %s Expected: %s Actual: %s IndexName: %s", name, k.typeOf(name), attribute.Type(v), x.Name)
+		case emptiness(v) != "":
+			return invalid("One or more parameter values are not valid. A value specified for a secondary index key is not supported. "+
+				"The AttributeValue for a key attribute cannot contain an empty %s value. IndexName: %s, IndexKey: %s", emptiness(v), x.Name, name)
+		case k.checkSize(name, v) != nil:
+			return invalidValues("Size limit exceeded for Index Key %s Actual Size: %d bytes Max Size: %d bytes IndexName: %s", name, len(v.Raw()), typed.MaxBytes, x.Name)
 		}
 	}
 	return nil

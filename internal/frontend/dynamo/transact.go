@@ -158,6 +158,7 @@ func (x *transaction) cancellation() error {
 func (x *transaction) failure(err error) error {
 	switch refusal := asError(err); {
 	case refusal == nil || refusal.Item == nil || !refusal.Final() || untimely(refusal):
+	case refusal.Reason == api.Error_TRANSACTION_TOO_LARGE:
 	case refusal.Reason == api.Error_KEY_TWICE:
 		return invalid("Transaction request cannot include multiple operations on one item")
 	case refusal.Reason == api.Error_ID_REUSED:

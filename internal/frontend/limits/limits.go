@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -35,7 +36,7 @@ const (
 	freeFields = 64
 	// MaxFields bounds the work of decoding a message. A query with a token for each of the most shards is within it.
 	MaxFields = 8192
-	// maxBatchFields takes its place in a batch of writes, so that each of them may have a condition and a few actions.
+	// maxBatchFields takes its place in a batch or a transaction, so that each write may have a condition and actions.
 	maxBatchFields = 48 * api.MaxBatch
 
 	// MaxRecordBytes is about the size of the largest request that is usual.
@@ -122,12 +123,29 @@ func CheckSize(size int) *api.Error {
 	return nil
 }
 
-var batchWrite = new(api.BatchWriteRequest).ProtoReflect().Descriptor()
+var (
+	batchWrite     = new(api.BatchWriteRequest).ProtoReflect().Descriptor()
+	transact       = new(api.TransactRequest).ProtoReflect().Descriptor()
+	nativeTransact = new(api.NativeRequest).ProtoReflect().Descriptor().Fields().ByName("transact")
+)
+
+// isTransaction reports whether a serialized request is a transaction, with at most a few bytes of other fields.
+func isTransaction(data []byte, of protoreflect.MessageDescriptor) bool {
+	const otherBytes = 128
+	for rest := data; of == nativeTransact.ContainingMessage() && len(data)-len(rest) <= otherBytes; {
+		number, _, size := protowire.ConsumeField(rest)
+		if size < 0 || number == nativeTransact.Number() {
+			return size > 0 && len(data)-size <= otherBytes
+		}
+		rest = rest[size:]
+	}
+	return of == transact
+}
 
 // CountFields refuses a serialized request that has more than MaxFields, or whose fields cannot be counted.
 func CountFields(data []byte, of protoreflect.MessageDescriptor) (int, *api.Error) {
 	most := MaxFields
-	if of == batchWrite {
+	if of == batchWrite || isTransaction(data, of) {
 		most = maxBatchFields
 	}
 	switch fields, err := grpcutil.CountFields(data, of, most); {

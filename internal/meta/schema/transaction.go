@@ -7,10 +7,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 )
 
-// MaxTransactionBytes bounds what a transaction logs at one shard, and the records in its answer.
+// MaxTransactionBytes bounds what a transaction reads or logs at one shard, and the records in its answer.
 const MaxTransactionBytes = 6 << 20
+
+// maxTransactionNodes bounds the trees of all its parts together, so that a node decodes any request that keeps to it.
+const maxTransactionNodes = 10_000
 
 // Place is where the record of one part of a transaction lies.
 type Place struct {
@@ -44,7 +48,18 @@ func PlaceWrites(tables Tables, req *api.TransactRequest) ([]Place, *api.Error) 
 		const text = "the transaction asks for something that this version of Ledgerline does not know"
 		return nil, api.Errorf(api.Error_INVALID, text)
 	}
-	return placeAll(tables, req.Writes, partKey)
+	nodes := 0
+	return placeAll(tables, req.Writes, func(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+		key, err := partKey(table, w)
+		if err != nil {
+			return nil, err
+		}
+		if nodes += expr.Nodes(w.Condition, w.Actions) + len(w.Remove); nodes > maxTransactionNodes {
+			const text = "with this part the transaction's conditions and updates pass %d terms, operands and steps"
+			return nil, api.Errorf(api.Error_INVALID, text, maxTransactionNodes).Because(api.Error_TRANSACTION_TOO_LARGE)
+		}
+		return key, nil
+	})
 }
 
 // PlaceGets is PlaceWrites for a transactional get.

@@ -130,14 +130,14 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		_, refusal = b.pressure(c)
 	}
 	if refusal != nil {
-		return &wire.TxnOutcome{Refusal: refusal}, len(refusal.Record), true
+		return &wire.TxnOutcome{Refusal: refusal}, w.oldBytes, true
 	}
 	if c.Capture != nil {
 		requestID, _ := schema.ParseRequestID(b.step.RequestId) // The home has checked it.
 		c.Capture.Change.Transaction = requestID.Bytes()
 	}
-	// A record that is logged whole and also returned counts once.
-	return nil, max(c.SizeVT(), len(w.returned)+len(w.returnedOld)), true
+	// A record that is read, logged whole and also returned counts once.
+	return nil, max(w.oldBytes, c.SizeVT(), len(w.returned)+len(w.returnedOld)), true
 }
 
 // repeatPart returns the outcome of a part whose key has a result under the transaction's request id.

@@ -22,6 +22,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	} else {
 		unpatched = l.readInto(old, w.key)
 	}
+	w.oldBytes = len(old.Record)
 	defer func() { w.old, w.follows = wire.Stored{}, nil }()
 	defer contain.Panic(func(bug error) { refusal = shard.AsError(bug) })
 	switch {

@@ -269,7 +269,7 @@ func TestALoginBeginsAgainIfTheEmailHasLeftEachHolderThatItRead(t *testing.T) {
 	login := emails.lookUp("a")
 	for i, pair := range [][]string{words("ann bob"), words("bob cat")} {
 		reads.Await()
-		s.transact("ann", uint64(i), emailOf(pair[0], pair[0]), emailOf(pair[1], "a")).succeeds()
+		s.transact(pair[0], uint64(i), emailOf(pair[0], pair[0]), emailOf(pair[1], "a")).succeeds()
 		s.Run(2 * tick)
 		late := reads.Steal()
 		reads = s.Hold(sent(check))

@@ -99,5 +99,5 @@ func WorkOf(g *locks.Guard) Work {
 // TooLarge is the refusal of the part that takes a transaction past schema.MaxTransactionBytes.
 func TooLarge() *api.Error {
 	const text = "with this part the transaction's records and index entries pass %d bytes; split it into smaller ones"
-	return api.Errorf(api.Error_INVALID, text, schema.MaxTransactionBytes)
+	return api.Errorf(api.Error_INVALID, text, schema.MaxTransactionBytes).Because(api.Error_TRANSACTION_TOO_LARGE)
 }

@@ -67,7 +67,10 @@ func (w batchedWrite) elements() (n int) {
 		n += len(w.Put.Condition)
 	}
 	if w.Update != nil {
-		n += len(w.Update.Condition) + len(w.Update.Remove)
+		n += len(w.Update.Condition)
+		for range w.Update.Remove.Items() {
+			n++
+		}
 	}
 	if w.Delete != nil {
 		n += len(w.Delete.Condition)

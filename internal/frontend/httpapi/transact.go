@@ -113,8 +113,12 @@ func (b transactBody) request() (*api.TransactRequest, error) {
 		return nil, refusal
 	}
 	req := &api.TransactRequest{RequestId: []byte(b.RequestID), Retry: b.Retry}
+	var nodes schema.Nodes
 	for i, part := range b.Writes.first {
 		w, err := part.request()
+		if err == nil {
+			err = nodes.Add(w)
+		}
 		if err != nil {
 			return nil, public(err, api.Error_INVALID).OfPart(i)
 		}

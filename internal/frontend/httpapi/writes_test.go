@@ -41,6 +41,14 @@ func TestABatchThatIsTooLargeIsNotDecodedToItsEnd(t *testing.T) {
 	}
 }
 
+func TestTheFieldsThatABatchRemovesCountByNumberAndNotByLength(t *testing.T) {
+	writes := strings.Repeat(`{"update":{"key":{"id":1},"remove":["a_field_with_a_long_name"]}},`, api.MaxBatch-1)
+	w := post(&failing{}, "/v1/tables/t/batch_write", `{"writes":[`+writes+"malformed")
+	if strings.Contains(w.Body.String(), "parts together") {
+		t.Errorf("got %s", w.Body)
+	}
+}
+
 // A retried write may have its token from an earlier era, whose loss the later one would hide.
 func TestABatchsTokenKeepsEveryEraAndItsTablesName(t *testing.T) {
 	want := token.Token{Cluster: 7, Names: []token.Name{{Table: 1, Hash: 9}}, Positions: []token.Position{

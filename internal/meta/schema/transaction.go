@@ -48,18 +48,26 @@ func PlaceWrites(tables Tables, req *api.TransactRequest) ([]Place, *api.Error) 
 		const text = "the transaction asks for something that this version of Ledgerline does not know"
 		return nil, api.Errorf(api.Error_INVALID, text)
 	}
-	nodes := 0
+	var nodes Nodes
 	return placeAll(tables, req.Writes, func(table *api.Table, w *api.WriteRequest) ([]byte, error) {
 		key, err := partKey(table, w)
 		if err != nil {
 			return nil, err
 		}
-		if nodes += expr.Nodes(w.Condition, w.Actions) + len(w.Remove); nodes > maxTransactionNodes {
-			const text = "with this part the transaction's conditions and updates pass %d terms, operands and steps"
-			return nil, api.Errorf(api.Error_INVALID, text, maxTransactionNodes).Because(api.Error_TRANSACTION_TOO_LARGE)
-		}
-		return key, nil
+		return key, nodes.Add(w)
 	})
+}
+
+// Nodes counts the terms, operands and steps of a transaction.
+type Nodes int
+
+// Add counts those of a part, and refuses it if they are then too many.
+func (n *Nodes) Add(w *api.WriteRequest) error {
+	if *n += Nodes(expr.Nodes(w.Condition, w.Actions) + len(w.Remove)); *n <= maxTransactionNodes {
+		return nil
+	}
+	const text = "with this part the transaction's conditions and updates pass %d terms, operands and steps"
+	return api.Errorf(api.Error_INVALID, text, maxTransactionNodes).Because(api.Error_TRANSACTION_TOO_LARGE)
 }
 
 // PlaceGets is PlaceWrites for a transactional get.

@@ -1162,10 +1162,9 @@ type TransactReply struct {
 	Results []*WriteReply `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// By table: a token that stands for all of the transaction's writes to it. The native protocol leaves them out.
 	Tokens map[string]string `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For clients that route by themselves. Unless `ahead` is 0, so many others were in line for the key of this part.
-	// Later transactions with that key had better go to its shard, where they hold it for the shortest time.
-	Busiest uint32 `protobuf:"varint,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Ahead   uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Others were in line for one of its records. A client that routes by itself should send transactions to the shard
+	// of a record that is often in such ones, where they hold it for the shortest time.
+	Contended bool `protobuf:"varint,4,opt,name=contended,proto3" json:"contended,omitempty"`
 	// Some of the records that the writes asked for are left out, since those before them have passed 6 MiB.
 	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1216,18 +1215,11 @@ func (x *TransactReply) GetTokens() map[string]string {
 	return nil
 }
 
-func (x *TransactReply) GetBusiest() uint32 {
+func (x *TransactReply) GetContended() bool {
 	if x != nil {
-		return x.Busiest
+		return x.Contended
 	}
-	return 0
-}
-
-func (x *TransactReply) GetAhead() uint32 {
-	if x != nil {
-		return x.Ahead
-	}
-	return 0
+	return false
 }
 
 func (x *TransactReply) GetCut() bool {
@@ -2440,12 +2432,11 @@ const file_api_data_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\bR\astamped\x12\x19\n" +
-	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\x83\x02\n" +
+	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
-	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x18\n" +
-	"\abusiest\x18\x03 \x01(\rR\abusiest\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\rR\x05ahead\x12\x10\n" +
+	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +
+	"\tcontended\x18\x04 \x01(\bR\tcontended\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\bR\x03cut\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -361,8 +361,7 @@ func (m *TransactReply) CloneVT() *TransactReply {
 		return (*TransactReply)(nil)
 	}
 	r := new(TransactReply)
-	r.Busiest = m.Busiest
-	r.Ahead = m.Ahead
+	r.Contended = m.Contended
 	r.Cut = m.Cut
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteReply, len(rhs))
@@ -1227,10 +1226,7 @@ func (this *TransactReply) EqualVT(that *TransactReply) bool {
 			return false
 		}
 	}
-	if this.Busiest != that.Busiest {
-		return false
-	}
-	if this.Ahead != that.Ahead {
+	if this.Contended != that.Contended {
 		return false
 	}
 	if this.Cut != that.Cut {
@@ -2627,15 +2623,15 @@ func (m *TransactReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Ahead != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
+	if m.Contended {
+		i--
+		if m.Contended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x20
-	}
-	if m.Busiest != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busiest))
-		i--
-		dAtA[i] = 0x18
 	}
 	if len(m.Tokens) > 0 {
 		for k := range m.Tokens {
@@ -4079,11 +4075,8 @@ func (m *TransactReply) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.Busiest != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Busiest))
-	}
-	if m.Ahead != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	if m.Contended {
+		n += 2
 	}
 	if m.Cut {
 		n += 2
@@ -6706,30 +6699,11 @@ func (m *TransactReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tokens[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
-			}
-			m.Busiest = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Busiest |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
 			}
-			m.Ahead = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6739,11 +6713,12 @@ func (m *TransactReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ahead |= uint32(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Contended = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)

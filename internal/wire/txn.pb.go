@@ -397,9 +397,8 @@ type TxnVote struct {
 	Released []*Mutation `protobuf:"bytes,5,rep,name=released,proto3" json:"released,omitempty"`
 	// With PREPARED: the least commit time that the transaction may get.
 	TimeUs int64 `protobuf:"varint,6,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// The part that found the longest line for its latch, and how many were ahead of it.
-	Busiest       uint32 `protobuf:"varint,7,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Ahead         uint32 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Others were in line for one of its latches.
+	Contended     bool `protobuf:"varint,8,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,18 +475,11 @@ func (x *TxnVote) GetTimeUs() int64 {
 	return 0
 }
 
-func (x *TxnVote) GetBusiest() uint32 {
+func (x *TxnVote) GetContended() bool {
 	if x != nil {
-		return x.Busiest
+		return x.Contended
 	}
-	return 0
-}
-
-func (x *TxnVote) GetAhead() uint32 {
-	if x != nil {
-		return x.Ahead
-	}
-	return 0
+	return false
 }
 
 // TxnOutcome is what has become of one part. A get's result has only a record and its version.
@@ -723,16 +715,15 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12!\n" +
-	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\xfe\x02\n" +
+	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\xec\x02\n" +
 	"\aTxnVote\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12:\n" +
 	"\aretreat\x18\x02 \x01(\x0e2 .ledgerline.wire.TxnVote.RetreatR\aretreat\x127\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x1b.ledgerline.wire.TxnOutcomeR\boutcomes\x121\n" +
 	"\x06gained\x18\x04 \x03(\v2\x19.ledgerline.wire.MutationR\x06gained\x125\n" +
 	"\breleased\x18\x05 \x03(\v2\x19.ledgerline.wire.MutationR\breleased\x12\x17\n" +
-	"\atime_us\x18\x06 \x01(\x03R\x06timeUs\x12\x18\n" +
-	"\abusiest\x18\a \x01(\rR\abusiest\x12\x14\n" +
-	"\x05ahead\x18\b \x01(\rR\x05ahead\"3\n" +
+	"\atime_us\x18\x06 \x01(\x03R\x06timeUs\x12\x1c\n" +
+	"\tcontended\x18\b \x01(\bR\tcontended\"3\n" +
 	"\aRetreat\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bGAVE_WAY\x10\x01\x12\x10\n" +

@@ -120,8 +120,7 @@ func (m *TxnVote) CloneVT() *TxnVote {
 	r.Branch = m.Branch
 	r.Retreat = m.Retreat
 	r.TimeUs = m.TimeUs
-	r.Busiest = m.Busiest
-	r.Ahead = m.Ahead
+	r.Contended = m.Contended
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*TxnOutcome, len(rhs))
 		for k, v := range rhs {
@@ -426,10 +425,7 @@ func (this *TxnVote) EqualVT(that *TxnVote) bool {
 	if this.TimeUs != that.TimeUs {
 		return false
 	}
-	if this.Busiest != that.Busiest {
-		return false
-	}
-	if this.Ahead != that.Ahead {
+	if this.Contended != that.Contended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -809,15 +805,15 @@ func (m *TxnVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Ahead != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
+	if m.Contended {
+		i--
+		if m.Contended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.Busiest != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busiest))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -1223,11 +1219,8 @@ func (m *TxnVote) SizeVT() (n int) {
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
-	if m.Busiest != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Busiest))
-	}
-	if m.Ahead != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	if m.Contended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2043,30 +2036,11 @@ func (m *TxnVote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
-			}
-			m.Busiest = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Busiest |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
 			}
-			m.Ahead = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2076,11 +2050,12 @@ func (m *TxnVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ahead |= uint32(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Contended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,15 +6,19 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
-// A transaction's home holds its own keys for the shortest time, and the next transaction need not even wait for
-// its commit. So a key that many transactions want should lie at their home. Each reply says which of its keys had the
-// longest line, and the dispatcher keeps score. The score only saves time, and changes no answer.
+// A transaction's home latches its own keys last, and holds them for the shortest time. So a key that far more
+// transactions want than the others should lie at the home. Among keys that are about as busy, all clients should
+// choose alike, since transactions that take their latches in one order do not deadlock.
+//
+// The dispatcher therefore counts how often each key was in a transaction that met others. That only saves time,
+// and changes no answer.
 
-// maxBusyKeys bounds the keys that have a score. All scores are halved after so many reports, so they follow the load.
-const maxBusyKeys = 4096
-
-// scoreOfRefusal is what it counts for that a transaction was refused for a busy key.
-const scoreOfRefusal = 4
+const (
+	// maxBusyKeys bounds the keys that have a score. All scores are halved after so many reports, to follow the load.
+	maxBusyKeys = 4096
+	// A key is busy from this score on. It is about as busy as another if it has this fraction of that one's score.
+	busyScore, asBusyDivisor = 8, 4
+)
 
 // busyKeys is the score. The zero value is ready.
 type busyKeys struct {
@@ -25,8 +29,8 @@ type busyKeys struct {
 
 func hashOfPlace(p schema.Place) uint64 { return schema.Hash(p.Key) + uint64(p.Table.Id) }
 
-// note takes a report that so many others were in line for a key.
-func (b *busyKeys) note(p schema.Place, ahead uint32) {
+// add raises the scores of some keys.
+func (b *busyKeys) add(points uint32, places ...schema.Place) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.scores == nil {
@@ -39,17 +43,24 @@ func (b *busyKeys) note(p schema.Place, ahead uint32) {
 			}
 		}
 	}
-	b.scores[hashOfPlace(p)] += ahead
+	for _, p := range places {
+		b.scores[hashOfPlace(p)] += points
+	}
 }
 
-// busiest returns which of some places has the highest score, or else the first, and whether any has a score.
-func (b *busyKeys) busiest(places []schema.Place) (at int, known bool) {
+// home returns at which of its places a transaction should have its home, and whether any of them is busy.
+func (b *busyKeys) home(places []schema.Place) (at int, busy bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var highest uint32
 	for i, p := range places {
-		if score := b.scores[hashOfPlace(p)]; score > highest {
+		if score := b.scores[hashOfPlace(p)]; score > highest && score >= busyScore {
 			at, highest = i, score
+		}
+	}
+	for i, p := range places {
+		if p.Shard < places[at].Shard && b.scores[hashOfPlace(p)] >= highest/asBusyDivisor {
+			at = i
 		}
 	}
 	return at, highest > 0

@@ -50,14 +50,14 @@ func (d *Dispatcher) transact(
 			return target{}, refusalOfRetry(view, req, refusal)
 		}
 		if places = found; home < 0 {
-			var known bool
-			home, known = d.busy.busiest(places)
-			sent.MayMove = !known
+			var busy bool
+			home, busy = d.busy.home(places)
+			sent.MayMove = !busy
 		}
 		return target{shard: places[home].Shard}, nil
 	})
 	if refusal, _ := errors.AsType[*api.Error](err); refusal.GetReason() == api.Error_RECORD_BUSY && refusal.Item != nil {
-		d.busy.note(places[*refusal.Item], scoreOfRefusal)
+		d.busy.add(busyScore, places[*refusal.Item])
 		if sent.MayMove && refusal.Code == api.Error_OVERLOADED {
 			return d.transact(ctx, req, id, int(*refusal.Item))
 		}
@@ -66,10 +66,10 @@ func (d *Dispatcher) transact(
 		return nil, err
 	}
 	reply := native.Transact
-	if reply.Ahead > 0 {
-		d.busy.note(places[reply.Busiest], reply.Ahead)
+	if reply.Contended {
+		d.busy.add(1, places...)
 	}
-	reply.Busiest, reply.Ahead, reply.Tokens = 0, 0, tokensOf(req, reply)
+	reply.Tokens = tokensOf(req, reply)
 	return reply, nil
 }
 
@@ -111,7 +111,7 @@ func (d *Dispatcher) TransactGet(ctx context.Context, req *api.TransactGetReques
 			return target{}, refusal
 		}
 		if home < 0 {
-			home, _ = d.busy.busiest(places)
+			home, _ = d.busy.home(places)
 		}
 		return target{shard: places[home].Shard}, nil
 	})

@@ -132,9 +132,7 @@ func (a *attempt) poll(sites []*site, ask func(*site, voter), voted func(*site, 
 
 // accepts reports whether a site's answer lets the attempt go on.
 func (a *attempt) accepts(s *site, vote *wire.TxnVote, err *api.Error) bool {
-	if vote.GetAhead() > a.ahead {
-		a.busiest, a.ahead = vote.Busiest, vote.Ahead
-	}
+	a.contended = a.contended || vote.GetContended()
 	switch {
 	case err.GetCode() == api.Error_UNAVAILABLE && a.home.term.Now() >= a.giveUpAt:
 		a.timeOut(err.CloneVT())

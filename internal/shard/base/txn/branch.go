@@ -204,7 +204,7 @@ func (b *branch) retreat(why wire.TxnVote_Retreat) {
 	if b.work != nil {
 		b.work.Drop()
 	}
-	b.end(&wire.TxnVote{Retreat: why, Busiest: b.vote.Busiest, Ahead: b.vote.Ahead}, nil)
+	b.end(&wire.TxnVote{Retreat: why, Contended: b.vote.Contended}, nil)
 }
 
 // resolve logs the end of a prepared branch.

@@ -70,8 +70,8 @@ type transaction struct {
 	inRounds bool
 	// committed says that some attempt is known to have committed. A further one only collects the results.
 	committed bool
-	// busiest and ahead are as in api.TransactReply.
-	busiest, ahead uint32
+	// contended is as in api.TransactReply.
+	contended bool
 	// setback is why the last attempt failed, unless it only gave way.
 	setback *api.Error
 }
@@ -181,7 +181,7 @@ func (t *transaction) succeed(outcomes []*wire.TxnOutcome) {
 		t.again(nil)
 		return
 	}
-	reply := &api.TransactReply{Results: results, Busiest: t.busiest, Ahead: t.ahead}
+	reply := &api.TransactReply{Results: results, Contended: t.contended}
 	// The transaction has committed, so it is too late to refuse it for the size of its answer.
 	for i, size := 0, 0; i < len(results); i++ {
 		if size += len(results[i].Record) + len(results[i].Old); size > schema.MaxTransactionBytes {

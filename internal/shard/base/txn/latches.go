@@ -24,8 +24,6 @@ const (
 	commitsOfPatience        = 6
 	minPatience, maxPatience = 4 * time.Millisecond, 100 * time.Millisecond
 
-	// A record is busy if so many are ahead in its line. Its shard should then be the transaction's home.
-	busyLine = 2
 	// A branch is refused if more than maxWaiters wait for its key, and the first of them has for maxLatchWait.
 	maxWaiters, maxLatchWait = 32, 100 * time.Millisecond
 )
@@ -45,7 +43,10 @@ func (b *branch) latchNext() {
 		g, part := &b.guards[b.latched], b.step.Parts[b.latched]
 		g.Key, g.Owner = part.Key, b
 		outcome := b.owner.locks.Acquire(g)
-		if ahead := b.noteLine(g, part); b.step.MayMove && ahead >= busyLine || outcome != locks.Held && b.lineTooLong(g) {
+		ahead := g.Before()
+		b.vote.Contended = b.vote.Contended || ahead != nil
+		// With two ahead of it, this shard had better be the transaction's home.
+		if b.step.MayMove && ahead != nil && ahead.Before() != nil || outcome != locks.Held && b.lineTooLong(g) {
 			busy := shard.Overloaded(b.owner.term.Rand(), "its record is wanted more often than it can be had")
 			b.end(nil, busy.Because(api.Error_RECORD_BUSY).OfPart(int(part.Item)))
 			return
@@ -91,18 +92,6 @@ func (b *branch) Granted(*locks.Guard) {
 		b.latched++
 		b.latchNext()
 	}
-}
-
-// noteLine returns how many are ahead of a guard, and keeps in the vote which of the branch's keys is the busiest.
-func (b *branch) noteLine(g *locks.Guard, part *wire.TxnPart) (ahead uint32) {
-	const enough = 32
-	for g = g.Before(); g != nil && ahead < enough; g = g.Before() {
-		ahead++
-	}
-	if ahead > b.vote.Ahead {
-		b.vote.Busiest, b.vote.Ahead = part.Item, ahead
-	}
-	return ahead
 }
 
 // lineTooLong keeps a line from growing until every branch gets its turn only after its home has given it up.

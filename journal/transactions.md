@@ -23,7 +23,12 @@ the rules. This page has the choices. We modelled before we built, so the design
 - **Feeds to index shards listed the prepared attempts.** The same wait, and a watermark that is held back, need no
   change to the feed at all.
 - **Wait-die** aborts a younger transaction whenever it meets an older one. On one busy item that is nearly all of them.
-  A branch now gives way only when the line has stood still for some commits.
+  We then let a branch give way only when its line had stood still for some commits. But 32 callers who moved money
+  between two accounts met a new deadlock after each commit, and made 79 transfers a second where one caller made 197.
+  Now an attempt that has given way takes its latches in a fixed order, and transactions need no ages.
+- **Clients learned the busy key only from successful answers.** When 2,000 checkouts a second began on one item, its
+  line at a participant was so long that hardly any succeeded: 113 a second. A participant now turns such a transaction
+  back at once and names the key, and a line that stays long refuses newcomers. All 2,000 then commit.
 
 ## The models
 

@@ -197,8 +197,8 @@ type TxnStep struct {
 	Goal  TxnStep_Stage          `protobuf:"varint,2,opt,name=goal,proto3,enum=ledgerline.wire.TxnStep_Stage" json:"goal,omitempty"`
 	// Only the first step has these.
 	Parts []*TxnPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
-	// When the home got the request, in microseconds since 1970. Of two transactions in a deadlock, the later gives way.
-	BornUs      int64  `protobuf:"varint,4,opt,name=born_us,json=bornUs,proto3" json:"born_us,omitempty"`
+	// The attempt takes its latches one shard at a time, from the highest down, and so need never give way.
+	InOrder     bool   `protobuf:"varint,4,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	RequestId   []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Stamped     bool   `protobuf:"varint,6,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -263,11 +263,11 @@ func (x *TxnStep) GetParts() []*TxnPart {
 	return nil
 }
 
-func (x *TxnStep) GetBornUs() int64 {
+func (x *TxnStep) GetInOrder() bool {
 	if x != nil {
-		return x.BornUs
+		return x.InOrder
 	}
-	return 0
+	return false
 }
 
 func (x *TxnStep) GetRequestId() []byte {
@@ -692,12 +692,12 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb3\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb5\x03\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
-	"\x05parts\x18\x03 \x03(\v2\x18.ledgerline.wire.TxnPartR\x05parts\x12\x17\n" +
-	"\aborn_us\x18\x04 \x01(\x03R\x06bornUs\x12\x1d\n" +
+	"\x05parts\x18\x03 \x03(\v2\x18.ledgerline.wire.TxnPartR\x05parts\x12\x19\n" +
+	"\bin_order\x18\x04 \x01(\bR\ainOrder\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x18\n" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12 \n" +

@@ -47,7 +47,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r := new(TxnStep)
 	r.Id = m.Id.CloneVT()
 	r.Goal = m.Goal
-	r.BornUs = m.BornUs
+	r.InOrder = m.InOrder
 	r.Stamped = m.Stamped
 	r.Fingerprint = m.Fingerprint
 	r.MayMove = m.MayMove
@@ -282,7 +282,7 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 			}
 		}
 	}
-	if this.BornUs != that.BornUs {
+	if this.InOrder != that.InOrder {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
@@ -663,8 +663,13 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.BornUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornUs))
+	if m.InOrder {
+		i--
+		if m.InOrder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1127,8 +1132,8 @@ func (m *TxnStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.BornUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BornUs))
+	if m.InOrder {
+		n += 2
 	}
 	l = len(m.RequestId)
 	if l > 0 {
@@ -1528,9 +1533,9 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BornUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InOrder", wireType)
 			}
-			m.BornUs = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1540,11 +1545,12 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BornUs |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InOrder = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)

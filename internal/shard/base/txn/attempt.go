@@ -17,9 +17,10 @@ import (
 //	the participants go as far as PREPARED → the home's branch goes as far as ANNOUNCED → commit
 //
 // If a unique value may change hands, each branch must know what the others let go before it claims. It must also have
-// its claims before any is prepared, since an index shard that judges a claim waits for prepared branches:
+// its claims before any is prepared, since an index shard that judges a claim waits for prepared branches. An attempt
+// also goes this slower way if an earlier one has failed, since it then takes its latches in order (latches.go):
 //
-//	all are EVALUATED → all are ANNOUNCED → the participants are PREPARED → commit
+//	each in turn is EVALUATED → all are ANNOUNCED → the participants are PREPARED → commit
 
 // A round is given up after between one and two times this, and the time doubles whenever that happens. That
 // frees the other shards' keys when one shard is down, and it ends the rare deadlock that involves a claim.
@@ -58,10 +59,12 @@ func (t *transaction) begin(sites []*site) {
 		a.fingerprint = schema.TransactionFingerprint(t.writes)
 	}
 	switch {
+	case t.gets != nil && t.inRounds:
+		a.evaluateInOrder(a.confirm)
 	case t.gets != nil:
 		a.round(a.others(), wire.TxnStep_EVALUATED, func() { a.round(a.own(), wire.TxnStep_EVALUATED, a.confirm) })
 	case t.inRounds || len(sites) == 1:
-		a.round(sites, wire.TxnStep_EVALUATED, a.announce)
+		a.evaluateInOrder(a.announce)
 	default:
 		a.round(a.others(), wire.TxnStep_PREPARED, func() { a.round(a.own(), wire.TxnStep_ANNOUNCED, a.commit) })
 	}
@@ -92,15 +95,30 @@ func (a *attempt) round(sites []*site, goal wire.TxnStep_Stage, next func()) {
 			released = append(released, s.vote.GetReleased()...)
 		}
 	}
-	a.poll(sites, func(s *site, answer voter) { a.step(s, goal, released, answer) }, func(s *site, vote *wire.TxnVote) {
-		s.vote = vote
-	}, func() {
-		if a.writes != nil && slices.ContainsFunc(a.sites, func(s *site) bool { return len(s.vote.GetOutcomes()) > 0 }) {
-			a.conclude()
-		} else {
-			next()
-		}
-	})
+	ask := func(s *site, answer voter) { a.step(s, goal, released, answer) }
+	a.poll(sites, ask, (*site).keep, func() { a.concludeOr(next) })
+}
+
+func (s *site) keep(vote *wire.TxnVote) { s.vote = vote }
+
+func (a *attempt) concludeOr(next func()) {
+	if a.writes != nil && slices.ContainsFunc(a.sites, func(s *site) bool { return len(s.vote.GetOutcomes()) > 0 }) {
+		a.conclude()
+	} else {
+		next()
+	}
+}
+
+// evaluateInOrder is a round to EVALUATED that asks one site at a time, from the highest shard down.
+func (a *attempt) evaluateInOrder(next func()) {
+	left := slices.DeleteFunc(slices.Clone(a.sites), func(s *site) bool { return s.begun })
+	if len(left) == 0 {
+		a.concludeOr(next)
+		return
+	}
+	highest := slices.MaxFunc(left, func(x, y *site) int { return cmp.Compare(x.shard, y.shard) })
+	ask := func(s *site, answer voter) { a.step(s, wire.TxnStep_EVALUATED, nil, answer) }
+	a.poll([]*site{highest}, ask, (*site).keep, func() { a.evaluateInOrder(next) })
 }
 
 // poll asks some sites at once. It passes on each vote, and calls done after the last,
@@ -148,7 +166,7 @@ func (a *attempt) accepts(s *site, vote *wire.TxnVote, err *api.Error) bool {
 		a.fail(err.OfPart(int(s.parts[0].Item)))
 	case vote.Retreat != wire.TxnVote_NONE:
 		a.abort()
-		a.inRounds = a.inRounds || vote.Retreat == wire.TxnVote_NEEDS_ROUNDS || a.attempts >= quickAttempts
+		a.inRounds = true
 		if vote.Retreat == wire.TxnVote_NEEDS_ROUNDS {
 			a.try()
 		} else {
@@ -169,7 +187,8 @@ func (a *attempt) timeOut(setback *api.Error) {
 func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutation, answer voter) {
 	step := &wire.TxnStep{Id: a.id, Goal: goal, Branch: s.vote.GetBranch(), Released: released}
 	if !s.begun {
-		s.begun, step.Parts, step.BornUs = true, s.parts, a.bornUs
+		s.begun, step.Parts = true, s.parts
+		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
 	}

@@ -22,8 +22,8 @@ import (
 const (
 	// The pause before another attempt is random, up to a bound that doubles from firstPause to maxPause.
 	firstPause, maxPause = time.Millisecond, 32 * time.Millisecond
-	// After so many attempts that gave way, the next ones take all their latches before they log anything.
-	quickAttempts = 3
+	// A home whose catalog is older than the client's waits for so many of those pauses.
+	pausesForCatalog = 3
 )
 
 // Home runs the transactions that clients send to one leader.
@@ -64,9 +64,8 @@ type transaction struct {
 	writes *api.TransactRequest
 	gets   *api.TransactGetRequest
 
-	bornUs             int64
 	attempts, timeouts int
-	// inRounds says that every branch must be evaluated before any goes further.
+	// inRounds says that every branch must be evaluated, one after another, before any goes further.
 	inRounds bool
 	// committed says that some attempt is known to have committed. A further one only collects the results.
 	committed bool
@@ -83,7 +82,7 @@ func (h *Home) Serve(req *shard.Request) {
 		req.Fail(api.Errorf(api.Error_INVALID, "a transaction that is sent to a shard needs a request id"))
 		return
 	}
-	t.bornUs, req.Late = h.term.ClusterTime().UnixMicro(), t.late
+	req.Late = t.late
 	t.try()
 }
 
@@ -102,7 +101,7 @@ func (t *transaction) try() {
 		return
 	}
 	view := t.home.term.View()
-	if view.Version < t.req.CatalogVersion && t.attempts < quickAttempts {
+	if view.Version < t.req.CatalogVersion && t.attempts < pausesForCatalog {
 		t.attempts++
 		t.again(nil) // The node is about to hear what the client has.
 		return

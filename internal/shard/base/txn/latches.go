@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,13 +10,11 @@ import (
 )
 
 // A transaction holds some latches while it waits for others, so transactions can wait for each other in a circle.
-// In any such circle some transaction waits for an older one, and the line does not move. So a branch gives way once
-// the same older transaction has held the latch for all of its patience. Its home then tries again with the same age,
-// so in the end it is the oldest, which never gives way.
+// That cannot happen among those that take them in one order: shards from the highest down, and keys from the least up.
 //
-// That is wait-die, but with two kinds of waiting that it would refuse. A line that moves is no deadlock, so a busy
-// key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no
-// circle.
+// But that takes a round trip for each shard, so a first attempt asks all its participants at once. If one of its
+// lines then stands still for all of its patience, it gives way, and the next attempt goes in order. That one never
+// gives way, and lines are served in the order of arrival, so no transaction starves.
 
 const (
 	// A branch's patience is what a deadlock costs. It lasts for some of its shard's commits, within these bounds.
@@ -103,15 +100,15 @@ func (b *branch) lineTooLong(g *locks.Guard) bool {
 
 // watch notes who is in the way of a branch that waits, and looks again after its patience.
 func (b *branch) watch() {
-	if b.watching {
+	if b.watching || b.step.InOrder {
 		return
 	}
-	b.watching, b.blocker = true, b.olderHolder()
+	b.watching, b.blocker = true, b.obstacle()
 	b.owner.term.After(b.owner.patience(), func() {
 		b.watching = false
 		switch {
 		case b.ended() || b.latched == len(b.guards):
-		case b.blocker != nil && b.blocker == b.olderHolder():
+		case b.blocker != nil && b.blocker == b.obstacle():
 			b.retreat(wire.TxnVote_GAVE_WAY)
 		default:
 			b.watch()
@@ -119,19 +116,10 @@ func (b *branch) watch() {
 	})
 }
 
-// olderHolder returns the holder of the latch that the branch waits for, if that is older and may itself be waiting.
-func (b *branch) olderHolder() *branch {
+// obstacle returns the holder of the latch that the branch waits for, if that may itself be waiting for one.
+func (b *branch) obstacle() *branch {
 	holder, isBranch := b.owner.locks.First(b.guards[b.latched].Key).Owner.(*branch)
 	if !isBranch || holder.resolving || holder.role == last && holder.latched == len(holder.guards) {
-		return nil
-	}
-	mine, theirs := b.step, holder.step
-	order := cmp.Or(
-		cmp.Compare(theirs.BornUs, mine.BornUs),
-		cmp.Compare(theirs.Id.Leader, mine.Id.Leader),
-		cmp.Compare(theirs.Id.Sequence, mine.Id.Sequence),
-	)
-	if order > 0 {
 		return nil
 	}
 	return holder

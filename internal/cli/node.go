@@ -72,6 +72,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				cores = min(cores, len(cpus))
 			}
 			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
+			go affinity.Trial(cfg.Lanes)
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
 			restartToRepair(cmd.Context(), cfg.Log, err, began)

@@ -98,7 +98,7 @@ type Cluster struct {
 	// client loads, audits and administers. The measured traffic goes through the others.
 	client *client.Client
 	others []*client.Client
-	loops  []*client.Loop
+	loops  []pinnedLoop
 	shop   quillmart.Shop
 	// local is nil if somebody else runs the nodes.
 	local  *local.Cluster
@@ -222,7 +222,7 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 	}
 	for i := range c.Clients {
 		if len(c.loops) > 0 {
-			config.Loop = c.loops[i%len(c.loops)]
+			config.Loop = c.loops[i%len(c.loops)].Loop
 		}
 		other, err := client.Dial(ctx, config)
 		if err != nil {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -9,23 +8,35 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
-// makeLoops gives the Go clients an event loop for each of the generator's CPUs, or else for a quarter of the machine's.
+// pinnedLoop is an event loop with a CPU of its own. A kernel may otherwise leave two busy loops on one CPU
+// for a quarter of a second, while others are idle: see journal/asynchronous-client.md.
+type pinnedLoop struct {
+	*client.Loop
+	cpu int
+}
+
+// Enter ignores a failure, which would show in how late the generator sends.
+func (l pinnedLoop) Enter() { _ = affinity.Pin(l.cpu) }
+
+// makeLoops makes one for each of the generator's CPUs but the first, which is left to its other goroutines.
+// A generator that shares its CPUs with the servers has none.
 func (c *Cluster) makeLoops() error {
-	if c.Blocking || c.HTTP || c.DynamoDB {
+	cpus := c.ownCPUs
+	if c.local == nil {
+		cpus = affinity.Usable()
+	}
+	if c.Blocking = c.Blocking || c.HTTP || c.DynamoDB || len(cpus) < 2; c.Blocking {
 		return nil
 	}
-	cpus := runtime.NumCPU()
-	if c.local != nil {
-		cpus = cmp.Or(len(c.ownCPUs), cpus/4, 1)
-	}
-	for range min(cpus, c.Clients) {
+	for _, cpu := range cpus[1:min(len(cpus), 1+c.Clients)] {
 		loop, err := client.NewLoop()
 		if err != nil {
 			return err
 		}
-		c.loops = append(c.loops, loop)
+		c.loops = append(c.loops, pinnedLoop{loop, cpu})
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -48,9 +49,10 @@ type endpoint struct {
 	serve func(shard api.ShardID, req *shard.Request)
 	other func(from api.NodeID, e *wire.Envelope)
 
-	batches map[api.NodeID]*batch
-	filled  []*batch
-	local   []*wire.Envelope
+	batches   map[api.NodeID]*batch
+	filled    []*batch
+	anyUrgent bool
+	local     []*wire.Envelope
 	// answered has the bytes of large answers to reads in this tick, by node.
 	answered map[api.NodeID]int
 }
@@ -121,6 +123,7 @@ func (p *endpoint) setPeer(node api.NodeID, peer liveness.Peer) (wentDown bool) 
 
 // Send encodes an envelope at once, unless it is for this node.
 func (p *endpoint) Send(node api.NodeID, e *wire.Envelope) {
+	p.anyUrgent = p.anyUrgent || isUrgent(e)
 	if node == p.host.cfg.Node {
 		p.local = append(p.local, e)
 		return
@@ -173,7 +176,14 @@ func (p *endpoint) send(d *batch) {
 	d.reset()
 }
 
+func (p *endpoint) flushUrgent() {
+	if p.anyUrgent || !affinity.Hold.Load() {
+		p.flush()
+	}
+}
+
 func (p *endpoint) flush() {
+	p.anyUrgent = false
 	for _, d := range p.filled {
 		p.send(d)
 	}

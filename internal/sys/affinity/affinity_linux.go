@@ -3,6 +3,7 @@ package affinity
 import (
 	"errors"
 	"os"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -48,4 +49,12 @@ func Keep(cpus []int) error {
 		}
 	}
 	return nil
+}
+
+// Pin keeps the calling goroutine on one CPU for the rest of its life. Its thread then ends with it.
+func Pin(cpu int) error {
+	runtime.LockOSThread()
+	var set unix.CPUSet
+	set.Set(cpu)
+	return unix.SchedSetaffinity(0, &set)
 }

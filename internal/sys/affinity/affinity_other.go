@@ -9,3 +9,6 @@ func Usable() []int { return nil }
 
 // Keep always fails here.
 func Keep([]int) error { return errors.ErrUnsupported }
+
+// Pin always fails here.
+func Pin(int) error { return errors.ErrUnsupported }

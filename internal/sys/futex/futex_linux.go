@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 type futex struct {
 	state  atomic.Uint32
 	unpark channel
+	seat   affinity.Seat
 	// scheduledAt is when the waiter last went through the scheduler.
 	scheduledAt time.Time
 }
@@ -55,4 +58,5 @@ func (b *futex) Wait() {
 		b.scheduledAt = time.Now()
 	}
 	b.state.Swap(quiet)
+	b.seat.Keep()
 }

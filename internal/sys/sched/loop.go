@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 // A loop is one thread with its own sockets. It runs one lane of replicas, and the first loop also runs the node's
@@ -64,6 +66,7 @@ type Loop struct {
 	clock Clock
 	lanes []*Lane
 	sleeper
+	seat *affinity.Seat
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -98,6 +101,7 @@ func (p *Loop) nextTimer(now time.Duration) time.Duration {
 // Run returns once the context has ended, and no lane is in a turn.
 func (p *Loop) Run(ctx context.Context) {
 	p.Sockets.OnQueued(p.rouse)
+	p.seat = affinity.NewSeat()
 	p.watch = time.NewTimer(stuckAfter)
 	defer p.watch.Stop()
 	var drivers sync.WaitGroup
@@ -124,8 +128,11 @@ func (p *Loop) drive(ctx context.Context) {
 	alarm := time.NewTimer(time.Hour)
 	defer alarm.Stop()
 
+	seat := p.seat
 	var pacedUntil time.Duration
 	for empty := 0; ctx.Err() == nil; empty++ {
+		seat.Keep()
+		cycle := time.Duration(affinity.Cycle.Load())
 		start := p.clock.Now()
 		p.Sockets.Poll()
 		if busy, relieved := p.turnLanes(start); relieved {

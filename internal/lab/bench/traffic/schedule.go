@@ -161,6 +161,9 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 }
 
 func (d *dispatcher) keep(ctx context.Context) {
+	if d.loop != nil {
+		d.loop.Enter()
+	}
 	defer d.drain()
 	defer close(d.jobs)
 	from, to := d.start.Add(-d.Warmup), d.start

@@ -10,6 +10,8 @@ import (
 
 // Loop is the event loop of some clients.
 type Loop interface {
+	// Enter is called first by the goroutine that will turn the loop.
+	Enter()
 	// Turn waits for a reply, for some time at most, and runs the callbacks of the calls that have ended.
 	Turn(wait time.Duration)
 }

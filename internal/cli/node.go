@@ -71,7 +71,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				}
 				cores = min(cores, len(cpus))
 			}
-			cfg.Lanes = cmp.Or(cfg.Lanes, (cores+1)/2)
+			cfg.Lanes = cmp.Or(cfg.Lanes, defaultLanes(cores))
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
 			restartToRepair(cmd.Context(), cfg.Log, err, began)
@@ -115,7 +115,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// second. It is off since a node alone on its machine gains nothing, and a busy one cannot borrow. Turn it on if nodes share a
 	// machine. See journal/wake-ups.md.
 	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
-	f.IntVar(&cfg.Lanes, "lanes", 0, "how many goroutines run the replicas (default: one for every two cores)")
+	f.IntVar(&cfg.Lanes, "lanes", 0, "how many threads run the replicas (default: three for every four cores, up to 16)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
 	f.Var((*byteSize)(&cfg.DiskReserveBytes), "disk-reserve", "the free disk space below which writes are refused (default: half of --memory, up to 1GiB or a quarter of the disk)")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")
@@ -156,6 +156,13 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 		_ = f.MarkDeprecated(name, `it does nothing, since only "ledgerline init" begins a cluster`)
 	}
 	return cmd
+}
+
+// defaultLanes leaves a quarter of the cores to the log's syncer, the engine and the collector. With fewer lanes an
+// operation costs less, but the node is full while cores are idle. journal/loops.md has the measurements.
+func defaultLanes(cores int) int {
+	const most = 16 // All lanes share one log and one engine.
+	return min((3*cores+2)/4, most)
 }
 
 // tuneRuntime fits the Go runtime to a node that has the process to itself.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/node"
 	"github.com/ledgerline/ledgerline/internal/storage/reread"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 const (
@@ -102,5 +103,6 @@ func (r restart) exec() error {
 	if err := errors.Join(os.Setenv(repairsVariable, fmt.Sprint(r.repairs)), os.Setenv(pauseVariable, r.pause.String())); err != nil {
 		return err
 	}
+	affinity.BeforeExec() // A lane may be the one that has found damage.
 	return syscall.Exec(program, os.Args, os.Environ())
 }

@@ -1,7 +1,7 @@
-// Package affinity keeps a process to some of the machine's CPUs.
+// Package affinity keeps a process or a thread to some of the machine's CPUs.
 //
-// It is for nodes, and a benchmark's generator, that share a machine. Their threads wake thousands of times a
-// second, and Linux may queue them behind each other while other CPUs idle.
+// It is for nodes, and a benchmark's generator, that share a machine, and for the loops of one node. Their threads
+// wake thousands of times a second, and Linux may queue them behind each other while other CPUs idle.
 // journal/wake-ups.md has the measurements.
 package affinity
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,7 +55,41 @@ func Keep(cpus []int) error {
 // Pin keeps the calling goroutine on one CPU for the rest of its life. Its thread then ends with it.
 func Pin(cpu int) error {
 	runtime.LockOSThread()
+	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
+}
+
+// Confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
+// number, until it calls release. Goroutines with different numbers then never wait for each other's CPU. That is
+// also safe if other processes use the same CPUs, since every CPU is in some part. With too few CPUs it does nothing.
+func Confine(part, parts int) (release func()) {
+	cpus := Usable()
+	if parts < 2 || parts > len(cpus) {
+		return func() {}
+	}
+	runtime.LockOSThread() // From now on the runtime makes no new thread from this one, so none inherits its part.
+	whole := setOf(cpus)
+	confinedFrom.Store(whole)
+	_ = unix.SchedSetaffinity(0, setOf(cpus[part*len(cpus)/parts:(part+1)*len(cpus)/parts])) // It is only for speed.
+	return func() {
+		_ = unix.SchedSetaffinity(0, whole)
+		runtime.UnlockOSThread()
+	}
+}
+
+// confinedFrom is the CPUs that were last divided.
+var confinedFrom atomic.Pointer[unix.CPUSet]
+
+// BeforeExec gives the calling thread all CPUs back, if it was confined. The next program would inherit only its part.
+func BeforeExec() {
+	if whole := confinedFrom.Load(); whole != nil {
+		_ = unix.SchedSetaffinity(0, whole)
+	}
+}
+
+func setOf(cpus []int) *unix.CPUSet {
 	var set unix.CPUSet
-	set.Set(cpu)
-	return unix.SchedSetaffinity(0, &set)
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	return &set
 }

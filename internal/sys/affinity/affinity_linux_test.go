@@ -27,3 +27,32 @@ func TestEveryThreadIsKept(t *testing.T) {
 		t.Error("CPUs that do not exist were accepted")
 	}
 }
+
+func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	all := Usable()
+	for parts := 1; parts <= len(all); parts++ {
+		var together []int
+		for part := range parts {
+			release := Confine(part, parts)
+			together = append(together, Usable()...)
+			release()
+		}
+		if !slices.Equal(together, all) {
+			t.Errorf("%d parts have %v together, want %v", parts, together, all)
+		}
+	}
+	defer Confine(0, len(all)+1)()
+	if got := Usable(); !slices.Equal(got, all) {
+		t.Errorf("with more parts than CPUs a goroutine may run on %v, want %v", got, all)
+	}
+}
+
+func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
+	all := Usable()
+	defer Confine(0, 2)()
+	if BeforeExec(); !slices.Equal(Usable(), all) {
+		t.Errorf("it would inherit %v, want %v", Usable(), all)
+	}
+}

@@ -16,26 +16,15 @@ import (
 //
 //   - A quiet loop sleeps until something comes, and handles that at once (sleep.go).
 //   - A busy loop naps between cycles and is woken by nothing, so its cost in
-//     wake-ups and frames stops growing with its load.
+//     wake-ups and frames stops growing with its load (pace.go).
 //   - A long turn is interrupted to read the sockets, serve lookups and let the node's own lane run.
 //   - A turn may block, say on a disk. Then a new goroutine takes the loop over, so that
 //     the sockets and the other lane go on.
 //
 // journal/loops.md compares this with one loop for all lanes, and journal/wake-ups.md with a goroutine for each frame.
 
-const (
-	// A busy loop starts a cycle at most this often. Twice as long saves about an
-	// eighth of its CPU, and adds to every hop of a lookup.
-	cycle = 100 * time.Microsecond
-	// A turn goes on for this long before it yields to urgent events.
-	slice = 150 * time.Microsecond
-	// A loop is busy once so many cycles have come at over half of the full pace.
-	burstCycles = 16
-	// A busy loop that finds nothing to do so many times in a row goes to sleep.
-	emptyCycles = 3
-	// A loop is taken over when one of its turns has lasted between once and twice this.
-	stuckAfter = 50 * time.Millisecond
-)
+// A loop is taken over when one of its turns has lasted between once and twice stuckAfter.
+const stuckAfter = 50 * time.Millisecond
 
 // Sockets are one loop's connections to peers and clients.
 // Poll, Flush and Interrupt must be safe for concurrent use.
@@ -60,10 +49,15 @@ type Loop struct {
 	Postpone func() bool
 	// Sockets must be set before Run. A simulation has none.
 	Sockets Sockets
+	// Confine, unless nil, keeps the calling goroutine off the CPUs of the node's other loops until it calls release.
+	// Left to itself, the kernel may queue two loops on one CPU for milliseconds while other CPUs are idle.
+	Confine func() (release func())
 
 	clock Clock
 	lanes []*Lane
 	sleeper
+	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
+	slice atomic.Int64
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -73,7 +67,9 @@ type Loop struct {
 
 // NewLoop makes a loop with no lanes.
 func NewLoop(clock Clock) *Loop {
-	return &Loop{clock: clock, sleeper: sleeper{wake: make(chan struct{}, 1)}}
+	p := &Loop{clock: clock, sleeper: sleeper{wake: make(chan struct{}, 1)}}
+	p.slice.Store(int64(shortCycle + napSlack))
+	return p
 }
 
 // Step gives each lane one turn, for a simulation. It reports whether any had
@@ -121,28 +117,32 @@ func (p *Loop) Run(ctx context.Context) {
 
 // drive runs cycles until the context ends, or another goroutine has taken over.
 func (p *Loop) drive(ctx context.Context) {
-	alarm := time.NewTimer(time.Hour)
-	defer alarm.Stop()
-
-	var pacedUntil time.Duration
-	for empty := 0; ctx.Err() == nil; empty++ {
+	d := driver{alarm: time.NewTimer(time.Hour)}
+	defer d.alarm.Stop()
+	defer d.roam()
+	var pace pace
+	for ctx.Err() == nil {
 		start := p.clock.Now()
 		p.Sockets.Poll()
-		if busy, relieved := p.turnLanes(start); relieved {
+		worked, relieved := p.turnLanes(start)
+		if relieved {
 			return
-		} else if busy {
-			empty = 0
-			pacedUntil = min(max(pacedUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
 		}
 		p.state.Store(awake) // Whatever has roused the loop so far is seen by Flush or by anyDue.
 		held := p.Sockets.Flush()
 
-		if now := p.clock.Now(); now < pacedUntil && empty < emptyCycles {
+		now := p.clock.Now()
+		busy, cycle := pace.count(start, now, worked), pace.cycle()
+		p.slice.Store(int64(cycle + napSlack))
+		if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || pace.load > lightLoad) {
+			d.release = p.Confine()
+		}
+		if busy {
 			if left := start + cycle - now; left > 0 {
 				nap(left)
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
-			p.sleep(now, timeout, alarm)
+			p.sleep(&d, now, timeout)
 		}
 	}
 }

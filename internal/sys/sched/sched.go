@@ -108,7 +108,7 @@ func (l *Lane) Turn() bool {
 	worked := l.runUrgent()
 	events, since := l.posted.take()
 	now := l.Now()
-	l.yieldAt = now + slice
+	l.yieldAt = now + time.Duration(l.loop.slice.Load())
 	l.posts.add((now-since)/2, len(events))
 	for _, f := range events {
 		f()
@@ -141,7 +141,7 @@ func (l *Lane) Yield() {
 	l.loop.interrupt(l, start)
 	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
 	now := l.Now()
-	l.yieldAt = now + max(slice, now-start)
+	l.yieldAt = now + max(time.Duration(l.loop.slice.Load()), now-start)
 }
 
 func (l *Lane) runUrgent() bool {

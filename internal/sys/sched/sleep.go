@@ -24,8 +24,24 @@ const (
 type sleeper struct {
 	state atomic.Uint32
 	wake  chan struct{}
-	// usualSleep belongs to the goroutine that drives the loop.
+}
+
+// driver is what belongs to the goroutine that drives a loop.
+type driver struct {
+	alarm      *time.Timer
 	usualSleep time.Duration
+	// release is nil unless the goroutine is confined.
+	release func()
+}
+
+func (d *driver) sleepsAreShort() bool { return d.usualSleep < shortSleep/2 }
+
+// roam lets the goroutine run on any thread again. Waking one that is bound to its thread takes a second thread.
+func (d *driver) roam() {
+	if d.release != nil {
+		d.release()
+		d.release = nil
+	}
 }
 
 // rouse sees to it that another cycle follows.
@@ -45,22 +61,23 @@ func (p *Loop) rouse() {
 }
 
 // sleep returns once there may be work, and at once if the loop has been roused in this cycle.
-func (p *Loop) sleep(start, timeout time.Duration, alarm *time.Timer) {
-	switch short := p.usualSleep < shortSleep/2; {
+func (p *Loop) sleep(d *driver, start, timeout time.Duration) {
+	switch short := d.sleepsAreShort(); {
 	case short && p.state.CompareAndSwap(awake, awaiting):
 		p.Sockets.Await(min(timeout, shortSleep))
 	case !short && p.state.CompareAndSwap(awake, parked):
 		p.watch.Stop()
 		defer p.watch.Reset(stuckAfter)
-		alarm.Reset(timeout)
+		d.roam()
+		d.alarm.Reset(timeout)
 		select {
 		case <-p.wake:
 		case <-p.Sockets.Readable():
-		case <-alarm.C:
+		case <-d.alarm.C:
 		}
 	default:
 		return
 	}
 	p.state.Store(awake)
-	p.usualSleep += (min(p.clock.Now()-start, 4*shortSleep) - p.usualSleep) / 8
+	d.usualSleep += (min(p.clock.Now()-start, 4*shortSleep) - d.usualSleep) / 8
 }

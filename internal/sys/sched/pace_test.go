@@ -1,0 +1,33 @@
+package sched
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALoopNapsOnlyWhenBusyAndLongerWhenFull(t *testing.T) {
+	const µs = time.Microsecond
+	for name, c := range map[string]struct {
+		every, work, cycle time.Duration
+		busy               bool
+	}{
+		"a trickle":         {every: 1000 * µs, work: 30 * µs, cycle: shortCycle},
+		"many short cycles": {every: 150 * µs, work: 30 * µs, cycle: shortCycle, busy: true},
+		"nearly full":       {every: 300 * µs, work: 240 * µs, cycle: longCycle, busy: true},
+	} {
+		var p pace
+		now, busy := time.Duration(0), false
+		for ; now < time.Second; now += c.every {
+			busy = p.count(now, now+c.work, true)
+		}
+		if busy != c.busy || p.cycle() != c.cycle {
+			t.Errorf("%s: busy is %v, with a cycle of %v", name, busy, p.cycle())
+		}
+		for range emptyCycles {
+			busy = p.count(now, now, false)
+		}
+		if busy {
+			t.Errorf("%s: the loop goes on napping with nothing to do", name)
+		}
+	}
+}

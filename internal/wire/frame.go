@@ -49,8 +49,11 @@ func (r *FrameReader) Read(data []byte) error {
 
 // blankFor returns an envelope to decode into. Decoding fills a body that is already there, if it is of the right kind.
 func (r *FrameReader) blankFor(envelope []byte) *Envelope {
-	if !hasField(envelope, raftField) {
+	switch number, body := firstOf(envelope, raftField, requestField); number {
+	case 0:
 		return &Envelope{}
+	case requestField:
+		return blankRequest(body)
 	}
 	if r.used == len(r.rafts) {
 		r.rafts = append(r.rafts, &raftEnvelope{})
@@ -90,13 +93,55 @@ func nextField(message []byte) (number protowire.Number, value []byte, size int)
 	return number, value, tag + size
 }
 
-func hasField(message []byte, wanted protowire.Number) bool {
+// firstOf finds the first of two fields that a message has. The number is 0 if it has neither.
+func firstOf(message []byte, a, b protowire.Number) (number protowire.Number, value []byte) {
 	for len(message) > 0 {
-		number, _, size := nextField(message)
-		if size < 0 || number == wanted {
-			return size > 0
+		number, value, size := nextField(message)
+		if size < 0 {
+			break
+		}
+		if number == a || number == b {
+			return number, value
 		}
 		message = message[size:]
 	}
-	return false
+	return 0, nil
+}
+
+const requestField, feedField, intentField protowire.Number = 6, 9, 10
+
+// requestEnvelope has the parts of a request's envelope, so that they take one allocation.
+type requestEnvelope struct {
+	envelope Envelope
+	body     Envelope_Request
+	request  Request
+}
+
+func (e *requestEnvelope) with(op isRequest_Op) *Envelope {
+	e.envelope.Body, e.body.Request, e.request.Op = &e.body, &e.request, op
+	return &e.envelope
+}
+
+// blankRequest also makes room for the parts of a push or an intent, of which every write to an index sends some.
+func blankRequest(request []byte) *Envelope {
+	switch number, _ := firstOf(request, feedField, intentField); number {
+	case feedField:
+		e := &struct {
+			requestEnvelope
+			op        Request_Feed
+			feed      Feed
+			mutations [2]*Mutation
+		}{}
+		e.op.Feed, e.feed.Mutations = &e.feed, e.mutations[:0]
+		return e.with(&e.op)
+	case intentField:
+		e := &struct {
+			requestEnvelope
+			op     Request_Intent
+			intent Intent
+		}{}
+		e.op.Intent = &e.intent
+		return e.with(&e.op)
+	}
+	return new(requestEnvelope).with(nil)
 }

@@ -54,6 +54,20 @@ func BenchmarkUnknownLogin(b *testing.B) {
 	s.time(func(i int) []byte { return s.query(b.N + i) })
 }
 
+// BenchmarkRefresh times half a second of a shard that is read now and then, with a stand-in for its sources' work.
+func BenchmarkRefresh(b *testing.B) {
+	s := newBenchShard(b, false)
+	for b.Loop() {
+		s.serve(s.query(0))
+		for range 10 {
+			s.now += shard.TickInterval
+			s.leader.Tick()
+			s.yield()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchSources), "ns/source")
+}
+
 // benchShard is the term of a leader whose commands commit, and whose calls are answered, as soon as it yields.
 type benchShard struct {
 	shard.Term

@@ -25,13 +25,18 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 		}
 	}
 	list(feed.Mutations)
+	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
+		list(branch.Change.Mutations)
+	}
 	for _, command := range unapplied {
 		var c wire.BaseCommand
 		// Any other kind of command, such as a fence, may lead to values that this log does not show.
-		if wire.MustDecode(&c, command); c.Commit == nil && c.Vouch == nil && !isUpkeep(&c) {
+		if wire.MustDecode(&c, command); c.Commit == nil && c.Txn == nil && c.Vouch == nil && !isUpkeep(&c) {
 			return nil, false
 		}
 		list(c.Commit.GetMutations())
+		list(c.Txn.GetPrepare().GetChange().GetMutations())
+		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
 	return values, true
 }

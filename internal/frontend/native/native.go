@@ -1,5 +1,5 @@
 // Package native serves client sessions: the connections of clients that route by themselves, in the native
-// protocol that docs/api.md describes. This is the hot path. The node's loop reads and writes the connection,
+// protocol that docs/api.md describes. This is the hot path. The node's loops read and write the connection,
 // each request goes straight to the host, and no goroutine wakes for it.
 //
 // It promises that every request is checked, and charged to an account, before a shard sees it; that each gets one
@@ -23,7 +23,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// messagesPerPoll bounds how long one session keeps the node's loop.
+// messagesPerPoll bounds how long one session keeps its loop.
 const messagesPerPoll = 256
 
 // Host is what a session needs of the replica host.
@@ -69,7 +69,7 @@ type reader struct {
 	arriving int
 }
 
-// read runs on the node's loop. A bug that a message meets here ends only its session.
+// read runs on the connection's loop. A bug that a message meets here ends only its session.
 func (r *reader) read() (err error) {
 	defer contain.Panic(contain.As(&err))
 	for range messagesPerPoll {

@@ -3,7 +3,7 @@
 // The Go runtime wakes a thread or two for every packet that arrives. On a
 // virtual machine that costs far more than handling the packet, and a node gets
 // thousands a second. So a node's sockets are taken out of the runtime's care,
-// and its loop polls them all once in each cycle.
+// and each of its loops polls its own once in each cycle.
 //
 // That is done on Linux. Elsewhere each socket has a goroutine, as usual.
 package poller

@@ -92,6 +92,6 @@ Of about 30 µs that an operation spends there, over two thirds are the kernel's
 ## Wrong guesses
 
 - That sharing nothing would make an operation cheaper. It makes a node larger. The cheapest node is one whose few loops are full.
-- That a locked thread is harmful, as [lookups-first](lookups-first.md) had found. The loop parked at every sleep then, and now waits in the kernel.
-- That writes were refused below capacity. Wherever some were, the same cluster had broken the writes' limit without refusing, or would have: refusals begin at a standing queue of 2 ms, and a write crosses six turns. We left the rule alone.
+- That a locked thread is harmful, as [lookups-first](lookups-first.md) had found. Probably that was because the loop then parked at every sleep.
+- That writes were refused below capacity. Clusters ran at 44 to 118 ms for writes, far beyond their limit, and refused none. We left the rule alone.
 - That tails can be measured beside jobs of idle priority. A trace showed woken loops waiting 1 to 4 ms behind those.

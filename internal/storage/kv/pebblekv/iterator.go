@@ -23,6 +23,7 @@ type runIterator struct {
 }
 
 type head struct {
+	short   abbreviation
 	key     []byte
 	run     *run
 	at, end int
@@ -46,7 +47,7 @@ func (it *runIterator) begin(runs []*run, within *keyRange, reverse bool) {
 			at, it.stop = r.place(within.lower), within.upper
 		}
 		if at != end {
-			it.heads = append(it.heads, head{r.key(at), r, at, end, age})
+			it.heads = append(it.heads, head{r.entries[at].short, r.key(at), r, at, end, age})
 		}
 	}
 	for i := len(it.heads)/2 - 1; i >= 0; i-- {
@@ -60,8 +61,9 @@ func (it *runIterator) key() []byte   { return it.heads[0].key }
 func (it *runIterator) value() []byte { return it.heads[0].run.value(it.heads[0].at) }
 
 func (it *runIterator) next() {
-	for key := it.key(); ; {
-		if it.moveTo(it.heads[0].at + it.step); !it.valid() || !bytes.Equal(it.key(), key) {
+	for short, key := it.heads[0].short, it.key(); ; {
+		it.moveTo(it.heads[0].at + it.step)
+		if !it.valid() || it.heads[0].short != short || !bytes.Equal(it.key(), key) {
 			break
 		}
 	}
@@ -71,7 +73,7 @@ func (it *runIterator) next() {
 // moveTo moves the first head, and restores the heap.
 func (it *runIterator) moveTo(at int) {
 	if h := &it.heads[0]; (h.end-at)*it.step > 0 {
-		h.at, h.key = at, h.run.key(at)
+		h.at, h.short, h.key = at, h.run.entries[at].short, h.run.key(at)
 	} else {
 		last := len(it.heads) - 1
 		*h, it.heads = it.heads[last], it.heads[:last]
@@ -93,6 +95,9 @@ func (it *runIterator) sink(i int) {
 }
 
 func (it *runIterator) before(a, b *head) bool {
+	if a.short != b.short {
+		return a.short.before(b.short) == (it.step > 0)
+	}
 	order := it.step * bytes.Compare(a.key, b.key)
 	return order < 0 || order == 0 && a.age > b.age
 }

@@ -20,7 +20,10 @@ type pending struct {
 }
 
 // A write's key and value are given by their bounds. An empty value deletes the key.
-type write struct{ keyAt, keyEnd, valueAt, valueEnd uint32 }
+type write struct {
+	short                            abbreviation
+	keyAt, keyEnd, valueAt, valueEnd uint32
+}
 
 type keyRange struct{ lower, upper []byte }
 
@@ -47,6 +50,9 @@ func (p *pending) settle() {
 	if len(p.fresh) > maxInserted {
 		p.writes = append(p.writes, p.fresh...)
 		slices.SortFunc(p.writes, func(a, b write) int {
+			if a.short != b.short {
+				return a.short.compare(b.short)
+			}
 			return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.keyAt, a.keyAt))
 		})
 		p.writes, p.fresh = slices.CompactFunc(p.writes, func(a, b write) bool { return bytes.Equal(p.key(a), p.key(b)) }), nil
@@ -68,8 +74,14 @@ func (p *pending) search(key []byte) (i int, found bool) {
 }
 
 func (p *pending) place(key []byte) (i int, found bool) {
-	i = sort.Search(len(p.writes), func(i int) bool { return bytes.Compare(p.key(p.writes[i]), key) >= 0 })
-	return i, i < len(p.writes) && bytes.Equal(p.key(p.writes[i]), key)
+	short := abbreviate(key)
+	i = sort.Search(len(p.writes), func(i int) bool {
+		if w := &p.writes[i]; w.short != short {
+			return short.before(w.short)
+		}
+		return bytes.Compare(p.key(p.writes[i]), key) >= 0
+	})
+	return i, i < len(p.writes) && p.writes[i].short == short && bytes.Equal(p.key(p.writes[i]), key)
 }
 
 func (p *pending) span(r keyRange) (from, to int) {
@@ -85,7 +97,7 @@ func (p *pending) isCleared(key []byte) bool {
 func (p *pending) set(key, value []byte) {
 	keyAt, valueAt := uint32(len(p.keys)), uint32(len(p.values))
 	p.keys, p.values = append(p.keys, key...), append(p.values, value...)
-	p.fresh = append(p.fresh, write{keyAt, uint32(len(p.keys)), valueAt, uint32(len(p.values))})
+	p.fresh = append(p.fresh, write{abbreviate(key), keyAt, uint32(len(p.keys)), valueAt, uint32(len(p.values))})
 }
 
 func (p *pending) clear(r keyRange) {

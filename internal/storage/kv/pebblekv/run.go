@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	entryBytes = 16
+	entryBytes = 32
+	// A run has a fence for one entry in so many.
+	fenceGap = 16
 	// runOverhead is about what a run takes besides its contents. It keeps very many small commits within the bound.
 	runOverhead = 192
 	// Merging so many entries takes about one time slice.
@@ -21,6 +23,8 @@ type run struct {
 	// keys lie back to back and apart from the values, so that a search or a merge touches little memory.
 	keys    []byte
 	entries []entry
+	// fences repeat the abbreviations of a few entries, close together. A search begins with them.
+	fences []abbreviation
 	// values are those of each commit. They stay where they are when runs are merged.
 	values [][]byte
 	// cleared are deleted ranges, in order and apart. They are older than any of the entries in them.
@@ -30,7 +34,10 @@ type run struct {
 }
 
 // An entry's key begins where that of the one before ends. An entry with an empty value deletes its key.
-type entry struct{ keyEnd, commit, valueAt, valueEnd uint32 }
+type entry struct {
+	short                             abbreviation
+	keyEnd, commit, valueAt, valueEnd uint32
+}
 
 // newRun copies pending writes. If keep is set, it takes their buffer instead of copying the values from it.
 func newRun(p *pending, keep bool) *run {
@@ -46,7 +53,7 @@ func newRun(p *pending, keep bool) *run {
 	}
 	for i, w := range p.writes {
 		r.keys = append(r.keys, p.key(w)...)
-		e := entry{keyEnd: uint32(len(r.keys)), valueAt: w.valueAt, valueEnd: w.valueEnd}
+		e := entry{short: w.short, keyEnd: uint32(len(r.keys)), valueAt: w.valueAt, valueEnd: w.valueEnd}
 		if !keep {
 			e.valueAt = uint32(len(values))
 			values = append(values, p.value(w)...)
@@ -58,7 +65,7 @@ func newRun(p *pending, keep bool) *run {
 		r.cleared = append(r.cleared, keyRange{bytes.Clone(c.lower), bytes.Clone(c.upper)})
 	}
 	r.values = [][]byte{values}
-	r.weigh()
+	r.finish()
 	return r
 }
 
@@ -91,12 +98,17 @@ func mergeRuns(runs []*run, pause func()) *run {
 			pause()
 		}
 	}
-	merged.weigh()
+	merged.finish()
 	return merged
 }
 
-func (r *run) weigh() {
-	r.bytes = runOverhead + cap(r.keys) + entryBytes*cap(r.entries)
+// finish sets the fences, and counts the bytes.
+func (r *run) finish() {
+	r.fences = make([]abbreviation, len(r.entries)/fenceGap)
+	for i := range r.fences {
+		r.fences[i] = r.entries[(i+1)*fenceGap-1].short
+	}
+	r.bytes = runOverhead + cap(r.keys) + entryBytes*cap(r.entries) + entryBytes/2*len(r.fences)
 	for _, values := range r.values {
 		r.bytes += cap(values)
 	}
@@ -124,7 +136,19 @@ func (r *run) value(i int) []byte {
 
 // place returns the first entry at or after a key.
 func (r *run) place(key []byte) int {
-	return sort.Search(len(r.entries), func(i int) bool { return bytes.Compare(r.key(i), key) >= 0 })
+	short := abbreviate(key)
+	reaches := func(other abbreviation, entry int) bool {
+		if other != short {
+			return short.before(other)
+		}
+		return bytes.Compare(r.key(entry), key) >= 0
+	}
+	from := fenceGap * sort.Search(len(r.fences), func(i int) bool { return reaches(r.fences[i], (i+1)*fenceGap-1) })
+	// Reading on is quicker than bisecting here, since the processor then fetches several entries at once.
+	for from < len(r.entries) && !reaches(r.entries[from].short, from) {
+		from++
+	}
+	return from
 }
 
 // clearing returns the deleted range that a key is in, if any.
@@ -138,7 +162,7 @@ func (r *run) clearing(key []byte) (keyRange, bool) {
 
 // get returns the value that the run leaves a key with, if it decides that. It is nil for a deleted key.
 func (r *run) get(key []byte) (value []byte, decided bool) {
-	if i := r.place(key); i < len(r.entries) && bytes.Equal(r.key(i), key) {
+	if i := r.place(key); i < len(r.entries) && r.entries[i].short == abbreviate(key) && bytes.Equal(r.key(i), key) {
 		return r.value(i), true
 	}
 	_, decided = r.clearing(key)

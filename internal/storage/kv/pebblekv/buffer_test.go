@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -233,5 +234,35 @@ func TestOverwrittenValuesAreFreedAndRunsStayFew(t *testing.T) {
 	}
 	if held, runs := weightOf(hot.buffer.runs()), len(growing.buffer.runs()); held > unreadFanIn*11<<10 || runs > 14 {
 		t.Errorf("one key holds %d bytes, and a space that is read has %d runs", held, runs)
+	}
+}
+
+// Pebble has scattered rows and a long row of them. Those, and many more that it never had, are then mostly deleted.
+func TestAFlushLeavesOutOnlyTheDeletionsOfKeysThatPebbleLacks(t *testing.T) {
+	t.Parallel()
+	const rows = 10_000
+	e, rng := uncompacted(t), rand.New(rand.NewPCG(1, 1))
+	s, values := e.Space(1), make([][]byte, rows)
+	for n := range rows {
+		if n < rows*9/10 && rng.IntN(100) == 0 || n/500 == 7 {
+			values[n] = []byte{1}
+			s.Set(rowKey(n), values[n])
+		}
+	}
+	s.Commit()
+	e.Flush()
+	for n := range rows {
+		if rng.IntN(10) > 0 {
+			values[n] = nil
+			s.Delete(rowKey(n))
+		}
+	}
+	s.Commit()
+	e.Flush()
+	wantRows(t, e.Space(1), values, 0, rows, false)
+	levels, err := e.db.SSTables(pebble.WithProperties())
+	must(t, err)
+	if deletions := levels[0][0].Properties.NumDeletions; deletions > rows/10 {
+		t.Errorf("%d deletions were written", deletions)
 	}
 }

@@ -62,11 +62,15 @@ type flush struct {
 
 // writeSpace puts deleted ranges in the same tables as the keys that were set in them later. To Pebble all that one
 // table holds is of one age, so a range deletes only what it had before.
-func (f *flush) writeSpace(runs []*run) error {
-	cleared := clearedBy(runs)
+func (f *flush) writeSpace(runs []*run) (err error) {
+	cleared, stored := clearedBy(runs), &storedKeys{db: f.engine.db}
+	defer func() { err = errors.Join(err, stored.close()) }()
 	var it runIterator
 	for it.begin(runs, nil, false); it.valid(); it.next() {
 		key, value := it.key(), it.value()
+		if value == nil && stored.surelyLacks(key) {
+			continue
+		}
 		if f.bytes >= maxFlushTableBytes {
 			var before []keyRange
 			before, cleared = splitAt(cleared, key)

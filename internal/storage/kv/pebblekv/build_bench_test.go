@@ -6,9 +6,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
@@ -62,4 +65,47 @@ func BenchmarkBuild(b *testing.B) {
 			must(b, e.Close())
 		})
 	}
+}
+
+// BenchmarkCopy reports how fast a rebuild's two sides can go: filling a space, and reading it in pieces.
+// Use -benchtime 3000000x, which is the number of records.
+func BenchmarkCopy(b *testing.B) {
+	for _, setting := range settings {
+		b.Run(setting.name, func(b *testing.B) { benchmarkCopy(b, setting.adjust) })
+	}
+}
+
+func benchmarkCopy(b *testing.B, adjust func(*pebble.Options)) {
+	const pieceRows = 800
+	e, err := open(Config{Dir: b.TempDir(), MemoryBytes: *memoryMB << 20}, adjust)
+	must(b, err)
+	rng, letters := rand.New(rand.NewPCG(1, 2)), make([]byte, 1<<20+*recordBytes)
+	for i := range letters {
+		letters[i] = byte('a' + rng.IntN(26))
+	}
+	report := func(unit string, start time.Time) {
+		b.ReportMetric(float64(b.N**recordBytes)/1e6/time.Since(start).Seconds(), unit)
+	}
+	start, filler, value := time.Now(), e.Fill(1), make([]byte, *recordBytes)
+	for n := range b.N {
+		copy(value[76:], letters[rng.IntN(1<<20):])
+		filler.Add(rowKey(n), value)
+	}
+	filler.Flush()
+	report("fill-MB/s", start)
+
+	start, snapshot := time.Now(), e.Snapshot(1)
+	for n := 0; n < b.N; n += pieceRows {
+		readRows(snapshot, n, b.N, false, pieceRows)
+	}
+	report("read-MB/s", start)
+
+	const gets = 100_000
+	start = time.Now()
+	for range gets {
+		snapshot.Get(rowKey(rng.IntN(b.N)))
+	}
+	b.ReportMetric(float64(time.Since(start))/gets, "ns/get")
+	snapshot.Close()
+	must(b, e.Close())
 }

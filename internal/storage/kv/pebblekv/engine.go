@@ -81,6 +81,10 @@ type Engine struct {
 	// noteDamage keeps two who meet damage at once from spoiling each other's note.
 	noteDamage  sync.Once
 	lastScratch atomic.Uint64
+	// lastTable numbers the files in fillDir.
+	lastTable atomic.Uint64
+	// endingTables counts the fillers' tables that have all their bytes, and are yet to be ingested or removed.
+	endingTables sync.WaitGroup
 }
 
 var _ kv.Engine = (*Engine)(nil)
@@ -207,6 +211,7 @@ func (e *Engine) Drop(id uint64) {
 func (e *Engine) Close() error {
 	e.serving.Store(false)
 	e.crew.Stop()
+	e.endingTables.Wait()
 	e.Flush()
 	return e.db.Close()
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
@@ -112,13 +111,15 @@ func (f *flush) clear(ranges []keyRange) error {
 	return nil
 }
 
-func (f *flush) beginTable() (err error) {
+func (f *flush) beginTable() error {
 	if e := f.engine; f.table == nil {
-		path := e.cfg.FS.PathJoin(e.cfg.Dir, fillDir, fmt.Sprintf("flush-%d-%d.sst", e.buffers.freezes.Load(), len(f.paths)))
-		f.paths = append(f.paths, path)
-		f.table, err = e.newTable(pacedFS{e.cfg.FS, e}, path)
+		file, path, err := e.createTable(pacedFS{e.cfg.FS, e})
+		if err != nil {
+			return err
+		}
+		f.table, f.paths = sstable.NewWriter(file, e.tables), append(f.paths, path)
 	}
-	return err
+	return nil
 }
 
 func (f *flush) endTable() (err error) {

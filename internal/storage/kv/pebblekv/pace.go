@@ -43,7 +43,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
 		return file, err
 	}
-	return &pacedFile{File: buffered(file), engine: fs.engine, restedAt: time.Now()}, nil
+	return &pacedFile{File: file, buffer: bufio.NewWriterSize(file, writeBytes), engine: fs.engine, restedAt: time.Now()}, nil
 }
 
 // Unwrap lets Pebble see which file system it is on.
@@ -51,6 +51,7 @@ func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedFile struct {
 	vfs.File
+	buffer   *bufio.Writer
 	engine   *Engine
 	restedAt time.Time
 }
@@ -61,36 +62,14 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		sleep(rest)
 		f.restedAt = time.Now()
 	}
-	return f.File.Write(p)
+	return f.buffer.Write(p)
 }
 
-// bufferedFS is for the writers of tables that do not rest.
-type bufferedFS struct{ vfs.FS }
+func (f *pacedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *pacedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+func (f *pacedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
 
-func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	return buffered(file), nil
-}
-
-type bufferedFile struct {
-	vfs.File
-	buffer *bufio.Writer
-}
-
-func buffered(file vfs.File) vfs.File {
-	return bufferedFile{file, bufio.NewWriterSize(file, writeBytes)}
-}
-
-func (f bufferedFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
-
-func (f bufferedFile) Sync() error     { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
-func (f bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
-func (f bufferedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
-
-func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
+func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.buffer.Flush(); err != nil {
 		return false, err
 	}

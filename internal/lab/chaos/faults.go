@@ -65,7 +65,7 @@ var Failpoints = []string{
 	"claim-sending", "intent-placed", "claim-granted", "mark-placed", "commit-proposed", "commit-applied",
 	"chunk-applied", "chunk-delivered", "scan-done", "index-covered", "index-mutations", "index-feed", "change-log",
 	"snapshot-chunk-sent", "snapshot-staged", "snapshot-installed", "intact-state", "detour", "demotion",
-	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion",
+	"child-filled", "parent-fenced", "child-serving", "index-cut-over", "wait-before-demotion", "write-follows",
 }
 
 func (n *nemesis) leader() int {

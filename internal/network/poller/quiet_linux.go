@@ -29,10 +29,10 @@ func newQuiet(conn *net.TCPConn) *quiet {
 	q := &quiet{}
 	q.raw, _ = conn.SyscallConn() // It fails only for a nil connection.
 	q.readStep = func(fd uintptr) bool {
-		q.in.n, q.in.errno = quietCall(unix.SYS_READ, fd, q.in.data)
+		q.in.n, q.in.errno = quietCall(unix.SYS_RECVFROM, fd, q.in.data)
 		return q.in.errno != unix.EAGAIN
 	}
-	q.writeStep = func(fd uintptr) { q.out.n, q.out.errno = quietCall(unix.SYS_WRITE, fd, q.out.data) }
+	q.writeStep = func(fd uintptr) { q.out.n, q.out.errno = quietCall(unix.SYS_SENDTO, fd, q.out.data) }
 	return q
 }
 
@@ -64,11 +64,16 @@ func (q *quiet) tryWrite(data []byte) (int, error) {
 	return q.out.n, nil
 }
 
-// HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket that is not served.
+// HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket, or one that is served.
 func (c *Conn) HasUnread() bool {
 	var bytes int
-	if c.quiet != nil {
-		_ = c.quiet.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	ask := func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.fd >= 0 && !c.closed {
+		ask(uintptr(c.fd))
+	} else if c.quiet != nil {
+		_ = c.quiet.raw.Control(ask)
 	}
 	return bytes > 0
 }

@@ -26,8 +26,10 @@ type fake struct {
 	Actions
 	view, saved *topology.View
 	standing    shard.Standing
+	watched     bool
 	down        api.NodeID
 	draws       uint64
+	now         time.Duration
 
 	applied *wire.Applied
 	commit  uint64
@@ -76,11 +78,13 @@ func (f *fake) View() *topology.View      { return f.view }
 func (f *fake) SavedView() *topology.View { return f.saved }
 func (f *fake) Standing() *shard.Standing { return &f.standing }
 func (f *fake) Copied() bool              { return false }
-func (f *fake) Now() time.Duration        { return 0 }
+func (f *fake) Now() time.Duration        { return f.now }
 func (f *fake) Wall() time.Time           { return time.Time{} }
 func (f *fake) Random() uint64            { f.draws += 100; return f.draws }
 
-func (f *fake) Peer(node api.NodeID) liveness.Peer { return liveness.Peer{Down: node == f.down} }
+func (f *fake) Peer(node api.NodeID) liveness.Peer {
+	return liveness.Peer{Down: node == f.down, Watched: f.watched}
+}
 
 func (f *fake) Applied() *wire.Applied             { return f.applied }
 func (f *fake) Commit() uint64                     { return f.commit }

@@ -193,5 +193,6 @@ func (c *Cache) Prefetch(p *schema.Plan) func(kv.Reader) {
 	if rows <= 0 || bytes.Compare(lo, hi) >= 0 {
 		return nil
 	}
-	return state.PrefetchScan(lo, hi, p.Descending, rows)
+	// The scan goes on for its spare rows, and about as many more may be hidden by changes that are not yet applied.
+	return state.PrefetchScan(lo, hi, p.Descending, rows+2*spareRows)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -32,5 +33,32 @@ func TestTheCacheStaysWithinItsBoundAsValuesGrow(t *testing.T) {
 	}
 	if held > limit+2*MaxBytes {
 		t.Errorf("the cache holds %d bytes, and its bound is %d", held, limit)
+	}
+}
+
+// endlessReader has a row for as long as it is asked, and counts them.
+type endlessReader struct {
+	kv.Reader
+	rows int
+}
+
+func (r *endlessReader) Scan(_, _ []byte, _ bool, visit func(key, value []byte) bool) {
+	for r.rows = 1; visit(fmt.Appendf(nil, "shop%05d", r.rows), nil); {
+		r.rows++
+	}
+}
+
+// Any row that it left out would be read on the lane, which may have to wait for the disk.
+func TestAPrefetchReadsAllTheRowsThatItsPageWill(t *testing.T) {
+	ahead, onLane := &endlessReader{}, &endlessReader{}
+	c := New(nil, func(lo, hi []byte, descending bool, visit func(state.Entry) bool) {
+		onLane.Scan(lo, hi, descending, func(key, _ []byte) bool { return visit(state.Entry{Key: key, RecordAt: 4}) })
+	})
+	value := []byte("shop")
+	p, visited := &schema.Plan{Value: value, Lo: value, Hi: keys.PrefixEnd(value), Limit: 50}, 0
+	c.Prefetch(p)(ahead)
+	c.Scan(p, p.Lo, p.Hi, func(state.Entry) bool { visited++; return visited <= p.Limit })
+	if ahead.rows < onLane.rows {
+		t.Errorf("%d rows were read ahead, and %d were needed", ahead.rows, onLane.rows)
 	}
 }

@@ -30,7 +30,7 @@ var settings = []struct {
 	{"chosen", func(*pebble.Options) {}},
 	{"no compression", compression(sstable.NoCompression)},
 	{"zstd", compression(sstable.ZstdCompression)},
-	{"blocks 8 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 8 << 10 }},
+	{"blocks 4 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 4 << 10 }},
 	{"blocks 16 KB", func(o *pebble.Options) { o.Levels[0].BlockSize = 16 << 10 }},
 	{"no filters", func(o *pebble.Options) { o.Levels[0].FilterPolicy = pebble.NoFilterPolicy }},
 	{"L0 threshold 16", func(o *pebble.Options) { o.L0CompactionThreshold, o.L0CompactionFileThreshold = 16, 2000 }},

@@ -13,7 +13,7 @@ const (
 	coldBlocks = 256
 	// And in which the engine's reads have waited so long. A kernel with memory to spare
 	// also drops a few pages, and those are not worth taking every read off its lane.
-	coldWait = 250 * time.Millisecond
+	coldWait = 60 * time.Millisecond
 	coldFor  = 10 * time.Second
 )
 

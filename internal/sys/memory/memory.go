@@ -47,10 +47,10 @@ func DefaultMemory() int64 {
 // Engine is the storage engine's share, for its cache and its write buffers.
 func Engine(memory int64) int64 { return memory * 2 / 5 }
 
-// Cache is what one of a node's replicas may keep of its latest reads. Mostly only
-// leaders keep any, so about a third of all the shares is used.
-func Cache(memory, replicas int64) int {
-	return int(min(memory/4/max(replicas, 1), memory/32))
+// Cache is what a replica may keep of its latest reads, on a node with so many of its kind. Index shards are fewer than
+// base shards and take the lookups, so each kind has its own part. Mostly only leaders keep any, and so use a third.
+func Cache(memory, replicasOfKind int64) int {
+	return int(min(memory/6/max(replicasOfKind, 1), memory/32))
 }
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.

@@ -174,7 +174,7 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
-	write := native.Write != nil || native.Load != nil
+	write := native.Writes() || native.Load != nil
 	r := &request{session: s, id: native.Id, shard: native.Shard, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
@@ -312,7 +312,7 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	if size > smallReplyBytes && reply.Write == nil && reply.Error == nil {
+	if size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.Error == nil {
 		if s.Gateway && size > backlogBytes {
 			own = new(s.Memory.For(account))
 		}

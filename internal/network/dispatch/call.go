@@ -153,7 +153,7 @@ func (k *call) locateBy(view *topology.View) (target, error) {
 
 // run sends the call, and returns once it has ended.
 func (k *call) run(ctx context.Context) *api.Error {
-	retry := k.request.Write.GetRetry()
+	retry := k.request.IsRetry()
 	found, err := k.locate(ctx)
 	switch {
 	case err == nil:
@@ -195,7 +195,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Write != nil, Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
+		Write: k.request.Writes(), Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {
@@ -286,9 +286,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	if t.Via != 0 {
 		k.request.NextHop = t.Node
 	}
-	if write := k.request.Write; write != nil {
-		write.Retry = t.Retry
-	}
+	k.request.SetRetry(t.Retry)
 	if k.owner.isLocal(t.Hop()) {
 		return k.submit(t.Hop()), nil
 	}

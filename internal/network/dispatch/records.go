@@ -16,12 +16,17 @@ import (
 
 // Write puts, updates or deletes a record. Without a request id, it draws one.
 func (d *Dispatcher) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	if len(req.RequestId) > 0 {
-		return d.write(ctx, req, req.RequestId)
+	return withRequestID(d, req.RequestId, func(id []byte) (*api.WriteReply, error) { return d.write(ctx, req, id) })
+}
+
+// withRequestID sends a write or a transaction under the id that was given, or else under one that it draws.
+func withRequestID[Reply any](d *Dispatcher, given []byte, send func(id []byte) (Reply, error)) (Reply, error) {
+	if len(given) > 0 {
+		return send(given)
 	}
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
-	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (*api.WriteReply, error) {
-		reply, err := d.write(ctx, req, drawID(drawn))
+	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (Reply, error) {
+		reply, err := send(drawID(drawn))
 		d.heedClock(err)
 		return reply, err
 	})
@@ -65,7 +70,7 @@ func withID(req *api.WriteRequest, id []byte) *api.WriteRequest {
 	return &api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
 		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
-		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition,
+		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}
 }

@@ -101,26 +101,35 @@ func (s *Sockets) flushSoon(c *ClientConn) {
 	}
 }
 
-// Flush sends what is due, answers to clients first, and never blocks. It returns how soon more will be due.
+// Flush sends what is due, and never blocks. It returns how soon more will be due.
 func (s *Sockets) Flush() time.Duration {
 	var space [64]flusher
-	due, next := s.takeDue(space[:0])
-	for _, f := range due {
-		f.flush()
+	due, clients, next := s.takeDue(space[:0])
+	// The smaller group goes first, so that neither a lookup's answer waits for many
+	// peers nor Raft for the answers to a whole group of writes.
+	first, second := due[:clients], due[clients:]
+	if len(first) > len(second) {
+		first, second = second, first
+	}
+	for _, group := range [...][]flusher{first, second} {
+		for _, f := range group {
+			f.flush()
+		}
 	}
 	return next
 }
 
-func (s *Sockets) takeDue(due []flusher) (_ []flusher, next time.Duration) {
+// takeDue appends so many clients, and then the links that are due.
+func (s *Sockets) takeDue(due []flusher) (_ []flusher, clients int, next time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.waitingClients {
 		due = append(due, c)
 	}
 	clear(s.waitingClients)
-	s.waitingClients, next = s.waitingClients[:0], time.Hour
+	s.waitingClients, clients, next = s.waitingClients[:0], len(due), time.Hour
 	if len(s.waitingRoutes) == 0 {
-		return due, next
+		return due, clients, next
 	}
 	now := time.Since(epoch)
 	s.waitingRoutes = slices.DeleteFunc(s.waitingRoutes, func(r *route) bool {
@@ -135,5 +144,5 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, next time.Duration) {
 		due = append(due, r.way)
 		return true
 	})
-	return due, next
+	return due, clients, next
 }

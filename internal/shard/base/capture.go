@@ -60,7 +60,7 @@ func (m *machine) keepChanges() {
 	switch {
 	case !keep && m.capturing():
 		m.space.DeleteRange([]byte{capturedPrefix}, []byte{capturedPrefix + 1})
-		m.state.Captured = &wire.Captured{TimeUs: s.TimeUs}
+		m.state.Captured, m.tail = &wire.Captured{TimeUs: s.TimeUs}, nil
 	case keep && !m.capturing():
 		now := s.GetTimeUs() + 1
 		m.state.Captured = &wire.Captured{
@@ -113,6 +113,7 @@ func (m *machine) capture(c *wire.Commit) {
 	m.key = capturedKey(m.key[:0], s.TimeUs, c.Key, schema.RecordHash(m.table, c.Key))
 	m.set(m.key, change)
 	s.Bytes += uint64(len(m.key) + len(m.value))
+	m.tail = m.tail.with(m.key, m.value)
 }
 
 // countCaptured is called before a child stores a row of a change, or deletes one that its parent has dropped.

@@ -64,6 +64,8 @@ type leader struct {
 	watchers        []*watcher
 	waking, tending bool
 	tendAt          time.Duration
+	// changesReadAt is when a reader was last given changes.
+	changesReadAt time.Duration
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration

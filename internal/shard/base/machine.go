@@ -63,6 +63,7 @@
 //	retention.go  dropping the oldest of those
 //	positions.go  telling whether a reader's position is from this shard's past
 //	watch.go     reading the changes, and the snapshot that may come first
+//	tail.go      keeping the latest of them in memory
 //	load.go      filling a table that is being restored
 package base
 
@@ -147,6 +148,9 @@ type machine struct {
 	// Shards whose ids have the same remainder share a place. Not replicated: it only saves reads.
 	lastMutation [mutationHints]api.LSN
 	openedAt     api.LSN
+
+	// tail is nil unless somebody follows the change feed here.
+	tail *tail
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte

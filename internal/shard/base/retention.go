@@ -38,6 +38,9 @@ func (l *leader) tendChanges(now time.Duration) {
 	if len(l.watchers) > 0 {
 		l.watchers = slices.DeleteFunc(l.watchers, (*watcher).ended)
 	}
+	if now-l.changesReadAt > tailTimeout {
+		l.tail = nil
+	}
 	if !l.capturing() || l.tending || l.fencing || l.table.Dropping {
 		return
 	}

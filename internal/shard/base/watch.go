@@ -28,6 +28,8 @@ const (
 	maxWatchedRows, maxWatchedBytes = sliceRows, changefeed.AnswerBytes
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
+	// An answer costs as much as several writes, so a busy shard lets this much time pass between two that are not full.
+	watchPace = 30 * time.Millisecond
 	// lastCutUs is the end of the year 9999. A cut moves a shard's time on, and must leave room for later changes.
 	lastCutUs = 253402300800e6
 )
@@ -56,12 +58,23 @@ func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
 			l.term.After(0, func() { l.watch(req, ask) })
 		})
 	case from.TimeUs == s.TimeUs && ask.WaitMs > 0:
-		w := &watcher{Request: req}
-		l.watchers = append(l.watchers, w)
-		l.term.After(req.Dwell(), func() { l.wake(w) })
+		l.addWatcher(req)
+	case ask.WaitMs > 0 && ask.UntilUs == 0 && l.tail.fits(from.TimeUs, int(ask.Limit), roomFor(ask)):
+		l.addWatcher(req)
+		l.wakeWatchers()
 	default:
 		l.readChanges(req, func() {})
 	}
+}
+
+func roomFor(ask *api.ShardChangesRequest) (bytes int) {
+	return int(cmp.Or(ask.MaxBytes, math.MaxInt32))
+}
+
+func (l *leader) addWatcher(req *shard.Request) {
+	w := &watcher{Request: req}
+	l.watchers = append(l.watchers, w)
+	l.term.After(req.Dwell(), func() { l.wake(w) })
 }
 
 // checkWatch refuses a request that the shard cannot answer without a gap.
@@ -108,7 +121,7 @@ func (l *leader) wakeWatchers() {
 		return
 	}
 	l.waking = true
-	l.term.After(watchGather, func() {
+	l.term.After(max(watchGather, l.changesReadAt+watchPace-l.term.Now()), func() {
 		watchers := l.watchers
 		l.watchers, l.waking = nil, false
 		for _, w := range watchers {
@@ -134,7 +147,7 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	ask, s := req.GetChanges(), l.state.Captured
 	r := &changeReader{
 		table: l.table, bare: ask.Backup, reply: &api.ShardChangesReply{To: ask.From.CloneVT()},
-		rows: max(int(ask.Limit), 1), bytes: int(cmp.Or(ask.MaxBytes, math.MaxInt32)),
+		rows: max(int(ask.Limit), 1), bytes: roomFor(ask),
 		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), s.TimeUs), ask.From.TimeUs),
 	}
 	read, timeline := r.readSnapshot, ask.From.Timeline
@@ -153,11 +166,27 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	switch {
 	case ask.From.Snapshot == nil && ask.From.TimeUs == r.throughUs:
 		done()
+	case ask.From.Snapshot == nil && l.readFromTail(r):
+		done()
 	case req.Reserve(l.term.Rand(), min(r.bytes, maxWatchedBytes+2*record.MaxSerializedBytes)):
 		l.term.ReadAside(read, done)
 	default:
 		finish()
 	}
+}
+
+// readFromTail reports whether the tail had the reader's changes. If there is none, it begins one for the next time.
+func (l *leader) readFromTail(r *changeReader) bool {
+	fromUs := r.reply.To.TimeUs
+	if l.changesReadAt = l.term.Now(); l.tail == nil {
+		l.tail = &tail{afterUs: l.state.Captured.TimeUs}
+	}
+	if !l.tail.covers(fromUs) {
+		return false
+	}
+	r.readChangesBy(l.tail.scan)
+	l.tail.follow(fromUs)
+	return true
 }
 
 // withheldChanges says why a reader may not see some changes yet (reconcile.go), or is nil.
@@ -217,10 +246,14 @@ func (r *changeReader) add(c *api.Change) {
 	r.reply.Changes = append(r.reply.Changes, c)
 }
 
-// readChanges never ends between two rows of one time, which a merged shard may have from different parents.
 func (r *changeReader) readChanges(space kv.Reader) {
+	r.readChangesBy(func(from, before []byte, visit func(key, value []byte) bool) { space.Scan(from, before, false, visit) })
+}
+
+// readChangesBy never ends between two rows of one time, which a merged shard may have from different parents.
+func (r *changeReader) readChangesBy(scan func(from, before []byte, visit func(key, value []byte) bool)) {
 	to := r.reply.To
-	space.Scan(capturedAt(to.TimeUs+1), capturedAt(r.throughUs+1), false, func(key, value []byte) bool {
+	scan(capturedAt(to.TimeUs+1), capturedAt(r.throughUs+1), func(key, value []byte) bool {
 		at := timeOfRow(key)
 		tied := at == to.TimeUs
 		to.TimeUs = max(to.TimeUs, at-1) // If the answer ends here, the reader's lag is the age of this row.

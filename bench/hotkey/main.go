@@ -17,12 +17,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 )
 
-const hotClients = 16
+const hotClients = 8
 
 var (
 	binary   = flag.String("binary", "bin/ledgerline", "the program that the nodes run")
 	duration = flag.Duration("duration", 3*time.Second, "the length of each phase")
-	callers  = flag.Int("callers", 128, "how many callers find the key's capacity, each with one write at a time")
+	callers  = flag.Int("callers", 256, "how many callers find the key's capacity, each with one write at a time")
 )
 
 var (

@@ -47,12 +47,12 @@ func (t *table) create(ctx context.Context, indexes []*api.IndexDefinition) erro
 // measure uses the first client for the other records, and the rest for the hot one.
 func (t *table) measure(ctx context.Context, clients []*client.Client) error {
 	others, crowd := clients[0], clients[1:]
-	phase := func(name string, load func(write func(int))) float64 {
+	phase := func(name string, hotLoad load) float64 {
 		var hot, bystanders tally
 		var both sync.WaitGroup
-		began := time.Now()
-		both.Go(func() { load(func(n int) { hot.send(ctx, crowd[n%len(crowd)], t.increment(0)) }) })
-		offer(bystanderRate)(func(n int) { bystanders.send(ctx, others, t.increment(1+n%bystanderRate)) })
+		began, increment := time.Now(), t.increment(0)
+		both.Go(func() { hotLoad(func(n int, done func()) { hot.send(crowd[n%len(crowd)], increment, done) }) })
+		offer(bystanderRate)(func(n int, done func()) { bystanders.send(others, t.increment(1+n%bystanderRate), done) })
 		both.Wait()
 		t.acknowledged, t.unknown = t.acknowledged+len(hot.acknowledged), t.unknown+hot.failed
 		rate := float64(len(hot.acknowledged)) / time.Since(began).Seconds()
@@ -88,14 +88,17 @@ func (t *table) checkCount(ctx context.Context) error {
 	return nil
 }
 
+// load makes numbered writes, each of which calls back when it has ended. It returns once all have.
+type load func(write func(n int, done func()))
+
 // saturate has each caller write again as soon as it has its answer.
-func saturate(write func(int)) {
+func saturate(write func(n int, done func())) {
 	var all sync.WaitGroup
 	end := time.Now().Add(*duration)
 	for n := range *callers {
 		all.Go(func() {
-			for time.Now().Before(end) {
-				write(n)
+			for answered := make(chan struct{}, 1); time.Now().Before(end); <-answered {
+				write(n, func() { answered <- struct{}{} })
 			}
 		})
 	}
@@ -103,13 +106,13 @@ func saturate(write func(int)) {
 }
 
 // offer returns a load that writes at some rate, whatever the answers.
-func offer(rate float64) func(write func(int)) {
-	return func(write func(int)) {
+func offer(rate float64) load {
+	return func(write func(n int, done func())) {
 		var all sync.WaitGroup
-		for n, began := 0, time.Now(); time.Since(began) < *duration; time.Sleep(200 * time.Microsecond) {
+		for n, began := 0, time.Now(); time.Since(began) < *duration; time.Sleep(time.Millisecond) {
 			for due := int(time.Since(began).Seconds() * rate); n < due; n++ {
-				number := n
-				all.Go(func() { write(number) })
+				all.Add(1)
+				write(n, all.Done)
 			}
 		}
 		all.Wait()
@@ -123,10 +126,18 @@ type tally struct {
 	failed                int
 }
 
-func (t *tally) send(ctx context.Context, c *client.Client, w *api.WriteRequest) {
+func (t *tally) send(c *client.Client, w *api.WriteRequest, done func()) {
 	began := time.Now()
-	_, err := c.Write(ctx, w)
-	took := time.Since(began)
+	ended := func(_ *api.WriteReply, err error) {
+		t.add(err, time.Since(began))
+		done()
+	}
+	if err := c.StartWrite(w, 0, ended); err != nil {
+		ended(nil, err)
+	}
+}
+
+func (t *tally) add(err error, took time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch refusal, _ := errors.AsType[*api.Error](err); {

@@ -30,6 +30,13 @@ const (
 	// maxFollowedBytes is the largest record whose writes overlap. Each of them holds a copy of it.
 	maxFollowedBytes = 32 << 10
 
+	// A key's writes begin at most 16,000 times a second, which takes about a quarter of a lane. The rest is left to
+	// other keys, and to refusing this one's excess. A key that has been slower may make up for keyBurst.
+	keyGap   = time.Second / 16_000
+	keyBurst = 8 * time.Millisecond
+	// A key that is ahead of that pace pauses for so much longer, so that its writes need few timers.
+	keyPause = time.Millisecond
+
 	// A write is refused if more than minWaiters wait for its key, and the first of them has for maxLatchWait.
 	// So a burst or a pool of callers may queue, but a key that is offered too much keeps only a short line.
 	minWaiters   = 256
@@ -143,6 +150,22 @@ func (l *leader) wouldShowHidden(c *wire.Commit, a ahead) bool {
 	return a.hiddenFrom != 0 && slices.ContainsFunc(c.Mutations, func(m *wire.Mutation) bool {
 		return m.Shard != a.hiddenFrom && !l.showsNothingYet(m.Shard)
 	})
+}
+
+// beginInTurn takes a write that has just got its latch.
+func (l *leader) beginInTurn(w *write) {
+	if before := w.guard.Before(); before != nil {
+		now := l.term.Now()
+		w.dueAt = now - keyBurst
+		if earlier, isWrite := before.Owner.(*write); isWrite {
+			w.dueAt = max(w.dueAt, earlier.dueAt+keyGap)
+		}
+		if w.dueAt > now {
+			l.term.After(w.dueAt-now+keyPause, func() { l.term.Share(w.req, w.slot.onTurn) })
+			return
+		}
+	}
+	l.term.Share(w.req, w.slot.onTurn)
 }
 
 // lineTooLong refuses a write that has just begun to wait, if its key is offered more than it can take.

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -125,7 +126,7 @@ func TestAKeyThatIsOfferedTooMuchRefusesTheExcessAtOnce(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":0`).succeeds()
 	hold := s.Hold(commits(s.home("ann")))
-	_, burst := s.incrementAnn(500)
+	_, burst := s.incrementAnn(1000)
 	s.Run(5 * tick)
 	excess := s.write("ann", increment("ann"))
 	s.expect(excess.reply.GetError().GetCode() == api.Error_OVERLOADED, "a write joined a line that stands still")
@@ -134,5 +135,16 @@ func TestAKeyThatIsOfferedTooMuchRefusesTheExcessAtOnce(t *testing.T) {
 	for _, c := range append(burst, other) {
 		c.succeeds()
 	}
-	s.expect(countOf(s.write("ann", increment("ann")).succeeds().reply.GetWrite().Record) == 501, "the count is wrong")
+	s.expect(countOf(s.write("ann", increment("ann")).succeeds().reply.GetWrite().Record) == 1001, "the count is wrong")
+}
+
+func TestAHotKeyLeavesMostOfItsLaneToOthers(t *testing.T) {
+	s := begin(t)
+	s.put("ann", `"n":0`).succeeds()
+	began := s.Now()
+	_, burst := s.incrementAnn(1000)
+	s.put(s.neighbours("ann", 1)[0], `"n":0`).succeedsAtOnce()
+	burst[len(burst)-1].succeeds()
+	took := s.Now() - began
+	s.expect(took > 50*time.Millisecond && took < 70*time.Millisecond, "1,000 writes took %v", took)
 }

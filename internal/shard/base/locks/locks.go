@@ -21,9 +21,8 @@ import (
 )
 
 const (
-	// MaxHolders bounds the changes of one key that are under way at once. It thus bounds the share of
-	// its lane that one key can take, and the work of looking through a line.
-	MaxHolders = 128
+	// MaxHolders bounds the changes of one key that are under way at once.
+	MaxHolders = 512
 	// maxSpareLines bounds the lines that an idle shard keeps for reuse.
 	maxSpareLines = 64
 )

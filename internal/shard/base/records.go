@@ -277,6 +277,8 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 		want(schema.WriteKey(l.table, req.GetWrite()))
 	case req.GetGet() != nil:
 		want(schema.ExactKey(l.table, req.GetGet().Key))
+	case req.GetTxnStep() != nil, req.GetTransact() != nil, req.GetTransactGet() != nil:
+		l.keysOfTransaction(req, want)
 	default:
 		for _, key := range req.GetRead().GetKeys() {
 			want(key, nil)

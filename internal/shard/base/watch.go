@@ -29,7 +29,7 @@ const (
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
 	// An answer costs as much as several writes, so a busy shard lets this much time pass between two that are not full.
-	watchPace = 30 * time.Millisecond
+	watchPace = 50 * time.Millisecond
 	// lastCutUs is the end of the year 9999. A cut moves a shard's time on, and must leave room for later changes.
 	lastCutUs = 253402300800e6
 )
@@ -42,13 +42,24 @@ type watcher struct {
 
 func (w *watcher) ended() bool { return w.woken || w.Answered() }
 
-// watch is called after a barrier.
+// watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged
+// write.
 func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
+	l.afterPrepared(req, func() { l.watchNow(req, ask) })
+}
+
+// horizon returns the time up to which the shard has all the changes that it will ever have.
+func (m *machine) horizon() int64 { return m.ledger.Horizon(m.state.Captured.TimeUs) }
+
+func (l *leader) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 	if err := l.checkWatch(req); err != nil {
 		req.Fail(err)
 		return
 	}
 	switch s, from := l.state.Captured, ask.From; {
+	case from.TimeUs == 0 && ask.Start == api.ChangesRequest_SNAPSHOT && l.horizon() < s.TimeUs:
+		// A snapshot needs a time and a version that divide the changes alike. The answer reads nothing aside.
+		l.txns.WhenQuiet(req, func() { l.watchNow(req, ask) })
 	case from.TimeUs == 0:
 		l.replyWithChanges(req, &api.ShardChangesReply{To: l.startOf(ask), More: ask.Start != api.ChangesRequest_NOW})
 	case from.Snapshot != nil:
@@ -57,6 +68,8 @@ func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
 		l.propose(&wire.BaseCommand{Advance: &wire.Advance{TimeUs: ask.UntilUs, Timeline: l.newTimeline()}}, func(any) {
 			l.term.After(0, func() { l.watch(req, ask) })
 		})
+	case ask.Backup && ask.UntilUs > l.horizon():
+		l.watch(req, ask)
 	case from.TimeUs == s.TimeUs && ask.WaitMs > 0:
 		l.addWatcher(req)
 	case ask.WaitMs > 0 && ask.UntilUs == 0 && l.tail.fits(from.TimeUs, int(ask.Limit), roomFor(ask)):
@@ -104,13 +117,13 @@ func (l *leader) checkWatch(req *shard.Request) *api.Error {
 
 func (l *leader) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	s := l.state.Captured
-	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: s.TimeUs, Timeline: s.Timeline}
+	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: l.horizon(), Timeline: s.Timeline}
 	switch ask.Start {
 	case api.ChangesRequest_SNAPSHOT:
 		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
 		keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
-		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), s.TimeUs)
+		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), start.TimeUs)
 	default:
 	}
 	return start
@@ -148,7 +161,7 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 	r := &changeReader{
 		table: l.table, bare: ask.Backup, reply: &api.ShardChangesReply{To: ask.From.CloneVT()},
 		rows: max(int(ask.Limit), 1), bytes: roomFor(ask),
-		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), s.TimeUs), ask.From.TimeUs),
+		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), l.horizon()), ask.From.TimeUs),
 	}
 	read, timeline := r.readSnapshot, ask.From.Timeline
 	if ask.From.Snapshot == nil {
@@ -281,6 +294,9 @@ func (r *changeReader) decode(key, row []byte) *api.Change {
 	c := &api.Change{Version: stored.Version, TimeUs: timeOfRow(key), Record: slices.Clone(stored.Record)}
 	if !r.bare || len(c.Record) == 0 {
 		c.Key = keys.Document(r.table.Key, recordKeyOfRow(key))
+	}
+	if len(stored.Transaction) > 0 && !r.bare {
+		c.Transaction = schema.RequestID(stored.Transaction).String()
 	}
 	switch {
 	case r.bare:

@@ -8,15 +8,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
-	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 type leader struct {
 	*machine
-	// records holds those last used, by key, as they are stored.
-	records   *cache.Cache
-	oversize  oversize
+	cachedRecords
+	resultFinder
 	term      shard.Term
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
@@ -31,7 +29,6 @@ type leader struct {
 	undecided    []*write
 	lastSequence uint64
 	txns         transactions
-	recent       recent
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
 	// No change after definedAt was made under an earlier definition.
@@ -77,8 +74,6 @@ type leader struct {
 	trimmedAt, trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
 	rescanAt time.Duration
-	// taken is nil until takenIDs has been worked out.
-	taken *wire.IdTimes
 
 	// command is scratch for encoding a proposal.
 	command []byte
@@ -94,7 +89,8 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 
 func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
-		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
+		machine: m, term: term, electedAt: term.Now(),
+		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
 		feeds:  map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
@@ -108,7 +104,6 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.inheritLapses()
 	l.hideInherited()
 	l.inheritTransactions()
-	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
 	l.followCatalog()
 	return l

@@ -98,8 +98,8 @@ func packKey(dst []byte, epoch uint64, request []byte) []byte {
 }
 
 // mayPack reports whether the result of a request that has none yet should be packed.
-func (l *leader) mayPack(request []byte) bool {
-	return len(request) > 0 && !stamped(request) && l.recent.sliceHasRoom(request) && !version.Behind(l.term.View().Format)
+func (f *resultFinder) mayPack(request []byte) bool {
+	return len(request) > 0 && !stamped(request) && f.recent.sliceHasRoom(request) && !version.Behind(f.term.View().Format)
 }
 
 // gatherResult takes a result of the newest epoch.

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
+	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
@@ -23,28 +24,40 @@ import (
 // defaultPatchBytes is the size from which a record may be patched. Below it, the second read costs more than is saved.
 const defaultPatchBytes = 1 << 10
 
+// cachedRecords is the part of a leader that reads records.
+type cachedRecords struct {
+	*machine
+	// records holds the rows last used, by their keys, as they are stored.
+	records  *cache.Cache
+	oversize oversize
+}
+
+func newCachedRecords(m *machine, size cache.Size) cachedRecords {
+	return cachedRecords{machine: m, records: cache.New(size)}
+}
+
 // read returns a record, whose version is 0 if it is absent.
-func (l *leader) read(key []byte) *wire.Stored {
+func (r *cachedRecords) read(key []byte) *wire.Stored {
 	stored := &wire.Stored{}
-	l.readInto(stored, key)
+	r.readInto(stored, key)
 	return stored
 }
 
 // readInto also returns the record that was last stored whole, if it has been patched since.
-func (l *leader) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
-	if l.beyondAll(key) || l.hasTombstone(key, l.load) {
+func (r *cachedRecords) readInto(stored *wire.Stored, key []byte) (unpatched []byte) {
+	if r.beyondAll(key) || r.hasTombstone(key, r.load) {
 		return nil
 	}
-	return l.readRows(stored, key)
+	return r.readRows(stored, key)
 }
 
 // readRows is readInto, but for a record that a tombstone hides too.
-func (l *leader) readRows(stored *wire.Stored, key []byte) (unpatched []byte) {
-	wire.MustReread(stored, l.load(l.rowKey(recordPrefix, key)))
-	if !l.mayHavePatch(stored) {
+func (r *cachedRecords) readRows(stored *wire.Stored, key []byte) (unpatched []byte) {
+	wire.MustReread(stored, r.load(r.rowKey(recordPrefix, key)))
+	if !r.mayHavePatch(stored) {
 		return nil
 	}
-	return applyPatch(stored, l.load(l.rowKey(patchPrefix, key)))
+	return applyPatch(stored, r.load(r.rowKey(patchPrefix, key)))
 }
 
 // readUncached is read for any replica.
@@ -75,11 +88,11 @@ func applyPatch(stored *wire.Stored, row []byte) (unpatched []byte) {
 	return unpatched
 }
 
-func (l *leader) load(rowKey []byte) []byte {
-	value, cached := l.records.Get(rowKey)
+func (r *cachedRecords) load(rowKey []byte) []byte {
+	value, cached := r.records.Get(rowKey)
 	if !cached {
-		value = l.space.Get(rowKey)
-		l.records.Set(rowKey, value)
+		value = r.space.Get(rowKey)
+		r.records.Set(rowKey, value)
 	}
 	return value
 }

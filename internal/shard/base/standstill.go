@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
-	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -75,7 +74,7 @@ func (s *standstill) Answer(req *shard.Request) {
 	}
 	s.fencing = s.disowned()
 	// Commands may be applied between two answers, and no cache would hear of it.
-	s.records, s.oversize = cache.New(nil), oversize{}
+	s.cachedRecords = newCachedRecords(s.machine, nil)
 	s.answerRead(req)
 }
 

@@ -55,3 +55,4 @@ It breaks without each of eight rules. Seven planted bugs hold the code to them.
 
 One simulated schedule in fifty aims at tie-breaks, and at forgetting them. The simulation's operator no longer gives a node up for a shard that a tie-break can save. `chaos` has the fault `failpoint-tie-break`.
 The first 60 such schedules had tie-breaks in 203 shards. Three failed, all for a bug in the pipelining of writes that had landed minutes before: the tries of a stamped request id were not taken for the same write.
+With that mended, 300 of 300 passed, with tie-breaks in 1,132 shards.

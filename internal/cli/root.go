@@ -64,6 +64,8 @@ func rootCommand() *cobra.Command {
 		putCommand(),
 		updateCommand(),
 		deleteCommand(),
+		transactCommand(),
+		transactGetCommand(),
 		scanCommand(),
 		queryCommand(),
 		watchCommand(),

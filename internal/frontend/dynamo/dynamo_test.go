@@ -45,6 +45,7 @@ func newFake(t testing.TB) *fake {
 	item, _ := record.FromJSON([]byte(`{"pk":"a","sk":1,"tag":"t","l":[1,{"x":2}]}`))
 	return &fake{item: item, table: &api.Table{
 		Name: c.Name, Key: c.Key, PartitionFields: c.PartitionFields, Types: c.Types, Labels: c.Labels, LocalIndexes: index(c.Indexes[0]), Indexes: index(c.Indexes[1]),
+		Ranges: []*api.Range{{Shard: 2}},
 	}}
 }
 
@@ -84,6 +85,30 @@ func (f *fake) BatchGet(_ context.Context, batch *api.BatchGetRequest) (*api.Bat
 		reply.Results = append(reply.Results, result)
 	}
 	return reply, nil
+}
+
+func (f *fake) tables(string) (*api.Table, *api.Error) { return f.table, nil }
+
+func (f *fake) Transact(_ context.Context, req *api.TransactRequest) (*api.TransactReply, error) {
+	if _, refusal := schema.PlaceWrites(f.tables, req); refusal != nil {
+		return nil, refusal
+	}
+	reply := &api.TransactReply{}
+	for i, w := range req.Writes {
+		if refusal := f.failure(append(w.Key, w.Fields...)); refusal != nil {
+			return nil, refusal.OfPart(i)
+		}
+		reply.Results = append(reply.Results, &api.WriteReply{})
+	}
+	return reply, nil
+}
+
+func (f *fake) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {
+	if _, refusal := schema.PlaceGets(f.tables, req); refusal != nil {
+		return nil, refusal
+	}
+	reply, err := f.BatchGet(ctx, &api.BatchGetRequest{Gets: req.Gets})
+	return &api.TransactGetReply{Results: reply.Results}, err
 }
 
 func (f *fake) Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error) {
@@ -132,6 +157,13 @@ func batchOf(sks ...string) string {
 	return `{"RequestItems":{"orders":[` + strings.Join(sks, ",") + `]}}`
 }
 
+func transactionOf(action string, sks ...string) string {
+	for i, sk := range sks {
+		sks[i] = `{"` + action + `":{"TableName":"orders","Key":` + key(sk) + `}}`
+	}
+	return `{"ReturnConsumedCapacity":"TOTAL","TransactItems":[` + strings.Join(sks, ",") + `]}`
+}
+
 // Each answer is a part of the reply.
 var calls = []struct{ operation, body, answer string }{
 	{"CreateTable", createOrders, `"TableStatus":"ACTIVE"`},
@@ -140,7 +172,8 @@ var calls = []struct{ operation, body, answer string }{
 	{"UntagResource", `{"ResourceArn":"arn:aws:dynamodb:a:1:table/orders","TagKeys":["ledgerline:unique"]}`, "cannot change"},
 	{"UpdateTimeToLive", `{"TableName":"orders","TimeToLiveSpecification":{"AttributeName":"at","Enabled":false}}`, "already disabled"},
 	{"ListTables", `{"Limit":1}`, `{"TableNames":["orders"]}`},
-	{"TransactWriteItems", `{}`, "does not support transactions"},
+	{"ExecuteTransaction", `{}`, "does not support PartiQL"},
+	{"TransactWriteItems", `{}`, "must not be null"},
 	{"GetItem", `{"TableName":1}`, "SerializationException"},
 	{"GetItem", `{"TableName":"orders","AttributesToGet":[` + strings.Repeat(`"",`, maxValues) + `""]}`, "more than 10000"},
 	{"GetItem", `{"TableName":"arn:aws:dynamodb:a:1:table/orders","Key":` + key("1") + `,"ProjectionExpression":"l[1].x"}`, `{"Item":{"l":{"L":[{"M":{"x":{"N":"2"}}}]}}}`},
@@ -156,6 +189,16 @@ var calls = []struct{ operation, body, answer string }{
 	{"Scan", `{"TableName":"orders","AttributesToGet":["sk",""]}`, "Empty attribute name"},
 	{"TagResource", `{"ResourceArn":"arn:aws:dynamodb:a:1:table/orders","Tags":[{"Key":"a","Value":"b!c"}]}`, "only letters"},
 	{"Scan", `{"TableName":"orders","Segment":0,"TotalSegments":2,"ScanFilter":{"gone":{"ComparisonOperator":"NOT_CONTAINS","AttributeValueList":[{"S":"a"}]}}}`, `{"Count":0,"ScannedCount":1,`},
+
+	{"TransactWriteItems", transactionOf("Delete", "1", "6"), `"CapacityUnits":4,"WriteCapacityUnits":4}`},
+	{"TransactWriteItems", transactionOf("Delete", "1", "1"), "multiple operations on one item"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "2"), "ThrottlingException"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "3"), "InternalServerError"},
+	{"TransactWriteItems", transactionOf("Delete", "1", "4"), `:[{"Code":"None"},{"Code":"ConditionalCheckFailed",`},
+	{"TransactWriteItems", transactionOf("ConditionCheck", "1"), "'conditionExpression' failed"},
+	{"TransactWriteItems", transactionOf("Get", "1"), "can only contain one of"},
+	{"TransactGetItems", transactionOf("Get", "5", "1"), `{"Responses":[{},{"Item":` + key("1") + `}],`},
+	{"TransactGetItems", `{"TransactItems":[{"Get":{"TableName":"orders","Key":{}}}]}`, "reasons [ValidationError]"},
 
 	// What did nothing comes back to be sent again. What is in doubt must not, for the caller's next batch has another id.
 	{"BatchWriteItem", batchOf("1", "2", "5"), `{"UnprocessedItems":{"orders":[{"DeleteRequest":{"Key":` + key("2") + `}}]}}`},

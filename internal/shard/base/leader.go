@@ -8,15 +8,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
-	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 type leader struct {
 	*machine
-	// records holds those last used, by key, as they are stored.
-	records   *cache.Cache
-	oversize  oversize
+	cachedRecords
+	resultFinder
 	term      shard.Term
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
@@ -30,7 +28,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
-	recent       recent
+	txns         transactions
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
 	// No change after definedAt was made under an earlier definition.
@@ -64,6 +62,8 @@ type leader struct {
 	watchers        []*watcher
 	waking, tending bool
 	tendAt          time.Duration
+	// changesReadAt is when a reader was last given changes.
+	changesReadAt time.Duration
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration
@@ -74,8 +74,6 @@ type leader struct {
 	trimmedAt, trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
 	rescanAt time.Duration
-	// taken is nil until takenIDs has been worked out.
-	taken *wire.IdTimes
 
 	// command is scratch for encoding a proposal.
 	command []byte
@@ -91,7 +89,8 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 
 func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
-		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
+		machine: m, term: term, electedAt: term.Now(),
+		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
 		feeds:  map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
@@ -104,7 +103,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.wakes.logEnd = m.state.LogEnd
 	l.inheritLapses()
 	l.hideInherited()
-	l.recent.after = m.lastRequestMillis()
+	l.inheritTransactions()
 	l.scheduleTrim()
 	l.followCatalog()
 	return l
@@ -118,6 +117,8 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.table == nil:
 		l.early = append(l.early, req)
+		return
+	case l.endsTransaction(req):
 		return
 	case l.table.Dropping, l.fencing && !outlastsFence(req):
 		req.Fail(l.gone())
@@ -134,6 +135,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.pull(req, op.Pull)
 	case *wire.Request_Write:
 		l.write(req, op.Write)
+	case *wire.Request_Transact, *wire.Request_TransactGet:
+		l.txns.home.Serve(req)
+	case *wire.Request_TxnStep:
+		l.txns.Step(req, op.TxnStep)
 	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan:
 		l.serveRead(req)
 	case *wire.Request_Query:
@@ -234,6 +239,9 @@ func (l *leader) followCatalog() {
 	table := view.Table(view.Shard(l.id).GetTable())
 	l.fencing = l.fenced || l.disowned()
 	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.contradicts(table) || l.putsOff(table) {
+		return
+	}
+	if l.awaitsTransactions(table) {
 		return
 	}
 	l.defining, l.putOff = true, putOff{}

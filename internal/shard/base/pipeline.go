@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -29,6 +30,13 @@ import (
 const (
 	// maxFollowedBytes is the largest record whose writes overlap. Each of them holds a copy of it.
 	maxFollowedBytes = 32 << 10
+
+	// A key's writes begin at most 16,000 times a second, which takes about a quarter of a lane. The rest is left to
+	// other keys, and to refusing this one's excess. A key that has been slower may make up for keyBurst.
+	keyGap   = time.Second / 16_000
+	keyBurst = 8 * time.Millisecond
+	// A key that is ahead of that pace pauses for so much longer, so that its writes need few timers.
+	keyPause = time.Millisecond
 
 	// A write is refused if more than minWaiters wait for its key, and the first of them has for maxLatchWait.
 	// So a burst or a pool of callers may queue, but a key that is offered too much keeps only a short line.
@@ -52,8 +60,12 @@ type progress struct{ proposed, applied uint64 }
 // ticket is a commit's place among its term's commands.
 type ticket struct{ number, othersBefore uint64 }
 
-func (f *forecast) proposeCommit() ticket {
-	f.commits.proposed++
+// foresee counts a commit that is about to be proposed.
+func (l *leader) foresee(c *wire.Commit) ticket {
+	f := &l.forecast
+	if f.commits.proposed++; c.TableVersion != l.table.Version {
+		f.doubtAll()
+	}
 	return ticket{f.commits.proposed, f.others.proposed}
 }
 
@@ -77,8 +89,8 @@ type ahead struct {
 }
 
 // lookAhead reports whether a write may follow those before it.
-func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
-	if w.guard.Before() == nil {
+func (l *leader) lookAhead(w *write, guard *locks.Guard) (a ahead, mayFollow bool) {
+	if guard.Before() == nil {
 		return a, true
 	}
 	// A leader of format 3 would hide only a key's last change again. A term's first commit skips some LSNs.
@@ -89,9 +101,9 @@ func (l *leader) lookAhead(w *write) (a ahead, mayFollow bool) {
 	if w.repair != nil || w.expiredBy != "" || l.locks.Withholds() {
 		return a, false
 	}
-	for g := w.guard.Before(); g != nil; g = g.Before() {
-		earlier, isWrite := g.Owner.(*write)
-		if !isWrite || earlier.stage < proposed || earlier.isAnotherTryOf(w) {
+	for g := guard.Before(); g != nil; g = g.Before() {
+		earlier := writeOf(g)
+		if earlier == nil || earlier.stage < proposed || earlier.isAnotherTryOf(w) {
 			return a, false
 		}
 		if earlier.stage == settled {
@@ -143,6 +155,22 @@ func (l *leader) wouldShowHidden(c *wire.Commit, a ahead) bool {
 	return a.hiddenFrom != 0 && slices.ContainsFunc(c.Mutations, func(m *wire.Mutation) bool {
 		return m.Shard != a.hiddenFrom && !l.showsNothingYet(m.Shard)
 	})
+}
+
+// beginInTurn takes a write that has just got its latch.
+func (l *leader) beginInTurn(w *write) {
+	if before := w.guard.Before(); before != nil {
+		now := l.term.Now()
+		w.dueAt = now - keyBurst
+		if earlier, isWrite := before.Owner.(*write); isWrite {
+			w.dueAt = max(w.dueAt, earlier.dueAt+keyGap)
+		}
+		if w.dueAt > now {
+			l.term.After(w.dueAt-now+keyPause, func() { l.term.Share(w.req, w.slot.onTurn) })
+			return
+		}
+	}
+	l.term.Share(w.req, w.slot.onTurn)
 }
 
 // lineTooLong refuses a write that has just begun to wait, if its key is offered more than it can take.

@@ -2,11 +2,11 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
-	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -34,6 +34,10 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		switch wire.MustDecode(&c, command); {
 		case c.Commit.GetOp() != wire.Commit_ABORT:
 			s.refuseKey(c.Commit.Key)
+		case c.Txn != nil:
+			for _, part := range slices.Concat(c.Txn.Prepare.GetParts(), c.Txn.Commit.GetParts()) {
+				s.refuseKey(part.Key)
+			}
 		case c.Commit != nil, isUpkeep(&c), c.Vouch != nil && c.Vouch.Era == 0:
 			// These change no answer.
 		default:
@@ -70,13 +74,13 @@ func (s *standstill) Answer(req *shard.Request) {
 	}
 	s.fencing = s.disowned()
 	// Commands may be applied between two answers, and no cache would hear of it.
-	s.records, s.oversize = cache.New(nil), oversize{}
+	s.cachedRecords = newCachedRecords(s.machine, nil)
 	s.answerRead(req)
 }
 
 // reply sends an answer that was just read, unless it shows an undecided record.
 func (s *standstill) reply(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
-	if len(s.locks.Undecided(shows)) > 0 {
+	if len(s.locks.Undecided(shows)) > 0 || s.ledger.Changes(shows) {
 		req.Fail(s.refusal())
 		return
 	}

@@ -41,9 +41,9 @@ func (s *scene) write(name string, want Outcome) *Guard {
 	return s.acquire(&Guard{Owner: follower{owner{s, name}}}, want)
 }
 
-func (s *scene) transaction(age string, want Outcome) *Guard {
+func (s *scene) loner(name string, want Outcome) *Guard {
 	s.t.Helper()
-	return s.acquire(&Guard{Owner: owner{s, age}, Age: []byte(age)}, want)
+	return s.acquire(&Guard{Owner: owner{s, name}}, want)
 }
 
 func (s *scene) expect(calls ...string) {
@@ -70,7 +70,7 @@ func TestALatchGoesInOrderOfArrival(t *testing.T) {
 
 func TestOnlyAFollowerIsGrantedBehindAProposedChange(t *testing.T) {
 	s := &scene{t: t}
-	a, b, txn, c := s.write("a", Held), s.write("b", Waiting), s.transaction("1", Waiting), s.write("c", Waiting)
+	a, b, loner, c := s.write("a", Held), s.write("b", Waiting), s.loner("1", Waiting), s.write("c", Waiting)
 	s.Pass(a)
 	s.expect("b")
 	s.Pass(b)
@@ -79,7 +79,7 @@ func TestOnlyAFollowerIsGrantedBehindAProposedChange(t *testing.T) {
 	s.expect("b first")
 	s.Release(b)
 	s.expect("1")
-	s.Release(txn)
+	s.Release(loner)
 	s.expect("c")
 	s.Pass(c)
 	for range MaxHolders - 1 {
@@ -90,15 +90,12 @@ func TestOnlyAFollowerIsGrantedBehindAProposedChange(t *testing.T) {
 	s.expect("more first", "last")
 }
 
-func TestATransactionWaitsOnlyForYoungerOnes(t *testing.T) {
+func TestARestoredGuardIsUndecidedUntilItIsReleased(t *testing.T) {
 	s := &scene{t: t}
-	prepared := &Guard{Key: []byte("key"), Age: []byte("5")}
+	prepared := &Guard{Key: []byte("key")}
 	s.Restore(prepared)
 	s.MarkUndecided(prepared)
-	s.transaction("6", Refused)
-	s.transaction("5", Refused)
-	s.transaction("3", Waiting)
-	s.transaction("4", Refused) // It would wait for 3, which does not hold the latch yet.
+	s.write("3", Waiting)
 	all := func([]byte) bool { return true }
 	if got := s.Undecided(all); len(got) != 1 || got[0] != prepared {
 		t.Fatalf("undecided: %v", got)

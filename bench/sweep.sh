@@ -11,9 +11,10 @@ go build -C bench/peers -mod=mod -o ../../bin/peers . # its versions follow the 
 case $system in
 ledgerline) run=(bin/ledgerline bench sweep) rates=4000,12000,20000,40000,60000,70000,80000,100000,130000 ;;
 postgres) run=(bin/peers postgres) rates=4000,12000,20000,30000,40000,50000 ;;
+mongodb) run=(bin/peers mongodb) rates=4000,8000,12000,16000,20000 ;;
 cassandra-3) run=(bin/peers cassandra --nodes 3) rates=4000,8000,12000,16000,20000 ;;
 cassandra-6) run=(bin/peers cassandra --nodes 6) rates=2000,4000,6000,8000,12000 ;;
-*) echo "usage: $0 ledgerline|postgres|cassandra-3|cassandra-6 [FLAGS]" >&2 && exit 2 ;;
+*) echo "usage: $0 ledgerline|postgres|mongodb|cassandra-3|cassandra-6 [FLAGS]" >&2 && exit 2 ;;
 esac
 
 json=$(mktemp)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/bench/peers/cassandra"
 	"github.com/ledgerline/ledgerline/bench/peers/chart"
+	"github.com/ledgerline/ledgerline/bench/peers/mongodb"
 	"github.com/ledgerline/ledgerline/bench/peers/postgres"
 	"github.com/ledgerline/ledgerline/bench/peers/process"
 	"github.com/ledgerline/ledgerline/internal/lab/bench"
@@ -26,7 +27,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := &cobra.Command{Use: "peers", SilenceUsage: true}
-	root.AddCommand(postgresCommand(), cassandraCommand(), bench.EchoCommand(), &cobra.Command{
+	root.AddCommand(postgresCommand(), cassandraCommand(), mongoCommand(), bench.EchoCommand(), &cobra.Command{
 		Use:   "rows SYSTEM SWEEP.json",
 		Short: "Print the results of a sweep as lines of CSV",
 		Args:  cobra.ExactArgs(2),
@@ -71,6 +72,19 @@ func cassandraCommand() *cobra.Command {
 		})
 	cmd.Flags().IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start")
 	cmd.Flags().StringVar(&cfg.Heap, "heap", "8G", "each node's heap")
+	return cmd
+}
+
+func mongoCommand() *cobra.Command {
+	var cfg mongodb.Config
+	cmd := sweepCommand("mongodb", "shards of three replicas, and majority writes and reads", 0,
+		func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error) {
+			return mongodb.Start(ctx, g, cfg, options.Timeout)
+		})
+	cmd.Flags().IntVar(&cfg.Shards, "shards", 3, "how many replica sets hold the data")
+	cmd.Flags().IntVar(&cfg.Routers, "routers", 3, "how many mongos processes to start")
+	cmd.Flags().IntVar(&cfg.CacheGB, "cache", 4, "each replica's cache, in GB")
+	cmd.Flags().IntVar(&cfg.Connections, "connections", 100, "the most connections to each router for lookups, and as many for writes")
 	return cmd
 }
 

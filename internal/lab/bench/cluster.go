@@ -60,6 +60,7 @@ func ClusterDefaults() ClusterOptions { return ClusterOptions{Nodes: 9, Layout: 
 func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.Addresses, "addr", o.Addresses, "gRPC addresses of a running cluster (default: start one on this machine)")
 	f.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes to start")
+	f.StringVar(&o.Binary, "binary", o.Binary, "the program that they run, to compare versions under one generator (default: this one)")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	// --tls shows what TLS costs: 3.2% of the nodes' CPU in one profile. It gains no speed. It is off since the recorded runs that others
 	// are compared with had none. Turn it on to size a cluster with certificates. See journal/transport.md and journal/baseline.md.

@@ -78,6 +78,10 @@ func TestSchedules(t *testing.T) {
 	if f := total.Feeds; failed == 0 && played >= 200 && *stride == 1 && *kind == "" && min(f.Changes, f.Cuts, f.Divided, f.Expired) == 0 {
 		t.Errorf("something never happened to a change feed: %+v", f)
 	}
+	if x := total.Transactions; failed == 0 && played >= 200 && *stride == 1 && *kind == "" &&
+		min(x.Committed, x.Refused, x.Snapshots, x.Swaps) == 0 {
+		t.Errorf("something never happened to a transaction: %+v", x)
+	}
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {
 		t.Error("no client had a try forwarded")
 	}
@@ -96,8 +100,8 @@ func isOf(seed uint64, kinds string) bool {
 	w := newWorld(seed, Trace{})
 	w.drawResharding(seed)
 	is := map[string]bool{
-		"resharding": w.resharding != nil,
-		"deposing":   w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
+		"resharding": w.resharding != nil, "transacting": w.transacting, "feeding": w.feeding,
+		"deposing": w.deposing, "drifting": w.drifting, "suspending": w.suspending, "dropping": w.dropping,
 		"shadowing": w.shadowing, "twins": w.twinBuilds, "expiring": w.retention > 0, "grown": w.grown, "checking": w.checks.SpanBytes > 0,
 		"demoting": 0 < w.absentAfter && w.absentAfter < time.Second, "upgrading": w.upgrading, "sharing": w.hotReads > 0,
 	}

@@ -50,7 +50,7 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		if req.NextHop != 0 {
 			w.caller.Forward(r, id, req, r.Deadline-w.lane.Now(), r.Reply)
 		} else {
-			w.replicas.Serve(id, r)
+			w.serveInTime(id, r)
 		}
 	}
 	w.post(req.Priority() == wire.Urgent, serve)

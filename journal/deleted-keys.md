@@ -28,3 +28,7 @@ A delete took 0.22 to 0.33 µs either way, and 2.1 to 2.3 in random order.
 Runs of under 32 keys are still stepped over. Snapshots have no holes, but are read off the lane.
 
 **How we know that it hides no key.** The simulation uses another engine, so `TestHolesHideNoKey` has keys fall in holes and on their bounds while commits are queued. We broke the code in five ways, and it failed each time.
+
+**Sweeps** (`pebblekv/sweep.go`, from 40ab17a) have since replaced the look around each 256th delete, which ran on the lane. A sweep runs off the lane, and goes on for as long as it finds new holes,
+so it also finds the runs that keys deleted in random order form at the very end. A commit can overtake it, so the space lists the keys that it commits during each step, and a hole that has one of them is dropped.
+Holes now cover the [write buffer](write-buffers.md) as well as Pebble.

@@ -4,6 +4,10 @@ import (
 	"context"
 	"runtime"
 	"time"
+"os"
+"strconv"
+"sync"
+"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -16,10 +20,33 @@ import (
 type pinnedLoop struct {
 	*client.Loop
 	cpu int
+	tid *int
 }
 
 // Enter ignores a failure, which would show in how late the generator sends.
-func (l pinnedLoop) Enter() { _ = affinity.Pin(l.cpu) }
+func (l pinnedLoop) Enter() { if !follow { _ = affinity.Pin(l.cpu) } }
+
+var follow = os.Getenv("FOLLOW") != ""
+var spare, _ = strconv.Atoi(os.Getenv("SPARE"))
+var others unix.CPUSet
+var threads = map[int]int{}
+var threadsMu sync.Mutex
+
+func (l pinnedLoop) Turn(wait time.Duration) {
+	if follow {
+	if tid := unix.Gettid(); tid != *l.tid {
+		threadsMu.Lock()
+		var set unix.CPUSet
+		set.Set(l.cpu)
+		if threads[*l.tid] == l.cpu+1 { unix.SchedSetaffinity(*l.tid, &others) }
+		threads[tid], *l.tid = l.cpu+1, tid
+		threadsMu.Unlock()
+		unix.SchedSetaffinity(0, &set)
+	}
+	}
+	l.Loop.Turn(wait)
+}
+
 
 // makeLoops makes one for each of the generator's CPUs but the first, which is left to its other goroutines.
 // A generator that shares its CPUs with the servers has none.
@@ -31,12 +58,12 @@ func (c *Cluster) makeLoops() error {
 	if c.Blocking = c.Blocking || c.HTTP || c.DynamoDB || len(cpus) < 2; c.Blocking {
 		return nil
 	}
-	for _, cpu := range cpus[1:min(len(cpus), 1+c.Clients)] {
+	for _, cpu := range cpus[max(1,spare):min(len(cpus), 1+c.Clients)] {
 		loop, err := client.NewLoop()
 		if err != nil {
 			return err
 		}
-		c.loops = append(c.loops, pinnedLoop{loop, cpu})
+		c.loops = append(c.loops, pinnedLoop{loop, cpu, new(int)})
 	}
 	return nil
 }
@@ -46,6 +73,9 @@ func (c *Cluster) useLoops() {
 	for _, loop := range c.loops {
 		c.generator.Loops = append(c.generator.Loops, loop)
 	}
+	if spare > 0 { affinity.Keep(c.ownCPUs[:spare]) }
+ unix.SchedGetaffinity(0, &others)
+ defer func() { if n, _ := strconv.Atoi(os.Getenv("PROCS")); n > 0 { runtime.GOMAXPROCS(n) } }()
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(c.loops)*3/2+2))
 }
 

@@ -55,7 +55,7 @@ const (
 var (
 	Lookups = []Kind{Login, List, TokenList}
 	Writes  = []Kind{Create, Close, Update, Signup, ChangeEmail, UpdateAccount}
-	Main    = []Kind{Login, List, TokenList, Create, Close, Update, Signup, Floor}
+	Main    = []Kind{Login, List, TokenList, Create, Close, Update, Signup, Floor, Late}
 )
 
 var names = [kinds]string{

@@ -31,3 +31,10 @@ A quiet machine of 32 cores, nine nodes of a1792f80, five CPUs for the generator
 The first version was far worse than what it replaced. We guessed at the collector and at the cost of sleeping, but loops that never sleep were just as late.
 That machine's kernel packs threads onto few CPUs, and leaves two busy ones together for long. Goroutines hide that, since any thread takes the work.
 At 80,000 a second the loops took 49 to 54 µs where goroutines took 90 to 97 and fell behind. About half of a loop's time is in `write` and `read`, and the write includes the node's side of the loopback.
+
+## The generator's collector
+
+Above 100,000 a second the pinned loops still sent 7 to 20 ms late, even on 14 CPUs. We suspected the runtime's preemption of locked threads, and tried an affinity that follows
+an unlocked goroutine, and a CPU for all other threads (781732c3). At 80,000 a second on five loops, one run each, that gave 14 to 25 ms against 21. Second by second the cause was plain:
+0.4 ms in two seconds of three, and 14 to 33 in the one with a collection. A trace showed the loops without processors for most of each 13 ms mark.
+An operation leaves 2.7 KB of garbage, so the heap now holds 20 s of that, and is touched before the run.

@@ -13,9 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,15 +22,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
-	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
-const (
-	// The generator plans for at most so much memory.
-	maxMemory = 4 << 30
-	// Progress is logged this often.
-	logInterval = 10 * time.Second
-)
+// Progress is logged this often.
+const logInterval = 10 * time.Second
 
 var errTooLate = errors.New("this part is ready too late for --start-at")
 
@@ -62,18 +55,9 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 	if err := options.settle(); err != nil {
 		return nil, err
 	}
-	tuneRuntime()
+	prepareHeap()
 	return &Runner{Options: options, Log: log}, nil
 }
-
-// tuneRuntime gives the generator a node's heap. Its own is small and its garbage is not, so it would collect
-// twenty times a second. And on a virtual machine, to touch a page for the first time costs as much as a call does.
-var tuneRuntime = sync.OnceFunc(func() {
-	bytes := min(memory.DefaultMemory(), maxMemory)
-	touchPages := memory.UseHugePages(bytes)
-	memory.PaceCollector(bytes)
-	go touchPages(context.Background()) // It ends with the process.
-})
 
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
 
@@ -174,10 +158,11 @@ func (r *Runner) nextStart(length time.Duration) (time.Time, error) {
 
 func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	var length time.Duration
+	var rate float64
 	for _, phase := range t.phases {
-		length += phase.Duration
+		length, rate = length+phase.Duration, max(rate, phase.Rate)
 	}
-	runtime.GC()
+	makeRoomForGarbage(rate/float64(r.Part.Count), r.Warmup+length)
 	start, err := r.nextStart(length)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,64 @@
+package bench
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/memory"
+)
+
+// Each collection of the generator's own garbage makes it send 10 to 30 ms late, and that counts against the store.
+// So it gets a heap in which collections are too rare to reach the p99.
+
+const (
+	garbagePerOperation = 3 << 10
+	collectionInterval  = 20 * time.Second
+	minGarbage          = 256 << 20
+)
+
+func maxGarbage() int64 { return memory.DefaultMemory() / 6 }
+
+// garbageRoom is how far the heap may grow between two collections.
+var garbageRoom atomic.Int64
+
+// prepareHeap must be called while the heap is small.
+var prepareHeap = sync.OnceFunc(func() {
+	memory.UseHugePages(maxGarbage())
+	garbageRoom.Store(minGarbage)
+	paceCollector(struct{}{})
+})
+
+// paceCollector sets the goal of the next collection, and runs again after it.
+func paceCollector(struct{}) {
+	const leastLive = 4 << 20 // as the runtime has it
+	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(sizes)
+	live := max(int64(sizes[0].Value.Uint64()+sizes[1].Value.Uint64()), leastLive)
+	debug.SetGCPercent(int(max(100*garbageRoom.Load()/live, 50)))
+	runtime.AddCleanup(new(*byte), paceCollector, struct{}{})
+}
+
+// makeRoomForGarbage precedes a run. It also has the kernel supply the heap's
+// pages, since on a virtual machine the first touch of a page costs as much as a call does.
+func makeRoomForGarbage(rate float64, length time.Duration) {
+	bytes := min(int64(rate*garbagePerOperation*min(length, collectionInterval).Seconds()), maxGarbage())
+	parts := make([][]byte, runtime.GOMAXPROCS(0))
+	var touching sync.WaitGroup
+	garbageRoom.Store(max(bytes, minGarbage))
+	runtime.GC() // The last run's pages are used again.
+	for i := range parts {
+		touching.Go(func() {
+			parts[i] = make([]byte, bytes/int64(len(parts)))
+			for at := 0; at < len(parts[i]); at += 4 << 10 {
+				parts[i][at] = 1
+			}
+		})
+	}
+	touching.Wait()
+	clear(parts)
+	runtime.GC()
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,6 +71,8 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 	own := t != nil && t.number == api.Term(e.GetTerm()) && len(e.Data) > 0
 	if own {
 		t.entriesInFlight--
+		raftlog.Trace(2, t.Now()-t.sentAt[0])
+		t.sentAt = t.sentAt[:copy(t.sentAt, t.sentAt[1:])]
 	}
 	var span *wire.CheckSpan
 	for data := e.Data; len(data) > 0; {

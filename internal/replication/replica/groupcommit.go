@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"time"
 )
 
@@ -18,7 +19,7 @@ const busyCommands = 2
 
 // groupCommit is a lane's part in that.
 type groupCommit struct {
-	busy bool
+	busy, hurry bool
 	// group is the leaders whose commands wait for the timer, which is set while there are any.
 	group []*term
 	// counted is how many commands the node had applied, at countedAt.
@@ -37,19 +38,32 @@ func (s *Set) tickGroupCommit() {
 // joinGroup has a leader's commands proposed at the end of this turn, or with the node's next group.
 func (s *Set) joinGroup(t *term) {
 	switch {
+	case s.hurry:
+		t.inGroup = false
+		t.r.touch()
 	case t.inGroup:
 	case !s.busy:
 		t.r.touch()
 	default:
 		if interval := s.commitInterval(); len(s.group) == 0 {
-			s.Lane.After(interval-s.Lane.Now()%interval, s.releaseGroup) // All lanes go by one clock.
+			s.Lane.After(interval-s.phase()%interval, s.releaseGroup) // All lanes go by one clock.
 		}
 		t.inGroup = true
 		s.group = append(s.group, t)
 	}
 }
 
+var knobAlign, knobHurry, knobFlight = raftlog.Knob("A"), raftlog.Knob("H"), raftlog.Knob("F")
+
+func (s *Set) phase() time.Duration {
+	if knobAlign > 0 {
+		return time.Duration(s.Lane.Wall().UnixNano())
+	}
+	return s.Lane.Now()
+}
+
 func (s *Set) releaseGroup() {
+	s.Logs.Late()
 	for _, t := range s.group {
 		t.inGroup = false
 		t.r.touch()

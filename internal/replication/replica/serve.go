@@ -116,6 +116,8 @@ func (r *replica) avoided() bool {
 // serve passes on all but the requests that concern Raft itself.
 func (t *term) serve(req *shard.Request) {
 	t.r.countLoad(req.Request)
+	t.r.set.hurry = knobHurry > 1 && req.GetIntent() != nil
+	defer func() { t.r.set.hurry = false }()
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
@@ -327,7 +329,9 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 	e.r.countLoad(req)
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
+			e.r.set.hurry = knobHurry > 0 && req.GetIntent() != nil
 			done(reply)
+			e.r.set.hurry = false
 		}
 	})
 }
@@ -339,7 +343,9 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	e.r.countLoad(req)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
 		if e.current() {
+			e.r.set.hurry = knobHurry > 0 && req.GetIntent() != nil
 			done(reply)
+			e.r.set.hurry = false
 		}
 	})
 }

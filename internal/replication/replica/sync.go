@@ -1,5 +1,8 @@
 package replica
 
+import "time"
+import "github.com/ledgerline/ledgerline/internal/storage/raftlog"
+
 // maxSpareWaiters is more than a lane has submissions in flight, unless its disk stalls.
 const maxSpareWaiters = 16
 
@@ -9,6 +12,7 @@ type syncWaiters struct {
 	calls   []func()
 	// done runs on the log's syncer.
 	done func()
+	at   time.Time
 }
 
 func (s *Set) newSyncWaiters() *syncWaiters {
@@ -31,6 +35,7 @@ func (s *Set) submit() {
 	switch w := s.unsynced; {
 	case len(w.entries) > 0 || len(w.calls) > 0:
 		s.unsynced = s.newSyncWaiters()
+		w.at = time.Now()
 		s.Logs.Submit(w.done)
 	case s.Logs.Pending():
 		s.Logs.Submit(nil)
@@ -40,6 +45,7 @@ func (s *Set) submit() {
 // resume takes the fast path's entries first. A replica that has left that path cannot enter it again until its
 // call has run, so it never hears of an entry from an earlier stay there.
 func (s *Set) resume(w *syncWaiters) {
+	raftlog.Trace(3, time.Since(w.at))
 	for _, e := range w.entries {
 		e.synced()
 		s.Lane.Yield()

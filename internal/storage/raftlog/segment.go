@@ -41,6 +41,11 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 	_, err := g.file.WriteAt(frame, int64(offset))
 	if end := offset + len(frame); end > g.size {
 		padded := min(end+min(end, maxPadding), segmentBytes)
+		if knobPad == 1 {
+			padded = segmentBytes
+		} else if knobPad > 1 {
+			padded = end + knobPad<<10
+		}
 		for g.size = end; g.size < padded && err == nil; g.size += len(zeros) {
 			_, err = g.file.WriteAt(zeros[:], int64(g.size))
 		}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,7 +20,7 @@ import (
 
 const (
 	defaultRetainBytes = 1 << 30
-	maxSegmentBytes    = 64 << 20
+	maxSegmentBytes    = 160 << 20
 	// maxIdleBuffer is the largest buffer that is kept for its next use.
 	maxIdleBuffer = 4 << 20
 )
@@ -64,6 +66,7 @@ type Store struct {
 	durable  atomic.Uint64 // the position before which everything is synced
 	backlog  atomic.Int64
 	appended atomic.Uint64
+	Late     atomic.Bool
 	dropping sync.Mutex
 
 	syncer struct {
@@ -105,7 +108,7 @@ func Open(cfg Config) (*Store, error) {
 		wake:        futex.New(),
 		shorten:     cfg.Shorten,
 	}
-	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
+	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/4), maxSegmentBytes))
 	s.mu.needs = map[*Log]uint32{}
 	if err := s.recover(cfg.MustExist); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())
@@ -185,6 +188,9 @@ func (s *Store) submit(records []byte, done []func()) position {
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
+		if s.Late.Swap(false) && knobLate > 0 {
+			syscall.Nanosleep(&syscall.Timespec{Nsec: int64(knobLate) * 1000}, nil)
+		}
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
@@ -233,6 +239,7 @@ func (s *Store) write(f *frame) (err error) {
 		}
 	}
 	size := len(f.bytes)
+	defer func(t time.Time) { Trace(0, time.Since(t)) }(time.Now())
 	f.bytes, err = s.syncer.active.write(f.bytes, f.start.offset(), s.segmentBytes)
 	if err != nil {
 		return err

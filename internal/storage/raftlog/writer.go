@@ -33,6 +33,8 @@ func (w *Writer) Adopt(l *Log) { l.writer = w }
 // Appended returns how many entries all of the store's Writers have submitted.
 func (w *Writer) Appended() uint64 { return w.store.appended.Load() }
 
+func (w *Writer) Late() { w.store.Late.Store(true) }
+
 // Pending reports whether anything has been written since the last Submit.
 func (w *Writer) Pending() bool { return len(w.touched) > 0 }
 

@@ -70,7 +70,7 @@ type Stats struct {
 	Drops, Upgrades, TooOld                         int
 	Leased, ReadsChecked, LastCopies                int
 	Demotions, DemotedMajorities, RebootsBesideLost int
-	Shadows                                         int
+	Shadows, TieBreaks                              int
 	GiveUps                                         GiveUps
 	Random                                          RandomStats
 	Rich                                            RichStats
@@ -88,7 +88,8 @@ func (s *Stats) Add(t Stats) {
 		s.Compared + t.Compared, s.Differences + t.Differences, s.Fives + t.Fives,
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
-		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows, s.GiveUps.plus(t.GiveUps),
+		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows,
+		s.TieBreaks + t.TieBreaks, s.GiveUps.plus(t.GiveUps),
 		s.Random.plus(t.Random), s.Rich.plus(t.Rich), s.Reshards.plus(t.Reshards), s.Feeds.plus(t.Feeds),
 	}
 }
@@ -202,6 +203,8 @@ type settings struct {
 	longAbsence time.Duration
 	// With a long interval, a few writes make a node commit in groups. It goes by the seed, so that it draws nothing.
 	commitInterval time.Duration
+	// idleInterval has idle replicas sleep for as long as they would among thousands.
+	idleInterval time.Duration
 	// A link that gets no answer for this long is given up.
 	giveUpAfter time.Duration
 	// How often, in percent, lookups are left for later in the turn, or for another.
@@ -250,6 +253,8 @@ type settings struct {
 	retention time.Duration
 	// twinBuilds follows a build with another of the same table, which may join its scan.
 	twinBuilds bool
+	// hammering has bursts of writes fall on single records.
+	hammering bool
 	// forgetting, unless nil, is the disaster that the schedule ends with.
 	forgetting func(*world)
 	// rich adds a table with conditions, actions, local indexes and expiry. It goes by the seed, so that the other schedules draw nothing for it.
@@ -281,6 +286,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		maxLogBytes:        oneOf[int64](s, 0, 0, 0, 4<<10),
 		snapshotChunkBytes: oneOf(s, tinyChunks, 4<<10),
 		patchBytes:         []int{0, 1, 70}[seed%3],
+		idleInterval:       map[uint64]time.Duration{2: 8 * time.Second, 5: time.Minute}[seed%11],
 		commitInterval:     map[uint64]time.Duration{3: 100 * time.Millisecond}[seed%7],
 		chunkRows:          oneOf(s, 1, 3, 100),
 		hotRate:            oneOf(s, 0, 0, 5),
@@ -299,6 +305,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		deposing:           s.chance(5),
 		dropping:           seed%25 == 9,
 		reshardsOften:      seed%25 == 23,
+		hammering:          seed%9 == 4,
 		twinBuilds:         seed%5 == 2,
 		rich:               seed%6 == 2,
 		feeding:            seed%7 == 5,

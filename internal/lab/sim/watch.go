@@ -202,6 +202,17 @@ func (w *watched) Rows() uint64 {
 	return 0
 }
 
+func (w *watched) Testify(to api.ShardID, question *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
+	machine, can := w.Machine.(shard.Testifier)
+	if !can {
+		return nil, false
+	}
+	for i, command := range unapplied {
+		unapplied[i] = bytes.TrimSuffix(command, nextField)
+	}
+	return machine.Testify(to, question, unapplied)
+}
+
 func (w *watched) ReadBeside(term shard.Term, undecided [][]byte) shard.StandstillReader {
 	machine, can := w.Machine.(shard.Standstill)
 	if !can {
@@ -309,12 +320,19 @@ type watchedLeader struct {
 	term api.Term
 }
 
+func (l watchedLeader) Idle() bool {
+	idler, may := l.Leader.(shard.Idler)
+	return may && idler.Idle()
+}
+
 func (l watchedLeader) Serve(req *shard.Request) {
 	if req.CallerChecks {
 		l.process.stats.CallerChecked++
 	}
 	if intent := req.GetIntent(); intent != nil {
 		l.noteMark(intent)
+	} else if mark := new(wire.Intent); req.GetFeed().Invalidation(mark) {
+		l.noteMark(mark)
 	}
 	l.Leader.Serve(req)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/shardrpc"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -36,11 +35,14 @@ const (
 // endpoint is a lane with its opening to the world. It gathers a turn's
 // envelopes into one frame for each node, unless that grows large.
 type endpoint struct {
-	host   *Host
-	lane   *sched.Lane
-	caller *shardrpc.Caller
-	view   *topology.View
-	peers  map[api.NodeID]liveness.Peer
+	// number is its place among the host's endpoints.
+	number  int
+	host    *Host
+	lane    *sched.Lane
+	network Network
+	caller  *shardrpc.Caller
+	view    *topology.View
+	peers   map[api.NodeID]liveness.Peer
 
 	// serve takes requests, and other takes what is neither request nor reply.
 	serve func(shard api.ShardID, req *shard.Request)
@@ -84,9 +86,11 @@ func (d *batch) reset() {
 	}
 }
 
-func newEndpoint(h *Host, owner sched.Owner) *endpoint {
+func newEndpoint(h *Host, lane int, owner sched.Owner) *endpoint {
 	p := &endpoint{host: h, view: h.cfg.View, peers: map[api.NodeID]liveness.Peer{}, batches: map[api.NodeID]*batch{}, answered: map[api.NodeID]int{}}
-	p.lane = h.loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
+	loop, network := h.loopOf(lane)
+	p.number, p.network = len(h.endpoints), network
+	p.lane = loop.NewLane(h.cfg.Seed+uint64(len(h.endpoints)), h.cfg.Offload, owner)
 	p.caller = shardrpc.New(p.lane, p)
 	h.endpoints = append(h.endpoints, p)
 	return p
@@ -164,7 +168,7 @@ func appendEnvelope(frame []byte, e *wire.Envelope, size int) []byte {
 
 func (p *endpoint) send(d *batch) {
 	if d.node != 0 {
-		d.frame = p.host.send(d.node, d.frame, d.patience)
+		d.frame = p.sendFrame(d.node, d.frame, d.patience)
 	}
 	d.reset()
 }
@@ -175,24 +179,19 @@ func (p *endpoint) flush() {
 	}
 	p.filled = p.filled[:0]
 	if len(p.local) > 0 {
-		p.host.distribute(p.host.cfg.Node, p.local)
-		p.local = nil
+		d := p.host.newDelivery(p.host.cfg.Node)
+		d.post(p.host.answerRounds(p, d.from, p.local))
+		d.release()
+		clear(p.local)
+		p.local = p.local[:0]
 	}
 }
 
-func (p *endpoint) takes(e *wire.Envelope) bool { return p.host.endpointOf(e) == p }
-
-func (p *endpoint) receiveAll(from api.NodeID, envelopes []*wire.Envelope, urgent bool, held []*quota.Reservation) {
-	for _, memory := range held {
-		memory.Release()
-	}
-	for _, e := range envelopes {
-		if p.takes(e) && isUrgent(e) == urgent {
-			p.receive(from, e)
-			if !urgent {
-				p.lane.Yield()
-			}
-		}
+func (p *endpoint) post(urgent bool, event func()) {
+	if urgent {
+		p.lane.PostUrgent(event)
+	} else {
+		p.lane.Post(event)
 	}
 }
 

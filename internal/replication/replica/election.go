@@ -35,13 +35,16 @@ const (
 	rebiddenWithin                     = 30 * time.Second
 	minSuccessorWait, maxSuccessorWait = 500 * time.Millisecond, 3 * time.Second
 	// A leader whose node is alive is given up after this long without a word.
-	leaderTimeout = 4 * idleHeartbeat
+	leaderTimeout    = missedHeartbeats * idleHeartbeat
+	missedHeartbeats = 4
 )
 
 type election struct {
 	// The replica that leads, or 0.
 	leader            api.ReplicaID
 	heardAt, openedAt time.Duration
+	// leaderInterval is how long the leader has said that it may be silent, if that is longer than idleHeartbeat.
+	leaderInterval time.Duration
 	// The last replica that wrote, and its node. A replica that is behind may know neither.
 	sender     api.ReplicaID
 	senderNode api.NodeID
@@ -99,7 +102,7 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		return
 	case raftpb.MsgPreVoteResp:
 		if r.learnOfChange(w); r.leftWithRemoved(w) {
-			r.recoverAgain()
+			r.rejoin.RecoverAgain()
 			return
 		}
 	case raftpb.MsgTimeoutNow:
@@ -112,12 +115,16 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if r.holdUntilApplied(from, w) {
 			return
 		}
+		r.reviewTieBreak()
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough
 	case raftpb.MsgApp:
 		r.heardFromLeader(w)
 	case raftpb.MsgHeartbeatResp:
+		if w.Doubts && r.term != nil {
+			r.term.heartbeatAt = r.set.Lane.Now()
+		}
 		if t := r.term; t == nil || t.mayProbe(w.From) && !t.awaitTurn(from, w) {
 			r.stepAnswer(w)
 		}
@@ -138,6 +145,9 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 func (r *replica) heardFromLeader(w *wire.RaftMessage) {
 	if r.leader == w.From {
 		r.heardAt = r.set.Lane.Now()
+	}
+	if r.leader == w.From || w.Term >= r.raftTerm() {
+		r.leaderInterval = time.Duration(w.IntervalS) * time.Second
 	}
 	r.level = r.level || !w.Lagging && r.normal()
 }
@@ -169,7 +179,7 @@ func (r *replica) stepAnswer(w *wire.RaftMessage) {
 // lagging reports whether a voter is behind its leader. A shard that has none is no better off for a wait, unless one is about to speak.
 func (r *replica) lagging() bool {
 	plan := r.set.View().Shard(r.shard)
-	if m := membership.Find(plan.GetMembers(), r.id); r.level || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
+	if m := membership.Find(plan.GetMembers(), r.id); r.level || r.closed || m == nil || m.Leaving || slices.Contains(plan.Joining, r.id) {
 		return false
 	}
 	down := 0
@@ -194,7 +204,8 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		r.flush()
 	}
 	if preVote && r.leader != 0 {
-		r.heldVote, r.heldAt = w, now
+		r.heldVote, r.heldAt, r.pressed = w, now, true
+		r.doubtLeader()
 		if r.term != nil {
 			r.term.heartbeatAt = now // Let the doubter hear from us.
 		}
@@ -266,7 +277,9 @@ func (r *replica) learnOfChange(refusal *wire.RaftMessage) {
 // may have logged. It has to fetch those entries, as one that recovers does, since nobody is left to send them.
 func (r *replica) leftWithRemoved(refusal *wire.RaftMessage) bool {
 	voters := r.voters()
-	return refusal.Voteless && r.normal() && r.leader == 0 && refusal.Commit > r.raft.BasicStatus().GetCommit() &&
+	// After a tie-break, a voter that has yet to apply its promotion may have such entries too.
+	lacks := refusal.Commit > r.raft.BasicStatus().GetCommit() || r.applied.Group.Unsealed
+	return refusal.Voteless && r.normal() && r.leader == 0 && lacks &&
 		len(voters) < len(r.applied.Group.Voting()) && membership.Find(voters, refusal.From) != nil
 }
 
@@ -356,7 +369,7 @@ func (r *replica) tickFollower(now time.Duration) {
 		if now >= max(r.campaignAt, r.succession.until) {
 			r.campaign()
 		}
-	case now-r.heardAt > leaderTimeout || r.set.Peer(r.nodeOf(r.leader)).Down:
+	case now > r.leaderDueAt() || r.set.Peer(r.nodeOf(r.leader)).Down:
 		r.leaderLost(stagger)
 	}
 }
@@ -370,6 +383,7 @@ func (r *replica) campaign() {
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
+	r.reviewTieBreak()
 	longest := maxCampaignWait
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term

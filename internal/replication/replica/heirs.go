@@ -29,7 +29,7 @@ func (s *Set) outliveShard(r *replica) {
 		s.remove(r)
 		return
 	}
-	if r.outlived = r.applied.Index < r.raft.BasicStatus().GetCommit() && !r.meta.Damaged; r.outlived {
+	if r.outlived = r.applied.Index < r.raft.BasicStatus().GetCommit() && !r.meta.Damaged(); r.outlived {
 		return
 	}
 	if heirs, _ := parent.Heirs(s.saved); len(heirs) == 0 {
@@ -43,8 +43,8 @@ func (s *Set) outliveShard(r *replica) {
 }
 
 func (s *Set) tickOutlived() {
-	for i := len(s.replicas) - 1; i >= 0; i-- {
-		if r := s.replicas[i]; r.outlived {
+	for _, r := range s.awake {
+		if r.outlived && !r.closed {
 			s.outliveShard(r)
 		}
 	}

@@ -26,7 +26,7 @@ type replica struct {
 	shard  api.ShardID
 	id     api.ReplicaID
 	logger *slog.Logger
-	meta   *wire.ReplicaMeta
+	meta   *rejoin.Record
 	log    *raftlog.Log
 	raft   *fastpath.Node
 
@@ -48,16 +48,16 @@ type replica struct {
 	term      *term // nil unless it leads
 	published published
 	rejoining
+	rest
 	election
 	requests
 	reader   shard.Reader
 	incoming *snapshot.Receiver
 	hasher   *consistency.Hasher
-	mendAt   time.Duration
 	inquiry  inquiry
 }
 
-func open(s *Set, log *raftlog.Log, meta *wire.ReplicaMeta) *replica {
+func open(s *Set, log *raftlog.Log, meta *rejoin.Record) *replica {
 	r := &replica{set: s, shard: meta.Shard, id: api.ReplicaID(log.ID()), meta: meta, log: log, logger: s.Log.With("shard", meta.Shard)}
 	r.incoming, r.hasher = snapshot.NewReceiver(&s.snapshots, r.notePartialSpace), consistency.NewHasher(&s.checks)
 	r.openedAt = s.Lane.Now()
@@ -135,6 +135,7 @@ func (r *replica) close() {
 
 // touch has the replica flushed at the end of the turn.
 func (r *replica) touch() {
+	r.wake()
 	if !r.dirty {
 		r.dirty = true
 		r.set.dirty = append(r.set.dirty, r)
@@ -151,15 +152,19 @@ func (r *replica) step(m *raftpb.Message) {
 }
 
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
-	if r.raft.Fast() && e.GetRaft() == nil && e.GetReadIndex() == nil {
-		r.flush() // The rarer messages may rest on all that is committed being applied.
+	if r.sleepsThrough(e.GetRaft()) && e.VectorHash == r.rejoin.Hash() {
+		return
+	}
+	r.wake()
+	r.pressed = r.pressed || len(e.GetRaft().GetEntries()) > 0 // A tick frees their memory.
+	if e.GetRaft() == nil && e.GetReadIndex() == nil {
+		if r.doubtLeader(); r.raft.Fast() {
+			r.flush() // The rarer messages may rest on all that is committed being applied.
+		}
 	}
 	switch body := e.Body.(type) {
 	case *wire.Envelope_Mend:
-		// Only replicas of one history come to have the same vector. Another history has other entries under the same terms.
-		if len(body.Mend.Entries) == 0 || e.VectorHash == r.rejoin.Hash() {
-			r.receiveMend(from, body.Mend)
-		}
+		r.mender.Receive(from, body.Mend, e.VectorHash)
 	case *wire.Envelope_Raft:
 		if r.heeds(from, e.VectorHash, body.Raft.From, body.Raft.To) && !r.receiveFast(from, body.Raft) {
 			r.receiveRaft(from, own(body.Raft))
@@ -188,16 +193,11 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 			r.lender.Acked(body.SnapshotAck)
 		}
 	case *wire.Envelope_RejoinQuery:
-		r.answerRejoin(from, body.RejoinQuery)
+		r.rejoin.ReceiveQuery(from, body.RejoinQuery)
 	case *wire.Envelope_RejoinAnswer:
-		r.forgetToldHistory(body.RejoinAnswer)
-		if a := body.RejoinAnswer; a.To == r.id && !r.eitherIsMisinformed(from, a.From, a.Lineage, a.Vector) && r.sharesHistory(from, a.From, a.Lineage) && !r.leftBehind(a) {
-			r.rejoinAnswered(from, body.RejoinAnswer)
-		}
+		r.rejoin.ReceiveAnswer(from, body.RejoinAnswer)
 	case *wire.Envelope_CrashVector:
-		if body.CrashVector.To == r.id {
-			r.receiveVector(from, body.CrashVector, e.VectorHash)
-		}
+		r.rejoin.ReceiveVector(from, body.CrashVector, e.VectorHash)
 	}
 }
 
@@ -206,8 +206,7 @@ func (r *replica) tick() {
 	r.expireRequests(now)
 	r.incoming.Tick(now)
 	r.hasher.Tick(now)
-	r.tickMend(now)
-	r.tickRejoin(now)
+	r.tickRecovery(now)
 	r.log.StoreCommit()
 	if r.term != nil {
 		r.term.tick(now)
@@ -268,6 +267,7 @@ func (r *replica) flush() {
 func (r *replica) after(d time.Duration, f func()) {
 	r.set.Lane.After(d, func() {
 		if !r.closed {
+			r.wake()
 			f()
 		}
 	})

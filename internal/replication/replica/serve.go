@@ -46,6 +46,13 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
+		r.wake()
+		r.doubtLeader()
+		r.asked = r.asked || req.Priority() != wire.Routine
+		if t := r.term; t != nil && t.slept {
+			t.slept = false
+			t.leader.Tick()
+		}
 		if (r.dirty || r.raft.Fast()) && r.raft.Commit() > r.applied.Index {
 			r.flush() // A read must wait for what has committed, and need not for the end of the turn.
 		}
@@ -81,6 +88,8 @@ func (r *replica) serve(req *shard.Request) {
 		req.Leader = r.nodeOf(r.leader)
 	}
 	switch {
+	case req.GetTestify() != nil:
+		r.testify(req)
 	case r.leadsAloneAfterAbsence():
 		req.Fail(notLeader(r.shard, 0))
 	case r.disputed() && r.term != nil && r.term.leader != nil && req.GetCheckReplicas() == nil:
@@ -286,6 +295,15 @@ type env struct {
 	current func() bool
 }
 
+// resume reports whether a callback may run, and wakes the replica for whatever that leads to.
+func (e env) resume() bool {
+	current := e.current()
+	if current {
+		e.r.wake()
+	}
+	return current
+}
+
 func (e env) Now() time.Duration   { return e.r.set.Lane.Now() }
 func (e env) Wall() time.Time      { return e.r.set.Lane.Wall() }
 func (e env) Rand() *rand.Rand     { return e.r.set.Lane.Rand() }
@@ -303,7 +321,7 @@ func (e env) Share(req *shard.Request, work func()) {
 		share = &e.r.set.Lane.Writes
 	}
 	job.Run = func() {
-		if e.current() {
+		if e.resume() {
 			work()
 		}
 	}
@@ -316,7 +334,7 @@ func (e env) RestAfter(account uint64, took time.Duration) time.Duration {
 
 func (e env) After(d time.Duration, f func()) {
 	e.r.set.Lane.After(d, func() {
-		if e.current() {
+		if e.resume() {
 			f()
 		}
 	})
@@ -328,7 +346,7 @@ func (e env) Call(to api.ShardID, req *wire.Request, timeout time.Duration, done
 	}
 	e.r.countLoad(req)
 	e.r.set.Caller.Call(e.r.shard, to, req, timeout, func(reply *wire.Reply) {
-		if e.current() {
+		if e.resume() {
 			e.r.set.hurry = knobHurry > 0 && req.GetIntent() != nil
 			done(reply)
 			e.r.set.hurry = false
@@ -342,7 +360,7 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 	}
 	e.r.countLoad(req)
 	e.r.set.Caller.CallFor(parent, e.r.shard, to, req, timeout, func(reply *wire.Reply) {
-		if e.current() {
+		if e.resume() {
 			e.r.set.hurry = knobHurry > 0 && req.GetIntent() != nil
 			done(reply)
 			e.r.set.hurry = false
@@ -352,5 +370,8 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 
 func (e env) Tell(to shard.Address, req *wire.Request) {
 	e.r.countLoad(req)
+	if to.Node == e.r.set.Self { // For any other node it is encoded at once.
+		req = req.CloneVT()
+	}
 	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
 }

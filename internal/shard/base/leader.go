@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -20,8 +21,8 @@ type leader struct {
 	electedAt time.Duration
 	timeline  uint64 // the id of this leader's timeline, which is never 0
 
-	// Each key's writes in order of arrival. The first holds the latch.
-	latches map[string][]*write
+	locks    locks.Table
+	forecast forecast
 	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
 	largeBytes int
 	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
@@ -30,8 +31,6 @@ type leader struct {
 	undecided    []*write
 	lastSequence uint64
 	recent       recent
-	// The committed changes that nobody may see yet, in order. Each holds its key's latch.
-	hidden []*hidden
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
 	// No change after definedAt was made under an earlier definition.
@@ -40,6 +39,11 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
+	lapses lapses
+	wakes  wakes
+	// unacknowledged is in order of LSN. Each of its changes holds a latch.
+	unacknowledged []unacknowledged
+	outgoing       outgoing
 
 	// fullDisk is the fullest of this shard's disks, as of the last tick. After
 	// indexDisksFullUntil, every index shard's report of a full disk has run out.
@@ -66,17 +70,15 @@ type leader struct {
 	vouching     bool
 	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
-	early          []*shard.Request
-	trimAt, agedAt time.Duration
+	early                     []*shard.Request
+	trimmedAt, trimAt, agedAt time.Duration
 	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
 	rescanAt time.Duration
 	// taken is nil until takenIDs has been worked out.
 	taken *wire.IdTimes
 
-	// Scratch, so that a write allocates little.
-	command  []byte
-	proposal wire.BaseCommand
-	old      wire.Stored
+	// command is scratch for encoding a proposal.
+	command []byte
 }
 
 func (m *machine) Lead(term shard.Term) shard.Leader {
@@ -90,7 +92,7 @@ func (m *machine) Lead(term shard.Term) shard.Leader {
 func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, records: cache.New(m.options.CacheBytes), term: term, electedAt: term.Now(),
-		latches: map[string][]*write{}, feeds: map[api.ShardID]*feed{},
+		feeds:  map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
@@ -99,6 +101,8 @@ func newLeader(m *machine, term shard.Term) *leader {
 		l.beginReconciling()
 	}
 	l.vouchIfRebooted()
+	l.wakes.logEnd = m.state.LogEnd
+	l.inheritLapses()
 	l.hideInherited()
 	l.recent.after = m.lastRequestMillis()
 	l.scheduleTrim()
@@ -108,6 +112,10 @@ func newLeader(m *machine, term shard.Term) *leader {
 
 func (l *leader) Serve(req *shard.Request) {
 	switch {
+	case req.GetInvalidated() != nil:
+		l.acknowledged(req.GetInvalidated())
+		req.Reply(nil)
+		return
 	case l.table == nil:
 		l.early = append(l.early, req)
 		return
@@ -166,8 +174,10 @@ func (l *leader) Tick() {
 	l.forgetAbsent(now)
 	l.giveTurns()
 	l.sweep()
-	l.proposal, l.old = wire.BaseCommand{}, wire.Stored{} // They may hold megabytes.
 	l.logRevealed(now)
+	l.callForOverdue(now)
+	l.logLapses(now)
+	l.wakeIndexShards(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 	l.expireRecords()
@@ -192,7 +202,21 @@ func (l *leader) Report(r *wire.Report) {
 	}
 }
 
+// propose logs any command but a write's commit. Done may be nil.
 func (l *leader) propose(c *wire.BaseCommand, done func(any)) {
+	l.forecast.others.proposed++
+	defines := c.Define != nil
+	l.encodeAndPropose(c, func(result any) {
+		if l.forecast.others.applied++; defines {
+			l.forecast.doubtAll()
+		}
+		if done != nil {
+			done(result)
+		}
+	})
+}
+
+func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	if c.Commit != nil && l.timelineOf(l.state.Lsn) != l.timeline {
 		c.Commit.Timeline = l.timeline
 	}

@@ -84,7 +84,7 @@ func (b *build) usesMarks() bool {
 // either way, so that the unmarked attempts drain and the next fetch gets one.
 func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining || now < f.noGrantUntil {
+	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining {
 		return false
 	}
 	if !l.reconciling.allowsLease(b) {
@@ -93,9 +93,20 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 	if b.Replaces != 0 && !l.mayLeaseShadow() {
 		return false
 	}
+	if now >= f.noGrantUntil {
+		l.resumeGranting(f)
+	}
+	if now < f.noGrantUntil || l.hasLapse(f) {
+		l.refuseForNow(f)
+		return false
+	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
-	return f.holder.marked == f.removals
+	if f.holder.marked != f.removals {
+		l.refuseForNow(f)
+		return false
+	}
+	return true
 }
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
@@ -128,7 +139,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	holder := f.holder
 	l.term.Call(leave.Shard, l.intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			f.noGrantUntil = l.term.Now() + noGrantTime
+			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
@@ -138,7 +149,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		}
 		f.hearOf(reply.GetMarkedBy())
 		failpoint.Hit("mark-placed")
-		f.noGrantUntil = 0
+		l.resumeGranting(f)
 		w.noteRemoval(f, f.holder)
 		done()
 	})

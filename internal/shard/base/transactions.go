@@ -114,6 +114,9 @@ func (t *transactions) Forget(ids []*wire.TxnID) {
 func (l *leader) proposeTxn(c *wire.TxnCommand, done func(any)) {
 	c.Timeline = l.timeline
 	l.encodeAndPropose(&wire.BaseCommand{Txn: c}, done)
+	if len(c.Forget) == 0 {
+		l.term.Hurry()
+	}
 }
 
 // endsTransaction serves the requests that bring a transaction to its end, and reports whether this is one.

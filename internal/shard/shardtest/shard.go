@@ -467,6 +467,8 @@ func (t *term) Build(job func(finish func())) { t.Background(job) }
 
 func (t *term) Steady(job func(finish func())) { t.Background(job) }
 
+func (*term) Hurry() {}
+
 func (t *term) Spare() float64 { return 1 }
 
 func (t *term) ReadAside(read func(kv.Reader), done func()) {

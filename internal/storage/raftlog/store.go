@@ -10,10 +10,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/internal/sys/futex"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	maxSegmentBytes    = 64 << 20
 	// maxIdleBuffer is the largest buffer that is kept for its next use.
 	maxIdleBuffer = 4 << 20
+	// lingerFor is about the time that entries take to reach a follower's log. Their leader must wait for that anyway.
+	lingerFor = 150 * time.Microsecond
 )
 
 // ErrCorrupt is wrapped by errors which mean that durable bytes have changed.
@@ -94,6 +98,7 @@ type frame struct {
 	start       position
 	previousEnd int // of the segment before, if this frame starts a new one
 	done        []func()
+	lingers     bool // more is about to be submitted
 }
 
 // Open recovers the log in a directory, or creates it. All that it recovers is
@@ -159,13 +164,14 @@ func (s *Store) Stats() Stats {
 }
 
 // submit adds records to the next frame, and returns where they will be.
-func (s *Store) submit(records []byte, done []func()) position {
+func (s *Store) submit(records []byte, done []func(), expectsOthers bool) position {
 	defer s.wake.Ring()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := &s.mu.next
 	next.done = append(next.done, done...)
 	before := len(next.bytes)
+	next.lingers = next.lingers || expectsOthers
 	if before == 0 && len(records) > 0 {
 		if end := s.mu.tail.offset(); end >= s.segmentBytes {
 			next.previousEnd, s.mu.tail = end, at(s.mu.tail.segment()+1, headerBytes)
@@ -185,11 +191,21 @@ func (s *Store) submit(records []byte, done []func()) position {
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
+		s.linger()
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) linger() {
+	s.mu.Lock()
+	lingers := s.mu.next.lingers
+	s.mu.Unlock()
+	if lingers {
+		sched.Nap(lingerFor)
+	}
 }
 
 // Sync makes all that is submitted durable and runs its callbacks. It reports

@@ -11,6 +11,8 @@ type Writer struct {
 	records []byte
 	touched []*Log // the logs that have a record, or are due one
 	done    []func()
+	// expectsOthers concerns the next Submit.
+	expectsOthers bool
 }
 
 // NewWriter returns a Writer without logs.
@@ -36,6 +38,10 @@ func (w *Writer) Appended() uint64 { return w.store.appended.Load() }
 // Pending reports whether anything has been written since the last Submit.
 func (w *Writer) Pending() bool { return len(w.touched) > 0 }
 
+// ExpectOthers says that other Writers will submit at about the same moment as this one next does.
+// The syncer then waits for them briefly, so that one sync serves them all.
+func (w *Writer) ExpectOthers() { w.expectsOthers = true }
+
 // Submit hands what was written since the last Submit to the syncer, to survive
 // a crash whole or not at all. Done, unless nil, runs on the syncer once that
 // and all earlier submissions are durable, and must not block.
@@ -49,7 +55,8 @@ func (w *Writer) Submit(done func()) {
 	if done != nil {
 		w.done = append(w.done, done)
 	}
-	start := w.store.submit(w.records, w.done)
+	start := w.store.submit(w.records, w.done, w.expectsOthers)
+	w.expectsOthers = false
 	var appended uint64
 	for _, l := range w.touched {
 		l.touched = false

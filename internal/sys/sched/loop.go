@@ -139,7 +139,7 @@ func (p *Loop) drive(ctx context.Context) {
 		}
 		if busy {
 			if left := start + cycle - now; left > 0 {
-				nap(left)
+				Nap(left)
 			}
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
 			p.sleep(&d, now, timeout)

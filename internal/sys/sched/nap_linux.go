@@ -7,10 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// nap sleeps for well under a millisecond, which the runtime's timers cannot.
+// Nap sleeps for well under a millisecond, which the runtime's timers cannot.
 // It keeps its processor, so nothing is handed over. A signal, as for the
 // garbage collector, ends it early.
-func nap(d time.Duration) {
+func Nap(d time.Duration) {
 	ts := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
 }

@@ -4,4 +4,5 @@ package sched
 
 import "time"
 
-func nap(d time.Duration) { time.Sleep(d) }
+// Nap sleeps for well under a millisecond, where the system can.
+func Nap(d time.Duration) { time.Sleep(d) }

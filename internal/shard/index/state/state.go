@@ -147,6 +147,9 @@ func (p *Proposer) proposeEncoded(command []byte, done func(result any)) {
 	p.scratch = wire.Emptied(command)
 }
 
+// Hurry is that of shard.Term.
+func (p *Proposer) Hurry() { p.term.Hurry() }
+
 // ProposeFrom logs a command that a base shard has caused. It names the source by position for as long as that cannot
 // change, since nodes of data format 3 know no other way, and there is no cutover before format 4.
 func (p *Proposer) ProposeFrom(source api.ShardID, c *wire.IndexCommand, done func(result any)) {

@@ -108,6 +108,7 @@ func (c *Claims) propose(req *shard.Request, claim *wire.Intent) {
 			c.Place(req, claim)
 		}
 	})
+	c.log.Hurry()
 }
 
 // vacant reports whether a claim that is proposed now will find no entry for its value, which spares every follower

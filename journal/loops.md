@@ -17,6 +17,7 @@ Each lane of replicas has a loop: a thread, an epoll set, and a list of what it 
   That one rule also serves nodes of 07279f2b, which name no lanes. Its price is that the first loop reads all quiet links. We did not measure that beyond nine nodes.
 - **Order.** Frames of different lanes may now overtake each other. No rule rested on their order, since [detours](detours.md) had already given it up. The fence is stamped on each frame,
   revocations go ahead on each connection, and what one shard sends in one turn is still one frame. A side link ends when its main link breaks or is replaced, so a dead process is not heard after its successor.
+  One that alone falls silent is given up after about 4 s. Its lane's messages are lost meanwhile, although the peer counts as up.
 - **The node's own lane** shares the first loop, and takes its turns in the middle of long ones. A thread of its own would have been a second wake-up for each heartbeat. We did not build that.
 - **A blocked turn** still has its loop taken over by a new goroutine after 50 to 100 ms, which answers rounds and runs the node's lane. Offers, stolen turns and the estimate of a turn's cost are gone.
 - **One log and one syncer** stay. A sync costs 50 to 60 µs of CPU whatever its size, and a log for each lane would multiply that. We did not build it.
@@ -38,6 +39,10 @@ At 6b8e81a7, which is a1792f80 with this change and no other speed work. Its cli
 
 **A loop that is not full is dear.** Each further one cost about a third of a core, in wake-ups, packets and smaller batches. That cost shrinks as the loop fills, so it takes idle time and little capacity.
 We rank waits and capacity above CPU at a light load, so the default is three lanes for four cores. Three large nodes then cost about as much at 30,000 as nine small ones, and half as much again as they did.
+
+With the client that chooses lanes and the other speed work, a second lane on two cores still cost 258 to 322 µs against 198 to 228, at a load that stands for 30,000 on nine nodes (three runs each on a busy machine).
+In a profile, a third of the difference was more syncs, a fifth more sleeps, and an eighth more packets. `--lanes 1` is the cheaper choice for a small node that stays below about 8,000 operations a second.
+There TLS cost no more than we could measure (133 against 133 µs in overload, and 481 against 509 at a light load). HTTP cost 468 µs with two lanes and 420 with one, against 445 at a1792f80. One run each.
 
 An idle node costs the same: 3.4% of a core with one lane and 3.5% with three at a1792f80, and now 3.3%, 3.4% and 3.6% with one, two and five (three nodes without tables, on a busy machine).
 
@@ -71,6 +76,19 @@ We timed each stretch between two polls, beside the thread's own CPU time. Hardl
 CPUs for the loops alone gave the best figure, and the worst. With five lanes on six cores at 150,000 a second, the syncer, the engine and the collector outgrew the one that was left, and the nodes answered 24,000 to 47,000.
 Without that they answered all 150,000, for 94 to 99 µs, but writes took 65 to 110 ms and the generator was 7 ms late or more.
 
+### Beside a collection
+
+A short time slice showed no gain above, since few collections fell in those steps. But a busy node marks for 30 to 40 ms in every 10 s, on all processors that are idle, and a confined loop cannot move away.
+`cmd/stall` in d2efae85 times that with loops that work for 60% of the time. These are the ms of each collection in which a request would have waited over 3 ms (means of 30):
+
+| Loops on CPUs | Nothing | Shares | Locked | Shares and a short slice | **All three** |
+|---|--:|--:|--:|--:|--:|
+| 5 on 6 (two runs) | 0.9, 1.4 | 2.8, 4.1 | 3.7, 4.7 | 1.1, 1.6 | 1.0, 1.2 |
+| 2 on 2 | 11.7 | 14.4 | 13.6 | 7.6 | 3.9 |
+| 1 on 2 | 8.9 | 9.6 | 7.6 | 3.5 | 3.0 |
+
+So shares alone made collections worse, and a confined loop now has the short slice too. It loses about as much time in all, but in small pieces: a quarter of a collection on six CPUs, and over half on two.
+
 ## The length of a cycle
 
 | | Lookups | µs |
@@ -86,6 +104,7 @@ So a loop with time to spare keeps 100 µs, and one that works for over half of 
 Of about 30 µs that an operation spends there, over two thirds are the kernel's: 11 to write the reply, 7 to read, 4 to write to peers and 5 to sleep and poll (a profile on a busy machine).
 
 - Frames are decoded into reused memory and dealt to the lanes in one pass. One of 20 Raft messages takes 13 allocations where it took 89 (`BenchmarkFrameReader`). Timers allocate nothing.
+- Answers to lookups are written before the rest of a turn, and frames for peers before a burst of answers. Sockets use `recvfrom` and `sendto`. We did not measure these alone.
 - The node-wide lock of `quota` costs under 1 µs, and all reads of the clock about 1.3. We left both.
 - Holding Raft's frames until the end of a turn, instead of sending them whenever a lookup interrupts it, showed no gain beyond the noise (73497f32).
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,18 +62,33 @@ func Pin(cpu int) error {
 // Confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
 // number, until it calls release. Goroutines with different numbers then never wait for each other's CPU. That is
 // also safe if other processes use the same CPUs, since every CPU is in some part. With too few CPUs it does nothing.
+//
+// The thread also gets a short time slice. That gives it no more CPU, but lets it go ahead of the
+// collector's workers and of compactions when it wakes.
 func Confine(part, parts int) (release func()) {
 	cpus := Usable()
-	if parts < 2 || parts > len(cpus) {
+	if len(cpus) < max(parts, 2) {
 		return func() {}
 	}
 	runtime.LockOSThread() // From now on the runtime makes no new thread from this one, so none inherits its part.
 	whole := setOf(cpus)
 	confinedFrom.Store(whole)
 	_ = unix.SchedSetaffinity(0, setOf(cpus[part*len(cpus)/parts:(part+1)*len(cpus)/parts])) // It is only for speed.
+	setSlice(shortSlice)
 	return func() {
+		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 		runtime.UnlockOSThread()
+	}
+}
+
+// shortSlice is the shortest that the kernel grants.
+const shortSlice = 100 * time.Microsecond
+
+// setSlice changes the calling thread's time slice, or with 0 restores it. Kernels before 6.12 ignore that.
+func setSlice(slice time.Duration) {
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Nice: attr.Nice, Runtime: uint64(slice)}, 0)
 	}
 }
 
@@ -82,6 +98,7 @@ var confinedFrom atomic.Pointer[unix.CPUSet]
 // BeforeExec gives the calling thread all CPUs back, if it was confined. The next program would inherit only its part.
 func BeforeExec() {
 	if whole := confinedFrom.Load(); whole != nil {
+		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 	}
 }

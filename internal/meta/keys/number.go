@@ -119,6 +119,11 @@ func decodeNumber(key []byte) record.Value {
 	if e < 1 || e >= wide {
 		e, pairs = int(binary.BigEndian.Uint16(pairs))-bias, pairs[2:]
 	}
+	if n, ok := wholeNumber(e, pairs); ok && key[0] < tagZero {
+		return record.Int(-n)
+	} else if ok {
+		return record.Int(n)
+	}
 	for _, p := range pairs {
 		text = fmt.Appendf(text, "%02d", p/2)
 		if p%2 == 0 {
@@ -130,4 +135,17 @@ func decodeNumber(key []byte) record.Value {
 		return nil
 	}
 	return record.Number(n.String())
+}
+
+// wholeNumber returns the magnitude that some encoded pairs stand for, if that is an integer of at most 18 digits.
+func wholeNumber(e int, pairs []byte) (n int64, ended bool) {
+	if e < 1 || e > 9 {
+		return 0, false
+	}
+	for _, p := range pairs[:e] {
+		if n *= 100; !ended {
+			n, ended = n+int64(p/2), p%2 == 0
+		}
+	}
+	return n, ended
 }

@@ -31,8 +31,8 @@ const (
 	// maxFollowedBytes is the largest record whose writes overlap. Each of them holds a copy of it.
 	maxFollowedBytes = 32 << 10
 
-	// A key's writes begin at most 16,000 times a second, which takes about a quarter of a lane. The rest is left to
-	// other keys, and to refusing this one's excess. A key that has been slower may make up for keyBurst.
+	// A key's writes begin at most 16,000 times a second, which is under half of what a lane can do. The rest is
+	// left to other keys, and to refusing this one's excess. A key that has been slower may make up for keyBurst.
 	keyGap   = time.Second / 16_000
 	keyBurst = 8 * time.Millisecond
 	// A key that is ahead of that pace pauses for so much longer, so that its writes need few timers.

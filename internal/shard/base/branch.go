@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -94,16 +95,9 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 
 // evaluatePart returns a part's outcome, if it has one already, and how many bytes it takes.
 func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOutcome, size int, mayFollow bool) {
-	if err := b.withheldAny(part.Key); err != nil {
-		return &wire.TxnOutcome{Refusal: err}, 0, true
-	}
 	if part.Write == nil {
-		stored := b.read(part.Key)
-		if stored.Version == 0 {
-			return &wire.TxnOutcome{Refusal: notFound(b.table)}, 0, true
-		}
-		found := &api.WriteReply{Version: stored.Version, Record: bytes.Clone(stored.Record)}
-		return &wire.TxnOutcome{Result: found}, len(found.Record), true
+		outcome := b.readPart(part.Key)
+		return outcome, len(outcome.Result.GetRecord()), true
 	}
 
 	w := newWrite(b.req, part.Write)
@@ -118,7 +112,8 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		outcome := b.repeatPart(w, result)
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
-	if err := b.untimely(w.request); err != nil {
+	// No other refusal may come before the look for a result, since Refuse may log one under this key.
+	if err := cmp.Or(b.untimely(w.request), b.withheldAny(w.key)); err != nil {
 		return &wire.TxnOutcome{Refusal: err}, 0, true
 	}
 	c := w.slot.parts.Reset()
@@ -138,6 +133,18 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	}
 	// A record that is read, logged whole and also returned counts once.
 	return nil, max(w.oldBytes, c.SizeVT(), len(w.returned)+len(w.returnedOld)), true
+}
+
+// readPart returns the outcome of a part of a transactional get.
+func (b *branch) readPart(key []byte) *wire.TxnOutcome {
+	if err := b.withheldAny(key); err != nil {
+		return &wire.TxnOutcome{Refusal: err}
+	}
+	stored := b.read(key)
+	if stored.Version == 0 {
+		return &wire.TxnOutcome{Refusal: notFound(b.table)}
+	}
+	return &wire.TxnOutcome{Result: &api.WriteReply{Version: stored.Version, Record: bytes.Clone(stored.Record)}}
 }
 
 // repeatPart returns the outcome of a part whose key has a result under the transaction's request id.

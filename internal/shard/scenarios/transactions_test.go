@@ -278,3 +278,13 @@ func TestALoginBeginsAgainIfTheEmailHasLeftEachHolderThatItRead(t *testing.T) {
 	reads.Release()
 	login.shows("cat")
 }
+
+func TestAHomeLogsARefusalThoughItWithholdsItsOwnRecord(t *testing.T) {
+	s, _ := annSignedUp(t)
+	s.write("bob", addOne("bob")).succeeds()
+	s.Run(time.Second)
+	s.Hold(changes)
+	powerCut(s.home("ann"))
+	s.get("ann").gets(api.Error_UNAVAILABLE)
+	s.tryTransaction("ann", 1, true, addOne("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
+}

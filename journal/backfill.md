@@ -144,3 +144,27 @@ nearly every insert misses the CPU's cache.
 
 So long runs would take about two fifths off a build, and short ones little. **This is not in the node.** A run is 10 MB for each replica that is applied and not yet in the engine. Until it is, the replica could not store its position, take a snapshot or be
 checked. And an ingested table is newer than everything under it, so each change that came meanwhile would have to be taken out of the run. It is the next thing to try for three builds at once.
+
+## By how long requests take (6826e4e6)
+
+**The problem.** The goal is 500,000 rows a second at half of capacity. The number of open requests grows with their rate even while each is quick, so a lane that served 10,000 a second gave a build
+about a tenth of its time, and fewer entries in flight as well. An overloaded lane gave it none.
+
+Builds now have a queue of their own (`sched/builds.go`), so that checksums and expiry keep their pace. A build gets the greater of the old share and the square of 2.5 ms over the requests' mean wait, up to a job that runs all the time.
+In overload it gets 4%, and it stops only while the engine is behind. The sorted tables of the last section came with the [write buffers](write-buffers.md), through which all writes now go.
+
+`bench backfill --nodes 3 --generator-cpus 8 --orders 6000000 --rate 75000`, with only its last two phases, on 32 cores. One run each, of 14 s. **The machine's host was short of CPU**: the generator itself was
+11 to 210 ms late at the p99 before any build began, and every run had already broken the limits by then. So this was not half of its capacity, and the constant is not tuned.
+
+| The wait at which a build runs all the time | Rows a second | Write p99 before and during, ms | Refused |
+|---|--:|--:|--:|
+| The old rule | 60,000 | 44, not recorded | not recorded |
+| 1.5 ms, in the most disturbed run | 32,000 | 243, refusals | 31,737 |
+| **2.5 ms** | 115,000 | 34, 206 | 0 |
+| 4 ms | 117,000 | 31, 134 | 757 |
+
+**The goal is missed**, and so is that a build never makes a request fail. A build took 37 to 56 µs from each of 75,000 operations, which is 24 to 36 µs for a row, where one under a trickle of requests had taken about 10.
+Part of that is not the scan: from its start, each create and close also changes the new index. We have not told the two apart.
+
+**A load into one shard with a unique index** made only 1,500 to 3,700 records a second, at a1792f80 too, since each change searched all of its source's thousands of claims. Stopping at its own made that 7,700, in one run
+side by side. We have not looked for the next limit.

@@ -43,3 +43,20 @@ disk's writes nearly in full, but only about half of the time. Blocks are 4 KB, 
 engines found that; the simulation's engine could not have.
 
 **Not done.** A part that nobody resumes stays on disk for ten minutes, unless the disk fills. The planted bugs `resumed-snapshot-not-compared` and `resumed-snapshot-keeps-deleted` are caught by seeds 30 and 23.
+
+## Towards 300 MB/s
+
+`BenchmarkCopy` in `pebblekv` times the engine's part of each side, on 900 MB of records. Its filler spent two fifths of its time waiting for the disk, and a third of its CPU in the kernel, so a goroutine
+now writes, syncs and ingests each table beside it. The reader paid mostly for each block, and not for each byte. The first row is one run; the others are two each, half an hour later, on a busy machine.
+
+| | Filling, MB/s | Reading, MB/s | A get, µs |
+|---|--:|--:|--:|
+| Before | 222 | 276 | |
+| Tables are written beside the filler | 258, 280 | 353, 359 | 13.0, 13.0 |
+| **And blocks of 8 KB, not 4** | 294, 304 | 455, 459 | 16.3, 16.7 |
+
+Nothing changed for the reader between the first two rows, so the machine was quicker by then, and **these runs do not show that the goroutine gains anything.** We chose 8 KB on noisier runs, in which
+gets cost no more. Here one that misses the block cache costs 3.5 µs more, where a get in a tree of several levels costs 50.
+
+**The goal is not met.** `bench large --orders 2000000 --accounts 5000 --order-shards 6 --rate 4000` on three nodes that shared eight busy CPUs rebuilt 617 MiB in 14.2 s, which is 46 MB/s.
+In an earlier such run the senders' profiles showed no copying in the first ten seconds after the kill, so most of that time passes before the copy begins. We have not found out why, nor timed a large replica.

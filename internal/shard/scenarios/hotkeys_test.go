@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -147,4 +148,19 @@ func TestAHotKeyLeavesMostOfItsLaneToOthers(t *testing.T) {
 	burst[len(burst)-1].succeeds()
 	took := s.Now() - began
 	s.expect(took > 50*time.Millisecond && took < 70*time.Millisecond, "1,000 writes took %v", took)
+}
+
+// The leader has let go of such a write's request, so there is nothing to give a barrier.
+func TestARefusalWhoseCallerHasGoneAsksForNoBarrier(t *testing.T) {
+	s := begin(t)
+	s.put("ann", `"n":0`).succeeds()
+	home := s.home("ann")
+	hold, asked := s.Hold(commits(home)), s.Hold(barriers(home))
+	ahead, refused := s.put("ann", `"n":1`), putOf("ann", `"n":2`)
+	refused.IfAbsent = true
+	home.Submit(writeOf(refused), moment, func(*wire.Reply) {})
+	s.Run(3 * tick)
+	hold.Release()
+	ahead.succeedsAtOnce()
+	s.expect(asked.Count() == 0, "a barrier was asked for")
 }

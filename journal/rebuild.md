@@ -58,5 +58,6 @@ now writes, syncs and ingests each table beside it. The reader paid mostly for e
 Nothing changed for the reader between the first two rows, so the machine was quicker by then, and **these runs do not show that the goroutine gains anything.** We chose 8 KB on noisier runs, in which
 gets cost no more. Here one that misses the block cache costs 3.5 µs more, where a get in a tree of several levels costs 50.
 
-**The goal is not met.** `bench large --orders 2000000 --accounts 5000 --order-shards 6 --rate 4000` on three nodes that shared eight busy CPUs rebuilt 617 MiB in 14.2 s, which is 46 MB/s.
-In an earlier such run the senders' profiles showed no copying in the first ten seconds after the kill, so most of that time passes before the copy begins. We have not found out why, nor timed a large replica.
+**The goal is not shown to be met.** `bench large --orders 2000000 --accounts 5000 --order-shards 6 --rate 4000` on three nodes that shared eight busy CPUs rebuilt 617 MiB in 14.2 s, which is 46 MB/s.
+But the benchmark counts from the empty node's start, and a new store may now take a node's name only once the old one has been silent for eleven seconds. With next to no data it takes 12.8 s, where 07279f2b took 2.4.
+So the copying itself, of six shards side by side, probably took under three seconds. That is a difference of two single runs, and we have not timed one large replica.

@@ -119,9 +119,8 @@ func (l *leader) invalidate(h *hidden) {
 	req := l.intentRequest(e, e.Attempt)
 	mark := req.GetIntent()
 	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
-	l.term.Call(e.Shard, req, markTimeout, func(reply *wire.Reply) {
+	l.callWithMark(f, req, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.invalidate(h) })
 			return
 		}

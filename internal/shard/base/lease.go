@@ -137,9 +137,8 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	}
 	w.intend(leave)
 	holder := f.holder
-	l.term.Call(leave.Shard, l.intentFor(leave, w, true), markTimeout, func(reply *wire.Reply) {
+	l.callWithMark(f, l.intentFor(leave, w, true), func(reply *wire.Reply) {
 		if reply.Error != nil {
-			l.stopGranting(f)
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
 			return
 		}
@@ -152,5 +151,17 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		l.resumeGranting(f)
 		w.noteRemoval(f, f.holder)
 		done()
+	})
+}
+
+// callWithMark sends a mark, and stops granting if that fails. It waits no longer than the lease lasts, for after
+// that the write needs no mark. A call that was cut short for this reason says nothing against the index shard.
+func (l *leader) callWithMark(f *feed, mark *wire.Request, done func(*wire.Reply)) {
+	timeout := min(markTimeout, f.markUntil-l.term.Now())
+	l.term.Call(f.shard, mark, timeout, func(reply *wire.Reply) {
+		if reply.Error != nil && timeout == markTimeout {
+			l.stopGranting(f)
+		}
+		done(reply)
 	})
 }

@@ -79,3 +79,17 @@ func TestLeasesReturnAfterALapseThatAnEarlierLeaderLogged(t *testing.T) {
 	s.Run(2 * wire.SourceLeaseTime)
 	s.expect(orders.checks("ann", "bob") == 0, "the lease has not come back")
 }
+
+func TestAWriteGoesOnAsSoonAsTheLeaseHasBeenWaitedOut(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	orders.cutOff()
+	s.Run(2400 * time.Millisecond)
+	s.closeOrder("ann").waits(tick).waits(2 * moment).succeedsWithin(3 * moment)
+	orders.list().shows("bob")
+}
+
+func (c *call) succeedsWithin(d time.Duration) {
+	c.t.Helper()
+	c.Run(d - moment)
+	c.succeedsAtOnce()
+}

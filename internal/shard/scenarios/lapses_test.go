@@ -84,12 +84,8 @@ func TestAWriteGoesOnAsSoonAsTheLeaseHasBeenWaitedOut(t *testing.T) {
 	s, orders := twoOrders(t, openOrders())
 	orders.cutOff()
 	s.Run(2400 * time.Millisecond)
-	s.closeOrder("ann").waits(tick).waits(2 * moment).succeedsWithin(3 * moment)
+	closing := s.closeOrder("ann").waits(tick)
+	s.Run(2 * tick)
+	closing.succeedsAtOnce()
 	orders.list().shows("bob")
-}
-
-func (c *call) succeedsWithin(d time.Duration) {
-	c.t.Helper()
-	c.Run(d - moment)
-	c.succeedsAtOnce()
 }

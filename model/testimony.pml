@@ -23,7 +23,7 @@ init {
   atomic {
     some(logged, 7);
     committed = size(logged) >= 2;
-    some(applied, (committed -> logged : 0));
+    some(applied, committed * logged);
     some(trimmed, applied)
   }
   atomic {

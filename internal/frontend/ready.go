@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -23,7 +24,9 @@ const (
 	// probeTimeout outlasts a failover.
 	probeTimeout = time.Second
 	// probeWidth is how many shards are tried at once, when the last good one has failed.
-	probeWidth              = 8
+	probeWidth = 8
+	// After a power cut every node searches for many seconds. So in a large cluster only one search in so many is that wide.
+	narrowProbes            = 4
 	readyPause, notYetPause = time.Second, 20 * time.Millisecond
 )
 
@@ -45,7 +48,7 @@ func (s *Server) WatchReadiness(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
+		case <-beat.Next(pause):
 		}
 	}
 }
@@ -74,11 +77,15 @@ func (s *Server) ready() error {
 func (s *Server) findServingShard(host Host, last api.ShardID) api.ShardID {
 	view := host.View()
 	if inService(view, view.Shard(last)) && probe(host, last) != 0 {
+		s.misses = 0
 		return last
 	}
 	shards := sampleShards(view, s.Transport.Identity().Node.Id)
 	if len(shards) == 0 {
 		return probe(host, api.CatalogShard) // With no table, to serve is to be able to create one.
+	}
+	if s.misses++; s.misses%narrowProbes != 1 && view.Size() > probeWidth {
+		shards = []api.ShardID{shards[rand.IntN(len(shards))]}
 	}
 	return probe(host, shards...)
 }

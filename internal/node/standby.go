@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -21,6 +22,9 @@ const (
 	standByMisses = 3
 	// originalLook is how long a start is held up by a former address of the node that is silent.
 	originalLook = time.Second
+	// maxLooksAtOthers bounds the looks at peers that a node does not work with. Each takes two new connections, and
+	// after a power cut a node of a large cluster makes hundreds of links.
+	maxLooksAtOthers = 8
 )
 
 // findOriginal returns the address at which another process serves this store, or "". Whichever starts later supersedes the other,
@@ -78,8 +82,9 @@ func (n *node) refuseCopy(ctx context.Context, id api.NodeID, view *topology.Vie
 // lookAgain returns a check for each new link, until the catalog has first answered. The original may have been out of reach
 // at the start, as the peers were. A link waits for as long as a former address of this node is silent, up to originalLook.
 func (n *node) lookAgain(view *topology.View, end func(error)) func(context.Context, *api.Node) error {
+	var looks atomic.Int64
 	return func(ctx context.Context, peer *api.Node) error {
-		if n.catalogHasAnswered.Load() {
+		if n.catalogHasAnswered.Load() || !worksWith(view, n.dataDir.Node, peer.Id) && looks.Add(1) > maxLooksAtOthers {
 			return nil
 		}
 		err := n.copyOf(n.findOriginal(ctx, n.dataDir.Node, view, peer.Address))
@@ -88,6 +93,17 @@ func (n *node) lookAgain(view *topology.View, end func(error)) func(context.Cont
 		}
 		return err
 	}
+}
+
+// worksWith reports whether a peer holds the catalog, or shares a shard with a node.
+// Only by way of such a peer can a copy of that node take the original's place.
+func worksWith(view *topology.View, node, peer api.NodeID) bool {
+	for s := range view.ShardsOn(peer) {
+		if s.Id == api.CatalogShard || slices.ContainsFunc(s.Members, func(m *api.Member) bool { return m.Node == node }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *node) copyOf(address string) error {

@@ -27,6 +27,8 @@ const (
 	fanOut, searchBudget, nodeBudget = 3, 64, 256
 	// clusterBudget is shared by the searches that all nodes might make for one.
 	clusterBudget = 1024
+	// A node searches by way of so many besides its peers, and draws others after a while.
+	maxHelpers, redrawAfter = 16, 5 * time.Second
 
 	// A detour and the link that it stands for are both probed this often. It is given up after three probes are lost.
 	probeInterval = 200 * time.Millisecond
@@ -49,6 +51,10 @@ type Finder struct {
 	rand    *rand.Rand
 	changed func(node api.NodeID, path []api.NodeID)
 	sought  map[api.NodeID]*sought
+	alarms  falseAlarms
+	// helpers are the nodes, besides its peers, by way of which this one searches. They were drawn at drawnAt.
+	helpers []api.NodeID
+	drawnAt time.Duration
 }
 
 // sought is a node that was missed, and has not answered directly since.
@@ -69,6 +75,9 @@ func NewFinder(links *Links, monitor Monitor, rng *rand.Rand, changed func(node 
 
 // Tick must be called about once in each firstPause.
 func (f *Finder) Tick(now time.Duration) {
+	if now-f.drawnAt >= redrawAfter {
+		f.helpers, f.drawnAt = nil, now
+	}
 	for node, up := range f.monitor.Peers {
 		if !up {
 			f.seek(node, nil, now)
@@ -78,7 +87,17 @@ func (f *Finder) Tick(now time.Duration) {
 	if len(missed)+len(f.sought) == 0 {
 		return
 	}
-	for _, node := range slices.Sorted(maps.Keys(missed)) {
+	allowed := f.alarms.allowed(now)
+	nodes := slices.Sorted(maps.Keys(missed))
+	if len(nodes) > allowed {
+		f.rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	}
+	for _, node := range nodes {
+		if f.sought[node] == nil && missed[node] == nil {
+			if allowed--; allowed < 0 {
+				continue // If it is really out of reach, it will be missed again.
+			}
+		}
 		f.seek(node, missed[node], now)
 	}
 	for _, node := range slices.Sorted(maps.Keys(f.sought)) {
@@ -160,6 +179,7 @@ func (f *Finder) answered(node api.NodeID, by *route, now time.Duration) {
 	switch s, present := f.sought[node], f.links.route(node); {
 	case s == nil:
 	case len(by.path) == 2:
+		f.alarms.note(now)
 		f.forget(node)
 	case present == nil || len(by.path) < len(present.path):
 		s.foundAt, s.answeredAt, s.dueAt = now, now, min(s.dueAt, now+probeInterval)
@@ -201,16 +221,26 @@ func (f *Finder) choose(n int, path []api.NodeID) (chosen []api.NodeID) {
 			}
 		}
 	}
-	var peers, all []api.NodeID
+	var peers []api.NodeID
 	for node := range f.monitor.Peers {
 		peers = append(peers, node)
 	}
-	for _, node := range f.links.view().Nodes() {
-		all = append(all, node.Id)
-	}
 	draw(n-1, peers)
-	draw(n, all)
+	draw(n, f.drawnHelpers())
 	return chosen
+}
+
+// drawnHelpers returns all the nodes of a small cluster. In a large one it keeps to the same few for a while, since
+// every other node would need a new connection.
+func (f *Finder) drawnHelpers() []api.NodeID {
+	if view := f.links.view(); f.helpers == nil || view.Size() <= maxHelpers {
+		nodes := view.Nodes()
+		f.helpers = nil
+		for _, i := range f.rand.Perm(len(nodes))[:min(len(nodes), maxHelpers)] {
+			f.helpers = append(f.helpers, nodes[i].Id)
+		}
+	}
+	return f.helpers
 }
 
 // misses reports whether a direct probe of a node is overdue.

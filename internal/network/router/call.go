@@ -209,7 +209,7 @@ func (r *Router) send(c *Call, t Try) *api.Error {
 	case !r.policy.Lossy && t.Via == 0:
 		t.resendAt = Never
 	case t.toLeader:
-		t.resendAt = r.now + resendAfter
+		t.resendAt = r.now + c.Dwell + resendAfter
 	default:
 		t.resendAt = r.now + r.policy.SlowAfter
 	}

@@ -70,7 +70,10 @@ type Policy struct {
 	Persistent bool
 	// A call that has waited for SlowAfter makes the router probe the other replicas, once in SlowProbeInterval.
 	SlowAfter, SlowProbeInterval time.Duration
-	// ProbeLive does that even if the leader's node is Up, since it may be cut off from its followers.
+	// OutageProbeInterval is the pause, in a large cluster, between the probes of a shard that has had no leader for longer than
+	// a failover takes.
+	OutageProbeInterval time.Duration
+	// ProbeLive probes for a slow call even if the leader's node is Up, since it may be cut off from its followers.
 	ProbeLive bool
 	// Bypass reaches a leader that does not answer by way of a replica that names it. Nodes have detours instead.
 	Bypass bool

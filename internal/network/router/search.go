@@ -19,6 +19,10 @@ const (
 	maxSlowProbes = 16
 	// A leader that stays slow is more likely overloaded than lost, so those probes grow rarer too.
 	slowProbesPerDoubling, longestSlowProbeInterval = 6, 400 * time.Millisecond
+	// A driver that probes once in a tick makes so many in a second.
+	outageAfterProbes = 20
+	// If a crowd of shards is sought at once, fewer probes show that it is no mere failover.
+	crowd, crowdAfterProbes = 48, 1
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
 )
@@ -213,6 +217,11 @@ func (r *Router) probe(rt *route) {
 	lacksLeader := r.lacksLeader(rt)
 	rt.probeAt = r.now + r.backoff(min(rt.probes/probesPerDoubling, maxProbeDoublings))
 	rt.slowProbeAt = r.now + min(r.policy.SlowProbeInterval<<min(rt.probes/slowProbesPerDoubling, 4), longestSlowProbeInterval)
+	if rt.probes >= outageAfterProbes || rt.probes >= crowdAfterProbes && len(r.searching) >= crowd {
+		seekers := min(r.cluster.View().Size()+len(r.searching), crowd) // A few may as well be prompt.
+		due := r.now + r.policy.OutageProbeInterval*time.Duration(seekers)/crowd
+		rt.probeAt, rt.slowProbeAt = max(rt.probeAt, due), max(rt.slowProbeAt, due)
+	}
 	rt.probes++
 	first := r.rand.IntN(len(rt.waiting))
 	for i := range min(len(rt.waiting), maxCandidates) {

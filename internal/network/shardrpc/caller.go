@@ -19,6 +19,8 @@ import (
 const (
 	// The other replicas are asked once a node of unknown health has been silent for this long, and then at every tick.
 	slowAfter, slowProbeInterval = 100 * time.Millisecond, 25 * time.Millisecond
+	// After a power cut every index shard waits for every source, and every node for the catalog.
+	outageProbeInterval = 400 * time.Millisecond
 )
 
 // Node is what a Caller needs of its node.
@@ -37,6 +39,7 @@ type Caller struct {
 	router *router.Router
 	open   map[uint64]*call
 	lastID uint64
+	late   lateness
 	// forClients holds the ids of the calls that are made for a client's request, and of some that have ended, oldest first.
 	forClients []uint64
 }
@@ -44,6 +47,8 @@ type Caller struct {
 // call is the router.Request of one call.
 type call struct {
 	router.Call
+	// dueAt is when the answer would come if that took no time.
+	dueAt    time.Duration
 	caller   *Caller
 	envelope *wire.Envelope
 	done     func(*wire.Reply)
@@ -59,7 +64,9 @@ var idleCalls = sync.Pool{New: func() any { return &call{} }}
 
 // New makes a caller.
 func New(l *sched.Lane, node Node) *Caller {
-	policy := router.Policy{Lossy: true, SlowAfter: slowAfter, SlowProbeInterval: slowProbeInterval}
+	policy := router.Policy{
+		Lossy: true, SlowAfter: slowAfter, SlowProbeInterval: slowProbeInterval, OutageProbeInterval: outageProbeInterval,
+	}
 	// Ids start at random, so that no reply meant for an earlier process is taken.
 	return &Caller{lane: l, node: node, router: router.New(policy, cluster{node}, l.Rand()), open: map[uint64]*call{}, lastID: l.Rand().Uint64() >> 8}
 }
@@ -71,10 +78,17 @@ func (r *Caller) Call(from, to api.ShardID, req *wire.Request, timeout time.Dura
 
 // CallFor is Call, but the call is cancelled once its parent, unless that is nil, has been abandoned.
 func (r *Caller) CallFor(parent Parent, from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
+	now := r.lane.Now()
+	patience := r.late.patience(now)
+	if parent == nil {
+		timeout += patience // No client waits for it, and it would only be made again.
+	}
 	c := r.newCall(parent, from, to, req, timeout, done)
 	// Every call is hedged, since a follower that cannot serve it holds it until the election is over.
-	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Dwell: req.Dwell(), Hedge: true}
-	r.router.Start(&c.Call, r.lane.Now())
+	dwell := req.Dwell() + patience
+	c.Call = router.Call{Request: c, Shard: to, Timeout: max(timeout, time.Millisecond), Dwell: dwell, Hedge: true}
+	c.dueAt = now + req.Dwell()
+	r.router.Start(&c.Call, now)
 }
 
 func (r *Caller) newCall(parent Parent, from, to api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) *call {
@@ -119,7 +133,11 @@ func (r *Caller) Tick() {
 func (c *call) answered(answer router.Answer, reply *wire.Reply) {
 	c.reply = reply
 	answer.Err, answer.Follower = reply.Error, reply.Follower
-	c.caller.router.Answered(&c.Call, answer, c.caller.lane.Now())
+	r, now := c.caller, c.caller.lane.Now()
+	if reply.Error == nil && !r.node.Peer(answer.Node).Watched && c.envelope.GetRequest().GetChunk() == nil {
+		r.late.note(max(now-c.dueAt, 0), now)
+	}
+	r.router.Answered(&c.Call, answer, now)
 }
 
 func (c *call) Send(t router.Try) (uint64, *api.Error) {

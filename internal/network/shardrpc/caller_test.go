@@ -201,3 +201,48 @@ func BenchmarkCall(b *testing.B) {
 		}
 	}
 }
+
+func TestFollowersAreAskedLaterWhileAllAnswersAreLate(t *testing.T) {
+	c := newCaller(t)
+	for range 20 {
+		c.now += 2 * slowAfter
+		c.repliedBy(1, &wire.Reply{})
+		for range 9 { // Ten calls at a time, since lateness is forgotten as time passes.
+			c.late.note(2*slowAfter, c.now)
+		}
+		c.call()
+	}
+	c.asked = nil
+	c.tickAt(c.now + 2*slowAfter)
+	c.hasAsked()
+	c.repliedBy(1, &wire.Reply{})
+
+	c.now += 5 * time.Second
+	c.call()
+	c.tickAt(c.now + slowAfter)
+	c.hasAsked(1, 2, 3)
+}
+
+func TestAShardThatStaysWithoutALeaderIsSeldomProbed(t *testing.T) {
+	c, tries, joined := newCaller(t), 0, &api.Delta{Since: 1, Version: 2}
+	for id := range api.NodeID(100) {
+		joined.Nodes = append(joined.Nodes, &api.Node{Id: id + 1})
+	}
+	c.view = c.view.Apply(joined)
+	for c.now < 4*time.Second {
+		for len(c.asked) > 0 {
+			if c.now >= 2*time.Second {
+				tries++
+			}
+			node := c.asked[0]
+			c.asked = c.asked[1:]
+			c.refusedBy(node, 0)
+		}
+		if c.tickAt(c.now + 50*time.Millisecond); len(c.open) == 0 {
+			c.call()
+		}
+	}
+	if tries == 0 || tries > 18 {
+		t.Errorf("%d tries in two seconds", tries)
+	}
+}

@@ -46,7 +46,12 @@ func (a *agent) confirmKeys() {
 			}
 		})
 	case a.env.Now() >= d.askAt:
+		// After a power cut nobody can vouch, and each question takes a new connection. So later ones are rarer.
+		const quickQuestions = 8
 		d.askAt = a.env.Now() + retryAfter
+		if d.asked >= quickQuestions && a.env.View().Size() > quickQuestions {
+			d.askAt = a.env.Now() + beatInterval
+		}
 		// The catalog has a start, since a node's answer is its whole view.
 		if nodes := a.env.View().Nodes(); d.asked > 0 {
 			doubt := &wire.CatalogRequest_DoubtKeys{DoubtKeys: a.keysQuestion()}

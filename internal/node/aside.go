@@ -9,11 +9,12 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
 // watchSetAside notices when an operator has taken a store away. The agent cannot look for itself, since it must not wait for the disk.
 func (n *node) watchSetAside(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for sleep(ctx, beat.Until(time.Second)) {
 		n.findSetAside()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
 // In each window, so many refusals are written out. The others are only counted.
@@ -62,12 +63,10 @@ func (l *Log) Refused(entry *api.AuditEntry, stranger bool) {
 
 // Run writes refusals out until the context ends. Only it opens the next window, so none pile up behind a slow disk.
 func (l *Log) Run(ctx context.Context) {
-	ticker := time.NewTicker(flushInterval)
-	defer ticker.Stop()
 	defer l.flush(true)
 	for tick := 1; ; tick++ {
 		select {
-		case <-ticker.C:
+		case <-beat.Next(flushInterval):
 			l.flush(tick%int(window/flushInterval) == 0)
 		case <-ctx.Done():
 			return

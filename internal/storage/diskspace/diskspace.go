@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
 const (
@@ -88,7 +89,7 @@ func (m *Monitor) Run(ctx context.Context, compactionRoom func() uint64) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
+		case <-beat.Next(pause):
 		}
 	}
 }

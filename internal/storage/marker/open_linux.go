@@ -86,7 +86,9 @@ func (f *File) isDeleted() bool { return stat(f.file).Nlink == 0 }
 // Uptime returns the time since the machine booted. Unlike Go's monotonic clock it runs on during a suspension.
 func Uptime() time.Duration {
 	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // Linux has had that clock since 2.6.
+	// An ordinary system call would wake the runtime's monitor thread, which costs an idle node more than its tick does.
+	// This one cannot block, and Linux has had that clock since 2.6.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&uptime)), 0)
 	return time.Duration(uptime.Nano())
 }
 

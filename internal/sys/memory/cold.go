@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
 const (
@@ -35,11 +37,11 @@ func (d *Disk) Cold() bool { return d.cold.Load() }
 // Watch keeps Cold true to the kernel's accounts and the engine's, until the context ends.
 func (d *Disk) Watch(ctx context.Context, waited func() time.Duration) {
 	d.last = reads{blocksRead(), waited()}
-	for tick := time.Tick(time.Second); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-tick:
+		case now := <-beat.Next(time.Second):
 			d.note(now, reads{blocksRead(), waited()})
 		}
 	}

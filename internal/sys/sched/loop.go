@@ -85,7 +85,7 @@ func (p *Loop) nextTimer(now time.Duration) time.Duration {
 	next := now + time.Hour
 	for _, l := range p.lanes {
 		if !l.inTurn.Load() {
-			next = min(next, time.Duration(l.nextTimer.Load()))
+			next = min(next, time.Duration(l.wakeAt.Load()))
 		}
 	}
 	return next

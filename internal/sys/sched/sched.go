@@ -12,7 +12,6 @@
 package sched
 
 import (
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -45,6 +44,9 @@ type Lane struct {
 	inTurn    atomic.Bool
 	yieldAt   time.Duration
 	nextTimer atomic.Int64
+	// wakeAt is later than nextTimer by the slack at most.
+	wakeAt atomic.Int64
+	slack  time.Duration
 
 	timers timers
 	timerN uint64
@@ -63,7 +65,7 @@ type Owner interface {
 func (p *Loop) NewLane(seed uint64, offload func(work func()), owner Owner) *Lane {
 	l := &Lane{Clock: p.clock, loop: p, rand: rand.New(rand.NewPCG(seed, 0)), offload: offload, owner: owner}
 	l.Reads, l.Writes = Share{lane: l, post: l.PostUrgent, limit: readTime}, Share{lane: l, post: l.Post, limit: writeTime}
-	l.nextTimer.Store(math.MaxInt64)
+	l.publishTimers()
 	p.lanes = append(p.lanes, l)
 	return l
 }
@@ -124,10 +126,7 @@ func (l *Lane) Turn() bool {
 		l.timers.pop()()
 		l.Yield()
 	}
-	l.nextTimer.Store(math.MaxInt64)
-	if len(l.timers) > 0 {
-		l.nextTimer.Store(int64(l.timers[0].at))
-	}
+	l.publishTimers()
 	if worked {
 		l.owner.Flush()
 	}

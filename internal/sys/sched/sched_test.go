@@ -199,3 +199,18 @@ func TestSteadyWorkKeepsItsShareUnderAnyLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestSlackDelaysOnlyTheWakeUpForPeriodicTimers(t *testing.T) {
+	d := newDiary()
+	d.SetSlack(60)
+	d.Every(50, d.note("tick"))
+	if d.turn(t); d.loop.nextTimer(0) != 110 {
+		t.Errorf("the loop wakes at %d", d.loop.nextTimer(0))
+	}
+	d.After(70, d.note("timer"))
+	if d.turn(t); d.loop.nextTimer(0) != 70 {
+		t.Errorf("with another timer the loop wakes at %d", d.loop.nextTimer(0))
+	}
+	d.clock.now = 55
+	d.turn(t, "tick", "flush")
+}

@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
 const (
 	watchInterval = 100 * time.Millisecond
+	// An engine that is not written to is watched less often.
+	idleWatchInterval = 500 * time.Millisecond
 
 	// Until a flush the owner's log is a commit's only copy on this disk, and nothing reads that before the next
 	// start. It could rot unseen for months on a quiet node. So no commit waits much longer than this.
@@ -42,8 +46,7 @@ func (e *Engine) Behind() float64 {
 
 // watch keeps the condition and the block cache's size current, until the engine is closed.
 func (e *Engine) watch(cache *pebble.Cache) {
-	tick := time.NewTicker(watchInterval)
-	defer tick.Stop()
+	var buffered int64
 	var flushed flushes
 	for release := func() {}; ; {
 		m := e.measure()
@@ -52,11 +55,17 @@ func (e *Engine) watch(cache *pebble.Cache) {
 		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()*2/3)
 		release()
 		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
+		pause := watchInterval
+		if now := e.buffers.bytes.Load(); now != buffered || e.Behind() > 0 {
+			buffered = now
+		} else {
+			pause = idleWatchInterval
+		}
 		select {
 		case <-e.crew.Life.Done():
 			release()
 			return
-		case <-tick.C:
+		case <-beat.Next(pause):
 		}
 	}
 }

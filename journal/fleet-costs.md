@@ -1,0 +1,33 @@
+# Recovery and idle cost in a large cluster
+
+All figures are single runs of processes that shared ten CPUs, on a machine that was busy with other work. They show where the time went, and little more.
+
+## After a power cut, the retries were the load
+
+Every timer that tells a slow call from a lost one was set for a single failure. When all nodes start together, every call is slow.
+
+| What 120 nodes did | Why | Now |
+|---|---|---|
+| Searches for detours were 70% of 250,000 messages a second | Each late answer counted as a broken link | A false alarm is paid for with time in which misses are ignored (`detour/alarms.go`). 5,000 a second remain |
+| 51,000 gRPC connections | Until the catalog has answered, a node asked each new peer whether it knows a later copy | It asks its partners, the catalog's members and eight others. 6,600 remain |
+| Each slow call went to all three replicas | A fixed limit | The limit follows the mean of recent calls (`shardrpc/lateness.go`) |
+| Every node probed every leaderless shard twenty times a second | That is right for a failover | After a second, or if many are sought at once, the probes are rarer |
+
+Full service came after 17 s, where it had taken 30 to 41. With 60 nodes it takes 7 s.
+Links that open before they are needed were not built: dialling was a small part of the profile.
+
+What remains grows with a table's shards times its indexes' shards. Each pair reconciles and fetches, and under that load does so 6 to 16 times.
+
+## An idle node pays for waking up
+
+It switched context about 800 times a second, and did next to nothing each time. Now a node without work or trouble *rests* (`host/rest.go`): its ticks have slack,
+and mostly run when a peer's heartbeat has woken it anyway. Chores that come once a second share one beat. The clock is read without waking Go's monitor thread.
+
+| One ordinary node | Switches a second | Of a core |
+|---|---|---|
+| Before, among 60 and among 120 | 850 and 790 | 3.7% and 2.7% |
+| After, among 90 | 280 | 1.5% |
+
+The aim of 1% is not met. The rest is ten heartbeats a second from each partner, which a quick failover needs, a ticker in Pebble, and the runtime.
+
+A resting node still probes its disk each second. With a probe in three seconds, one whose disk had turned slow learned that too late, and won an election in the simulation.

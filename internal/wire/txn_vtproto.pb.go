@@ -47,7 +47,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r := new(TxnStep)
 	r.Id = m.Id.CloneVT()
 	r.Goal = m.Goal
-	r.BornUs = m.BornUs
+	r.InOrder = m.InOrder
 	r.Stamped = m.Stamped
 	r.Fingerprint = m.Fingerprint
 	r.MayMove = m.MayMove
@@ -120,8 +120,7 @@ func (m *TxnVote) CloneVT() *TxnVote {
 	r.Branch = m.Branch
 	r.Retreat = m.Retreat
 	r.TimeUs = m.TimeUs
-	r.Busiest = m.Busiest
-	r.Ahead = m.Ahead
+	r.Contended = m.Contended
 	if rhs := m.Outcomes; rhs != nil {
 		tmpContainer := make([]*TxnOutcome, len(rhs))
 		for k, v := range rhs {
@@ -283,7 +282,7 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 			}
 		}
 	}
-	if this.BornUs != that.BornUs {
+	if this.InOrder != that.InOrder {
 		return false
 	}
 	if string(this.RequestId) != string(that.RequestId) {
@@ -426,10 +425,7 @@ func (this *TxnVote) EqualVT(that *TxnVote) bool {
 	if this.TimeUs != that.TimeUs {
 		return false
 	}
-	if this.Busiest != that.Busiest {
-		return false
-	}
-	if this.Ahead != that.Ahead {
+	if this.Contended != that.Contended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -667,8 +663,13 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.BornUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornUs))
+	if m.InOrder {
+		i--
+		if m.InOrder {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x20
 	}
@@ -809,15 +810,15 @@ func (m *TxnVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Ahead != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ahead))
+	if m.Contended {
+		i--
+		if m.Contended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.Busiest != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Busiest))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.TimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
@@ -1131,8 +1132,8 @@ func (m *TxnStep) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.BornUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BornUs))
+	if m.InOrder {
+		n += 2
 	}
 	l = len(m.RequestId)
 	if l > 0 {
@@ -1223,11 +1224,8 @@ func (m *TxnVote) SizeVT() (n int) {
 	if m.TimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
 	}
-	if m.Busiest != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Busiest))
-	}
-	if m.Ahead != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ahead))
+	if m.Contended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1535,9 +1533,9 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BornUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InOrder", wireType)
 			}
-			m.BornUs = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1547,11 +1545,12 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BornUs |= int64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InOrder = bool(v != 0)
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
@@ -2043,30 +2042,11 @@ func (m *TxnVote) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Busiest", wireType)
-			}
-			m.Busiest = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Busiest |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ahead", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Contended", wireType)
 			}
-			m.Ahead = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2076,11 +2056,12 @@ func (m *TxnVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ahead |= uint32(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.Contended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

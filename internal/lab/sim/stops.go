@@ -24,7 +24,11 @@ func (m *machine) stopInGoodOrder(stopped func()) {
 		p.do(func() { p.host.HandOver(ended) })
 		p.later(stopStep, func() { p.host.Deposit(ended) })
 	}
-	m.during(2*stopStep, func() {
+	forDeposit := stopStep
+	if m.calm {
+		forDeposit *= 4 // As a real node does, it then outlasts its wait for witnesses that are cut off.
+	}
+	m.during(stopStep+forDeposit, func() {
 		if p != nil && p.alive() && m.now >= p.thawAt && len(p.frozen) == 0 {
 			p.do(func() {
 				p.host.Close()

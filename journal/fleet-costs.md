@@ -12,11 +12,13 @@ Every timer that tells a slow call from a lost one was set for a single failure.
 | 51,000 gRPC connections | Until the catalog has answered, a node asked each new peer whether it knows a later copy | It asks its partners, the catalog's members and eight others. 6,600 remain |
 | Each slow call went to all three replicas | A fixed limit | The limit follows the mean of recent calls (`shardrpc/lateness.go`) |
 | Every node probed every leaderless shard twenty times a second | That is right for a failover | After a second, or if many are sought at once, the probes are rarer |
+| Each of 17,000 pairs of a source and an index shard reconciled 6 to 15 times, and each time caused a fetch | A short timeout, and no pause | Beyond 4,096 pairs a source lets the leases of an index that is not unique run out, in 2.5 s. With 150 nodes 4,000 calls remain of 84,000 |
+| Every pair refreshed directly, 40,000 times a second (seen with 300 nodes) | Late aggregators are passed by, which made them later | A source whose direct answer was slow too is left to its aggregator for a second |
 
-Full service came after 17 s, where it had taken 30 to 41. With 60 nodes it takes 7 s.
+With the first four changes, full service came after 17 s, where it had taken 30 to 41. With 60 nodes it takes 7 s.
 Links that open before they are needed were not built: dialling was a small part of the profile.
 
-What remains grows with a table's shards times its indexes' shards. Each pair reconciles and fetches, and under that load does so 6 to 16 times.
+What remains grows with a table's shards times its indexes' shards. Each pair fetches, and under that load does so about seven times.
 
 ## An idle node pays for waking up
 

@@ -8,9 +8,9 @@ import "time"
 // A link that is really broken costs nothing, and the nodes that exchange heartbeats are always sought.
 
 const (
-	alarmCost = 200 * time.Millisecond
+	alarmCost = time.Second
 	// The first alarms are free, up to freeDebt. No more than maxDebt is ever owed.
-	freeDebt, maxDebt = 10 * alarmCost, 25 * alarmCost
+	freeDebt, maxDebt = 10 * alarmCost, 13 * alarmCost
 	// seeksPerTick leaves time for the first answers to come, before hundreds of nodes are sought.
 	seeksPerTick = 4
 )

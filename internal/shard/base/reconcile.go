@@ -20,10 +20,18 @@ import (
 // Both end for an index shard once it has said, after a barrier, that it has only changes which this shard has too,
 // or has logged that it is lost. After a mere power cut that takes a tick or two.
 
-const reconcileTimeout = 500 * time.Millisecond
+const (
+	reconcileTimeout = 2 * time.Second
+	// A shard that has not agreed is asked again after a pause, which grows with the time since the election.
+	maxReconcilePause = 400 * time.Millisecond
+	// After a power cut every shard of a table would ask every shard of an index. Beyond so many pairs it is quicker
+	// to let the leases run out.
+	maxReconciledPairs = 4096
+)
 
 // reconciliation is a leader's progress with that. It is logged only when complete, so the next leader may ask all again.
 type reconciliation struct {
+	// asking is also set during the pause that follows a question.
 	asking, agreed map[api.ShardID]bool
 	// holding is set while a shard that has not agreed may have a lease. Requests then wait, instead of failing, for a unique one too.
 	holding bool
@@ -60,13 +68,16 @@ func (l *leader) reconcile() {
 			continue
 		}
 		awaited := false
+		worthAsking := x.Definition.Unique || len(x.Ranges)*len(table.Ranges) <= maxReconciledPairs
 		for _, at := range x.Ranges {
 			if givenUp(view.Shard(at.Shard)) {
 				r.agreed[at.Shard] = true
 			}
 			if !r.agreed[at.Shard] {
 				awaited = true
-				l.askToAgree(r, at.Shard)
+				if worthAsking {
+					l.askToAgree(r, at.Shard)
+				}
 			}
 		}
 		r.holding = r.holding || awaited && !leasesOver
@@ -94,7 +105,7 @@ func (l *leader) askToAgree(r *reconciliation, to api.ShardID) {
 	}
 	r.asking[to] = true
 	l.term.Call(to, &wire.Request{Op: &wire.Request_Reconcile{Reconcile: true}}, reconcileTimeout, func(reply *wire.Reply) {
-		r.asking[to] = false
+		l.term.After(min((l.term.Now()-l.electedAt)/8, maxReconcilePause), func() { r.asking[to] = false })
 		r.agreed[to] = reply.Error == nil && l.agrees(reply.GetReconcile())
 	})
 }

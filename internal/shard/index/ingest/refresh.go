@@ -20,6 +20,9 @@ const (
 	announceInterval = 100 * time.Millisecond
 	// An aggregator that takes longer is passed by, well in time to renew the leases.
 	aggregatorTimeout = 400 * time.Millisecond
+	// In a cluster that is short of time all aggregators are late, and a call for each pair would keep it so. So a
+	// source whose direct answer was slow too is left to its aggregator for a while. Its subscription outlasts that.
+	slowRefresh, sparedFor = 150 * time.Millisecond, 2 * refreshInterval
 	// An answer may overtake the pushes that it follows on from, which wait for company on their link. It waits this long for them.
 	overtakenFor = 3 * shard.TickInterval
 
@@ -114,7 +117,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 				resolved, feed = wire.Attempt{}, wire.Feed{Resolved: &resolved}
 				wire.MustReread(&feed, feeds[i])
 				in.refreshed(a, &feed)
-			} else {
+			} else if in.term.Now() >= a.source.sparedUntil {
 				in.refresh(a.source)
 			}
 		}

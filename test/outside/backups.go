@@ -52,9 +52,9 @@ func (b *backups) insist(ctx context.Context, c *cluster.Cluster, args ...string
 	}
 }
 
-// follow keeps one backup going, which prunes itself.
+// follow keeps one backup going, which prunes itself. Some pauses are long, so that idle shards fall asleep.
 func (b *backups) follow(ctx context.Context) {
-	for load.Rest(ctx, 2*time.Second) {
+	for pause := 2 * time.Second; load.Rest(ctx, pause); pause = 2*time.Second + rand.N(time.Minute) {
 		try, cancel := context.WithTimeout(ctx, rand.N(time.Minute))
 		_, err := b.cluster.Command(try, "backup", "--to", b.followed(), "--follow", "--every=1s", "--retain=90s")
 		if try.Err() == nil {
@@ -125,7 +125,8 @@ func (b *backups) restoreBeside(ctx, working context.Context) {
 // restoreElsewhere restores all tables together into a new cluster of one node, at several moments.
 func (b *backups) restoreElsewhere(ctx context.Context) error {
 	other := cluster.New(cluster.Config{
-		Program: b.program, Dir: filepath.Join(b.dir, "elsewhere"), Port: b.port + 15, Size: 1, Log: &b.log,
+		Program: b.program, Dir: filepath.Join(b.dir, "elsewhere"), Port: b.port + 3*b.cluster.Size, Size: 1,
+		Log: &b.log,
 	})
 	defer other.Close()
 	other.Begin()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/test/outside/history"
@@ -21,7 +22,12 @@ func main() {
 	flag.StringVar(&r.oldProgram, "upgrade-from", "", "a program of the last release, on which the cluster begins")
 	flag.Uint64Var(&r.seed, "seed", 1, "fixes the cluster's shape and its faults, but not the load or the timing")
 	flag.DurationVar(&r.length, "for", 3*time.Minute, "how long the faults go on")
-	flag.IntVar(&r.port, "port", 13000, "the first of 20 free ports on loopback")
+	flag.IntVar(&r.port, "port", 13000, "the first of some free ports on loopback: 3 for each node, and 3 more")
+	flag.IntVar(&r.nodes, "nodes", 0, "how many nodes to run (default: 3 to 5, by the seed)")
+	flag.Func("faults", "draw only the faults with these `names`, between commas", func(names string) error {
+		r.faults = strings.Split(names, ",")
+		return nil
+	})
 	flag.StringVar(&r.dir, "dir", ".data/outside", "a new directory for the history, the logs and the disks")
 	flag.BoolVar(&r.withLosses, "losses", false, "also go back to old disks, and give up two nodes that later return")
 	onlyJudge := flag.Bool("judge", false, "run nothing, and judge the history in --dir again")

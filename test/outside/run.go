@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,15 +19,17 @@ type run struct {
 	seed                     uint64
 	length                   time.Duration
 	withLosses               bool
-	port                     int
+	port, nodes              int
+	faults                   []string
 
 	log       history.Log
 	gate      sync.RWMutex // It holds the writers.
 	restoring sync.Mutex   // It keeps the restore of a table apart from a loss, which would undo it.
 	cluster   *cluster.Cluster
 	tables    []*load.Table
-	users     *crew // Writers, readers and operators, who stop once the faults have ended.
-	consumers *crew // Readers of the feeds, who go on until the audit is done.
+	sleepy    *load.Table // It has one client, and neither splits nor consumers.
+	users     *crew       // Writers, readers and operators, who stop once the faults have ended.
+	consumers *crew       // Readers of the feeds, who go on until the audit is done.
 }
 
 // crew is a group of goroutines that are told to finish together.
@@ -78,12 +81,22 @@ func (r *run) stage() error {
 
 // shape gives a cluster three, four or five nodes. With an odd seed it also moves replicas and reshards by itself.
 func (r *run) shape() cluster.Config {
-	config := cluster.Config{Program: r.program, Dir: r.dir, Port: r.port, Size: 3 + int(r.seed%3), Log: &r.log}
+	config := cluster.Config{
+		Program: r.program, Dir: r.dir, Port: r.port, Size: cmp.Or(r.nodes, 3+int(r.seed%3)), Log: &r.log,
+		Faults: r.faults, Probe: r.probe,
+	}
 	if r.seed%2 == 1 {
 		config.Flags = []string{"--away-after=10s", "--split-load=40", "--split-after=3s", "--merge-after=5s"}
 	}
 	r.log.Eventf("seed %d: %d nodes %v", r.seed, config.Size, config.Flags)
 	return config
+}
+
+func (r *run) probe(ctx context.Context) (err error) {
+	for _, t := range append(slices.Clone(r.tables), r.sleepy) {
+		err = errors.Join(err, t.Probe(ctx))
+	}
+	return err
 }
 
 func (r *run) exercise(ctx context.Context) error {
@@ -98,7 +111,16 @@ func (r *run) exercise(ctx context.Context) error {
 	if err := r.addTable(ctx, &load.Table{Name: "parted", Partitioned: true}, true); err != nil {
 		return err
 	}
+	r.sleepy = &load.Table{Name: "sleepy"}
+	if err := r.create(ctx, r.sleepy, true); err != nil {
+		return err
+	}
+	r.users.Go(func() { r.sleepy.Doze(ctx, r.users.working) })
+	for i := range load.Tellers {
+		r.users.Go(func() { load.NewTeller(i, r.tables).Work(ctx, r.users.working) })
+	}
 	for _, t := range r.tables {
+		r.users.Go(func() { t.Stampede(ctx, r.users.working) })
 		r.users.Go(func() { t.Reshard(r.users.working) })
 		for range 3 {
 			r.consumers.Go(func() {
@@ -116,7 +138,7 @@ func (r *run) exercise(ctx context.Context) error {
 	}
 	r.log.Eventf("healed")
 	r.users.finish()
-	for _, t := range r.tables {
+	for _, t := range append(slices.Clone(r.tables), r.sleepy) {
 		if err := t.Audit(ctx); err != nil {
 			return err
 		}
@@ -127,14 +149,18 @@ func (r *run) exercise(ctx context.Context) error {
 	return b.restoreElsewhere(ctx)
 }
 
-// addTable creates and fills a table, and starts its clients.
-func (r *run) addTable(ctx context.Context, t *load.Table, isModern bool) error {
+func (r *run) create(ctx context.Context, t *load.Table, isModern bool) error {
 	t.URLs, t.Log, t.Gate = r.cluster.URLs(), &r.log, &r.gate
 	err := t.Create(ctx)
 	if isModern {
 		err = errors.Join(err, t.Modernize(ctx))
 	}
-	if err != nil {
+	return err
+}
+
+// addTable creates and fills a table, and starts its clients.
+func (r *run) addTable(ctx context.Context, t *load.Table, isModern bool) error {
+	if err := r.create(ctx, t, isModern); err != nil {
 		return err
 	}
 	r.tables = append(r.tables, t)

@@ -4,6 +4,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -24,6 +25,9 @@ type Config struct {
 	Size    int
 	Flags   []string
 	Log     *history.Log
+	Faults  []string // The names of the faults to draw from, or nil for all.
+	// Probe keeps asking every shard that users need, until all have answered or the context ends.
+	Probe func(context.Context) error
 }
 
 // Cluster is a set of nodes. One goroutine starts and stops them, while any may run commands.
@@ -115,8 +119,8 @@ func (n *Node) start() {
 	defer log.Close()
 	command := exec.Command(n.Program, append([]string{
 		"node", "--name", n.Name, "--dir", n.disk, "--run-dir", n.memory, "--listen", n.addr, "--http", n.http,
-		"--peers", c.peers, "--cores", "2", "--lanes", "2", "--memory", "512MiB", "--shed-after", "200ms",
-		"--peer-proxy", n.proxyAddr,
+		"--peers", c.peers, "--cores", "2", "--memory", "512MiB", "--shed-after", "200ms",
+		"--lanes", fmt.Sprint(1 + rand.N(4)), "--peer-proxy", n.proxyAddr,
 	}, c.Flags...)...)
 	command.Stderr = log
 	listener, err := net.Listen("tcp", n.proxyAddr)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -38,11 +39,23 @@ var faults = []fault{
 	{"old disk", 1, true, oldDisk},
 	{"mistaken copies", 0, true, mistakenCopies},
 	{"adopted copies", 0, true, adoptedCopies},
+	{"planned reboot", 1, false, plannedReboot},
+	{"planned reboot", 0, false, plannedReboot},
+	{"old disk of a planned stop", 1, true, oldDiskOfAPlannedStop},
+	{"death in a planned reboot", 2, true, deathInAPlannedReboot},
+	{"death in an outage", 0, true, deathInAnOutage},
+	{"dark machine", 0, true, darkMachine},
 }
 
 // Shake makes the nodes fail for so long, in an order that the seed fixes. It fails if the cluster does not heal.
 func (c *Cluster) Shake(seed uint64, length time.Duration) error {
 	random := rand.New(rand.NewPCG(seed, 0))
+	faults := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
+		return c.Faults != nil && !slices.Contains(c.Faults, f.name)
+	})
+	if len(faults) == 0 {
+		return fmt.Errorf("no fault is called %q", c.Faults)
+	}
 	order := random.Perm(len(faults))
 	for i, end := 0, time.Now().Add(length); time.Now().Before(end); i++ {
 		f, nodes := faults[order[i%len(order)]], slices.Clone(c.Nodes)

@@ -68,18 +68,20 @@ func (p *Padding) UnmarshalJSON(data []byte) error {
 // Op is a kind of write.
 type Op string
 
-// The kinds of write. All but Delete set the stamp.
+// The kinds of write. All but Delete and Check set the stamp.
 const (
 	Put    Op = "put"
-	Add    Op = "add"   // Adds N, and creates the record if it is absent.
+	Add    Op = "add"   // Adds N, and creates the record if it is absent. With a Team it is also a Move.
 	Move   Op = "move"  // Sets Email and Team.
 	Renew  Op = "renew" // Sets Until.
 	Delete Op = "delete"
+	Check  Op = "check" // A part of a transaction, which demands that a counter is still as Old has it.
 )
 
-// The outcomes of a write, which but for OK are the API's error codes.
+// The outcomes of a write, which but for OK and Cancelled are the API's error codes.
 const (
 	OK              = "ok"
+	Cancelled       = "cancelled" // Another part of its transaction was refused.
 	NotFound        = "not_found"
 	ConditionFailed = "condition_failed"
 	Duplicate       = "duplicate"
@@ -87,11 +89,12 @@ const (
 	Unknown         = "outcome_unknown"
 )
 
-// Write is all the tries under one request id.
+// Write is all the tries of one write, or of one part of a transaction.
 type Write struct {
 	Op      Op
 	Args    Record
-	Below   int64 `json:",omitempty"` // If it is not 0, the write has the condition n < Below.
+	Below   int64  `json:",omitempty"` // If it is not 0, the write has the condition n < Below.
+	Txn     string `json:",omitempty"` // The request id of the transaction that it is a part of.
 	Via     string
 	Tries   int
 	Outcome string
@@ -119,6 +122,7 @@ func (s Scope) HasKey(k Key) bool {
 // The kinds of read. Each is also the name of the rule that judges it.
 const (
 	Get       = "get"
+	Snapshot  = "snapshot" // A transactional get.
 	Partition = "partition"
 	Local     = "local"
 	Login     = "login"
@@ -132,13 +136,14 @@ const (
 type Read struct {
 	Kind    string
 	Via     string `json:",omitempty"`
+	Txn     string `json:",omitempty"` // The reads of one Snapshot in several tables share this.
 	Scope   Scope
 	Pages   int `json:",omitempty"`
 	Rows    []Record
-	Count   *int `json:",omitempty"` // It stands in place of the rows.
-	Partial bool `json:",omitempty"` // The rows have only their keys and teams.
-	Lag     Time `json:",omitempty"` // The most that any page has reported.
-	Token   Key  `json:",omitzero"`  // The read carried the token of this key's last write.
+	Count   *int  `json:",omitempty"` // It stands in place of the rows.
+	Partial bool  `json:",omitempty"` // The rows have only their keys and teams.
+	Lag     Time  `json:",omitempty"` // The most that any page has reported.
+	Tokens  []Key `json:",omitempty"` // The read carried tokens of these keys' last writes.
 }
 
 // Change is an item of a change feed.
@@ -147,6 +152,7 @@ type Change struct {
 	Record Record `json:"record,omitzero"`
 	Old    Record `json:"old,omitzero"`
 	Time   Time   `json:"time_us"` // It is 0 for a record of a snapshot.
+	Txn    string `json:"transaction,omitempty"`
 }
 
 // Page is what one consumer got from one turn through all the segments of a feed.
@@ -170,6 +176,7 @@ type Call struct {
 	Page       *Page   `json:",omitempty"`
 	Breach     *Breach `json:",omitempty"` // One that needs no judging, such as a node's panic.
 	LostToken  string  `json:",omitempty"` // OK or an error: what a query got for the token of a lost write.
+	Served     string  `json:",omitempty"` // OK or an error: how the cluster served beside a dead node.
 	Loss       bool    `json:",omitempty"` // An operator has given up all that happened between Sent and Done.
 	Event      string  `json:",omitempty"`
 }

@@ -32,7 +32,10 @@ type Table struct {
 }
 
 // refusal is an error that a node has sent, in either protocol.
-type refusal struct{ Code, Reason, Message string }
+type refusal struct {
+	Code, Reason, Message string
+	Item                  *int // The part of a transaction that has caused it.
+}
 
 func (r *refusal) Error() string { return fmt.Sprintf("%s %s: %s", r.Code, r.Reason, r.Message) }
 

@@ -95,12 +95,34 @@ func (t *Table) pages(ctx context.Context, path string, body object, r *history.
 	}
 }
 
+// getOne makes a single get, and records it.
+func (t *Table) getOne(ctx context.Context, key history.Key) (history.Record, error) {
+	r := history.Read{Kind: history.Get, Scope: history.Scope{Keys: []history.Key{key}}}
+	if err := t.read(ctx, &r); err != nil || r.Rows == nil {
+		return history.Record{}, err
+	}
+	return r.Rows[0], nil
+}
+
+// result is the answer to one get.
+type result struct {
+	Record history.Record
+	Error  *refusal
+}
+
+// addTo adds the record to the read's rows, if there is one.
+func (got result) addTo(r *history.Read) error {
+	if got.Error != nil && outcomeOf(got.Error) != history.NotFound {
+		return got.Error
+	}
+	if got.Record.Exists() {
+		r.Rows = append(r.Rows, got.Record)
+	}
+	return nil
+}
+
 // get tries a batch of gets, or a single one.
 func (t *Table) get(ctx context.Context, r *history.Read) error {
-	type result struct {
-		Record history.Record
-		Error  *refusal
-	}
 	reply := struct{ Results []result }{make([]result, 1)}
 	var err error
 	if keys := r.Scope.Keys; len(keys) == 1 {
@@ -113,11 +135,8 @@ func (t *Table) get(ctx context.Context, r *history.Read) error {
 	}
 	r.Rows = nil
 	for _, got := range reply.Results {
-		if got.Error != nil && outcomeOf(got.Error) != history.NotFound {
-			return got.Error
-		}
-		if got.Record.Exists() {
-			r.Rows = append(r.Rows, got.Record)
+		if err := got.addTo(r); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -128,4 +147,13 @@ func (t *Table) Rows(ctx context.Context) ([]history.Record, error) {
 	var r history.Read
 	err := t.pages(ctx, "/scan", object{"limit": 1000}, &r)
 	return r.Rows, err
+}
+
+// Probe asks every shard of the table and of its unique index, until they answer or the context ends.
+func (t *Table) Probe(ctx context.Context) error {
+	err := t.read(ctx, &history.Read{Kind: history.Scan})
+	for i := 0; i < emails && err == nil; i++ {
+		err = t.read(ctx, &history.Read{Kind: history.Login, Scope: history.Scope{Email: email(i)}})
+	}
+	return err
 }

@@ -15,10 +15,14 @@ import (
 // Writers is how many clients write to each table. Each owns the records of one partition.
 const Writers = 6
 
+// Tellers is how many clients make transactions. Each owns one more partition, in every table.
+const Tellers = 4
+
 const (
 	lasting  = 10 // A writer's ids below this never expire,
 	expiring = 6  // and so many more always do.
-	counters = 2
+	counters = 3
+	owners   = Writers + Tellers
 	emails   = 60
 	teams    = 5
 )
@@ -26,6 +30,10 @@ const (
 func owner(i int) string { return fmt.Sprint("writer", i) }
 func email(i int) string { return fmt.Sprint("user", i, "@example.com") }
 func team(i int) string  { return fmt.Sprint("team", i) }
+
+func counter(i int) history.Key { return history.Key{Owner: history.Shared, ID: i} }
+
+func increment(key history.Key) *write { return newWrite(history.Add, history.Record{Key: key, N: 1}) }
 
 // Fill writes a writer's share of the records that never change, which splits, snapshots and backups must carry.
 func (t *Table) Fill(ctx context.Context, writer int) {
@@ -37,11 +45,11 @@ func (t *Table) Fill(ctx context.Context, writer int) {
 
 func (t *Table) settleAlone(ctx context.Context, w *write) {
 	if !t.isModern.Load() {
-		before := history.Read{Kind: history.Get, Scope: history.Scope{Keys: []history.Key{w.Args.Key}}}
-		if t.read(ctx, &before) != nil {
+		before, err := t.getOne(ctx, w.Args.Key)
+		if err != nil {
 			return
 		}
-		w.assumedOld = &append(before.Rows, history.Record{})[0]
+		w.assumedOld = &before
 	}
 	via := alone
 	if t.Partitioned && (w.Op == history.Put || w.Op == history.Add) {
@@ -68,8 +76,7 @@ func (t *Table) writeNext(ctx context.Context, writer int) *write {
 	for _, id := range rand.Perm(lasting + expiring)[:5] {
 		writes = append(writes, t.draw(history.Key{Owner: owner(writer), ID: id}))
 	}
-	counter := history.Key{Owner: history.Shared, ID: rand.N(counters)}
-	increment := newWrite(history.Add, history.Record{Key: counter, N: 1})
+	increment := increment(counter(rand.N(counters)))
 	switch isModern := t.isModern.Load(); {
 	case isModern && oneIn(4):
 		t.settle(ctx, batch, append(writes, increment)...)
@@ -86,7 +93,7 @@ func (t *Table) writeNext(ctx context.Context, writer int) *write {
 func (t *Table) lookBack(ctx context.Context, last, earlier *write) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	r := history.Read{Kind: history.Global, Partial: oneIn(2), Token: last.Args.Key}
+	r := history.Read{Kind: history.Global, Partial: oneIn(2), Tokens: []history.Key{last.Args.Key}}
 	r.Scope.Team = cmp.Or(last.Args.Team, team(0))
 	if t.Log.Losses().Touch(earlier.done, earlier.done) {
 		if earlier.token != "" {
@@ -95,8 +102,7 @@ func (t *Table) lookBack(ctx context.Context, last, earlier *write) {
 		}
 		return
 	}
-	// DynamoDB's retries count as one write for five minutes.
-	if oneIn(5) && earlier.isBinding && history.Now()-earlier.done < 100*history.Second {
+	if oneIn(5) && earlier.mayBeRepeated() {
 		t.try(ctx, earlier.Via, []*write{earlier})
 	}
 	if last.token != "" && oneIn(3) {
@@ -134,33 +140,51 @@ func (t *Table) draw(key history.Key) *write {
 // Look is a client that makes short reads of every kind.
 func (t *Table) Look(ctx context.Context) {
 	for Rest(ctx, 30*time.Millisecond) {
-		r := history.Read{Kind: pick(history.Get, history.Login, history.Global)}
-		if t.Partitioned && oneIn(2) {
-			r.Kind = pick(history.Partition, history.Local)
-		}
-		isModern := t.isModern.Load()
-		switch r.Kind {
-		case history.Get:
-			for _, id := range rand.Perm(lasting + expiring)[:6] {
-				r.Scope.Keys = append(r.Scope.Keys, history.Key{Owner: owner(rand.N(Writers)), ID: id})
-			}
-			r.Scope.Keys = append(r.Scope.Keys, history.Key{Owner: history.Shared, ID: rand.N(counters)})
-			if !isModern || oneIn(3) {
-				r.Scope.Keys = r.Scope.Keys[:1]
-			}
-		case history.Login:
-			r.Scope.Email = email(rand.N(emails))
-		case history.Global:
-			r.Scope.Team, r.Partial = team(rand.N(teams)), oneIn(2)
-			if isModern && r.Partial && oneIn(3) {
-				r.Count = new(int)
-			}
-		default:
-			r.Scope.Owner = owner(rand.N(Writers))
-			t.vary(&r)
-		}
-		_ = t.read(ctx, &r) // It has recorded any error that matters.
+		t.lookOnce(ctx)
 	}
+}
+
+// Doze is the only client of a table. It rests for so long between its calls that the shards fall asleep.
+func (t *Table) Doze(ctx, working context.Context) {
+	for Rest(working, 12*time.Second) {
+		if !oneIn(3) {
+			t.Gate.RLock()
+			t.writeNext(ctx, 0)
+			t.Gate.RUnlock()
+		}
+		for range pick(0, 20) {
+			t.lookOnce(working)
+		}
+	}
+}
+
+func (t *Table) lookOnce(ctx context.Context) {
+	r := history.Read{Kind: pick(history.Get, history.Login, history.Global)}
+	if t.Partitioned && oneIn(2) {
+		r.Kind = pick(history.Partition, history.Local)
+	}
+	isModern := t.isModern.Load()
+	switch r.Kind {
+	case history.Get:
+		for _, id := range rand.Perm(lasting + expiring)[:6] {
+			r.Scope.Keys = append(r.Scope.Keys, history.Key{Owner: owner(rand.N(owners)), ID: id})
+		}
+		r.Scope.Keys = append(r.Scope.Keys, counter(rand.N(counters)))
+		if !isModern || oneIn(3) {
+			r.Scope.Keys = r.Scope.Keys[:1]
+		}
+	case history.Login:
+		r.Scope.Email = email(rand.N(emails))
+	case history.Global:
+		r.Scope.Team, r.Partial = team(rand.N(teams)), oneIn(2)
+		if isModern && r.Partial && oneIn(3) {
+			r.Count = new(int)
+		}
+	default:
+		r.Scope.Owner = owner(rand.N(owners))
+		t.vary(&r)
+	}
+	_ = t.read(ctx, &r) // It has recorded any error that matters.
 }
 
 // Scan is a client that reads the whole table over and over.
@@ -204,7 +228,7 @@ func (t *Table) Audit(ctx context.Context) error {
 	for i := range emails {
 		read(history.Login, history.Scope{Email: email(i)})
 		read(history.Global, history.Scope{Team: team(i)})
-		if t.Partitioned && i < Writers {
+		if t.Partitioned && i < owners {
 			read(history.Local, history.Scope{Owner: owner(i)})
 		}
 	}

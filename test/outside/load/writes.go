@@ -17,6 +17,7 @@ const (
 	alone    = "alone"
 	batch    = "batch"
 	dynamoDB = "dynamodb"
+	together = "transaction"
 )
 
 var stamps atomic.Int64
@@ -25,10 +26,11 @@ var stamps atomic.Int64
 type write struct {
 	history.Write
 	id, token string
+	table     *Table // It is set only in a transaction or a stampede.
 	done      history.Time
 	// A success binds later tries, and so does the refusal of a retry. That of a first try speaks only of itself.
 	isBinding bool
-	// Data format 3 has no return_old, so there the record's one writer reads it just before.
+	// Data format 3 has no return_old, so there the record's one writer reads it just before. Nor has a check.
 	assumedOld *history.Record
 }
 
@@ -37,21 +39,28 @@ func newWrite(op history.Op, args history.Record) *write {
 	return &write{Write: history.Write{Op: op, Args: args, Outcome: history.Unknown}, id: newID()}
 }
 
+// isSettled reports whether the write has its final answer. One in ten that binds later tries counts as lost.
+func (w *write) isSettled() bool { return w.Outcome != history.Unknown && (!w.isBinding || !oneIn(10)) }
+
+// mayBeRepeated reports whether another try must get the same answer. DynamoDB's do so for five minutes.
+func (w *write) mayBeRepeated() bool { return w.isBinding && history.Now()-w.done < 100*history.Second }
+
+// drawTimeout returns milliseconds. A try with few of them goes on after its answer, and races with the next.
+func drawTimeout() int { return pick(2, 20, 1000, 3000, 3000, 3000) }
+
 type writeReply struct {
 	Old   history.Record
 	Token string
 	Error *refusal
 }
 
-// settle tries writes to different keys until each has a final answer, and records them. Some that have their answer
+// settle tries writes until each has a final answer, and records them. Some that have their answer
 // are sent again, as if it had been lost.
 func (t *Table) settle(ctx context.Context, via string, writes ...*write) {
 	sent := history.Now()
 	for open := slices.Clone(writes); ; {
 		t.try(ctx, via, open)
-		open = slices.DeleteFunc(open, func(w *write) bool {
-			return w.Outcome != history.Unknown && (!w.isBinding || !oneIn(10))
-		})
+		open = slices.DeleteFunc(open, (*write).isSettled)
 		if len(open) == 0 || !Rest(ctx, 100*time.Millisecond) {
 			break
 		}
@@ -68,7 +77,7 @@ func (t *Table) try(ctx context.Context, via string, writes []*write) {
 		w.Via = via
 		w.Tries++
 	}
-	first, timeout := writes[0], pick(2, 20, 1000, 3000, 3000, 3000)
+	first, timeout := writes[0], drawTimeout()
 	switch via {
 	case dynamoDB:
 		old, err := t.dynamoWrite(ctx, first)
@@ -133,7 +142,7 @@ func outcomeOf(err error) string {
 	case r.Code == "ConditionalCheckFailedException":
 		return history.ConditionFailed
 	case r.Code == history.Duplicate, r.Code == history.ConditionFailed, r.Code == history.NotReady,
-		r.Code == history.NotFound && r.Reason == "":
+		r.Code == history.Cancelled, r.Code == history.NotFound && r.Reason == "":
 		return r.Code
 	}
 	return r.Error()
@@ -150,12 +159,19 @@ func spell(w *write) (verb string, body object) {
 	case history.Add:
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp}, "add": object{"n": a.N}}
 		body["upsert"] = true
+		if a.Team != "" {
+			body["set"] = object{"stamp": a.Stamp, "email": a.Email, "team": a.Team}
+		}
+	case history.Check:
+		verb, body = "check", object{"key": a.Key}
 	case history.Move:
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp, "email": a.Email, "team": a.Team}}
 	case history.Renew:
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp, "until": a.Until}}
 	}
-	body["request_id"] = w.id
+	if w.Txn == "" {
+		body["request_id"] = w.id
+	}
 	if w.assumedOld == nil {
 		body["return_old"] = true
 	}

@@ -34,9 +34,9 @@ func (t table) checkFeeds(calls []history.Call) {
 // checkChange moves a consumer on. For each key, places has the last state of its life that the consumer has got.
 func (t table) checkChange(c history.Call, change history.Change, places map[history.Key]int) {
 	l := t.lives[change.Key]
-	place := l.find(change.Record)
+	place := t.places[change.Record.Stamp]
 	if !change.Record.Exists() {
-		place = l.find(change.Old) + 1
+		place = t.places[change.Old.Stamp] + 1
 	}
 	isReal := place > 0 && place < len(l) && l[place].Record == change.Record && l[place].began.from <= c.Done &&
 		(change.Time == 0 || l[place-1].Record == change.Old)
@@ -44,6 +44,9 @@ func (t table) checkChange(c history.Call, change history.Change, places map[his
 	isNext := place == last+1 || c.Page.Snapshot && !seen
 	t.demand(isReal && isNext, "feed", c,
 		"%s got %+v, state %d of its key, after %d", c.Page.Consumer, change, place, last)
+	if isReal && change.Time != 0 {
+		t.checkCommitTime(c, change, l[place].by)
+	}
 	places[change.Key] = place
 }
 

@@ -17,6 +17,7 @@ type span struct{ from, to history.Time }
 type state struct {
 	history.Record
 	began span
+	by    *event // It is nil for the first state.
 }
 
 // life is the states of one key in order. The first is absent.
@@ -24,9 +25,28 @@ type life []state
 
 // during returns the states that the key may have had at some instant of the span.
 func (l life) during(s span) life {
-	first := sort.Search(len(l)-1, func(i int) bool { return l[i+1].began.to >= s.from })
-	end := sort.Search(len(l), func(i int) bool { return l[i].began.from > s.to })
-	return l[first:max(first, end)]
+	first, end := l.bounds(s)
+	return l[first:end]
+}
+
+func (l life) bounds(s span) (first, end int) {
+	first = sort.Search(len(l)-1, func(i int) bool { return l[i+1].began.to >= s.from })
+	end = sort.Search(len(l), func(i int) bool { return l[i].began.from > s.to })
+	return first, max(first, end)
+}
+
+// shown returns the places of the first and the last state that a read within the span may have shown as this record.
+// They differ only for an absent record, which a key can be many times.
+func (l life) shown(r history.Record, s span) (first, last int, found bool) {
+	for i, end := l.bounds(s); i < end; i++ {
+		if l[i].Record != r {
+			continue
+		}
+		if last = i; !found {
+			first, found = i, true
+		}
+	}
+	return first, last, found
 }
 
 // find returns the place of the first state that is just this record, or -1.
@@ -59,5 +79,10 @@ func (l life) last() state { return l[len(l)-1] }
 
 // expired adds the expiry of the last state, which is known to have come by the given time.
 func (l life) expired(by history.Time) life {
-	return append(l, state{began: span{history.Time(l.last().Until) * history.Second, by}})
+	began := span{history.Time(l.last().Until) * history.Second, by}
+	return append(l, state{began: began, by: &event{span: began, what: "an expiry"}})
+}
+
+func (l life) mayExpire() bool {
+	return slices.ContainsFunc(l, func(s state) bool { return s.Until != 0 })
 }

@@ -61,12 +61,11 @@ func (t table) checkRead(c history.Call) {
 			continue
 		}
 		most++
-		if key != r.Token {
+		if !slices.Contains(r.Tokens, key) {
 			states = l.during(span{c.Sent - r.Lag, c.Done})
 		}
 		// A restored table deletes the records that have expired since its moment.
-		mayHaveGone := r.Kind == history.Restore &&
-			slices.ContainsFunc(states, func(s state) bool { return s.Until != 0 })
+		mayHaveGone := r.Kind == history.Restore && states.mayExpire()
 		if _, all := states.matches(r.Scope); all && !mayHaveGone {
 			least++
 			if r.Count == nil {
@@ -98,6 +97,7 @@ func inOrder(r *history.Read) bool {
 func (t table) checkRestore(c history.Call, cuts map[span]span) {
 	bounds := span{c.Sent, c.Done}
 	cut := cmp.Or(cuts[bounds], bounds)
+	t.checkWhole(c)
 	taken := map[string]bool{}
 	for _, row := range c.Read.Rows {
 		t.demand(row.Email == "" || !taken[row.Email], "unique", c, "a restore has %s twice", row.Email)

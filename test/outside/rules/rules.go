@@ -26,15 +26,20 @@ func Judge(calls []history.Call) Verdict {
 		if c.LostToken != "" {
 			verdict.demand(c.LostToken != history.OK, "lost", c, "the token of a lost write of %v passed", c.Sent)
 		}
+		if c.Served != "" {
+			verdict.demand(c.Served == history.OK, "serves", c, "%s", c.Served)
+		}
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
-	cuts := map[span]span{}
+	cuts, events := map[span]span{}, newEvents()
 	for _, calls := range byTable {
-		t := table{Verdict: &verdict, lives: map[history.Key]life{}, lost: lost}
+		t := table{Verdict: &verdict, events: events, lives: map[history.Key]life{}, places: map[int64]int{}, lost: lost}
 		t.replay(calls)
 		t.checkRetries(calls)
 		t.checkUnique(calls)
 		t.checkFeeds(calls)
+		t.checkSwaps(calls)
+		t.link(calls)
 		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
 		for _, c := range calls {
 			if c.Read != nil && c.Read.Kind == history.Global {
@@ -50,14 +55,17 @@ func Judge(calls []history.Call) Verdict {
 			}
 		}
 	}
+	events.checkSerial(&verdict)
 	return verdict
 }
 
 // table judges the calls to one table.
 type table struct {
 	*Verdict
-	lives map[history.Key]life
-	lost  lost
+	*events
+	lives  map[history.Key]life
+	places map[int64]int // Where in its life each stamp is.
+	lost   lost
 }
 
 func (v *Verdict) demand(holds bool, rule string, c history.Call, format string, args ...any) {

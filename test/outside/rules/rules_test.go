@@ -135,7 +135,7 @@ func TestEachOutsideRuleCanFail(t *testing.T) {
 		{"local", "a row is stale", func(s story) { s["local"].Read.Rows = records{bob, ann} }},
 		{"login", "it is denied", func(s story) { s["login"].Read.Rows = nil }},
 		{"global", "the lag is understated", func(s story) { s["global"].Read.Lag = history.Second }},
-		{"global", "a token is ignored", func(s story) { s["global"].Read.Token = bob.Key }},
+		{"global", "a token is ignored", func(s story) { s["global"].Read.Tokens = []history.Key{bob.Key} }},
 		{"global", "a row does not match", func(s story) { s["global"].Read.Scope.Team = "blue" }},
 		{"scan", "a row lacks", func(s story) { s["scan"].Read.Rows = records{bob} }},
 		{"scan", "a row is from the future", func(s story) { s["scan"].Read.Rows = records{bob, annPlus, lease} }},

@@ -28,6 +28,11 @@ func (t table) replay(calls []history.Call) {
 		}
 		l.tighten()
 		t.lives[key] = l
+		for place, s := range l {
+			if s.Exists() {
+				t.places[s.Stamp] = place
+			}
+		}
 	}
 }
 
@@ -47,23 +52,32 @@ func (t table) step(l life, c history.Call) life {
 		l = l.expired(c.Done)
 	}
 	before := l.last()
+	if w.Args.Owner == history.Shared && w.Outcome == history.ConditionFailed {
+		// A counter only rises, so the latest state that the write can have met is the likeliest to refuse it.
+		_, end := l.bounds(span{0, c.Done})
+		before = l[end-1]
+	}
 	passes := w.Below == 0 || before.Exists() && before.N < w.Below
 	switch w.Outcome {
 	case history.OK:
+		if w.Op == history.Check {
+			break // It is a read, which the rule serial judges.
+		}
 		t.demand(w.Old == before.Record && before.began.from <= c.Done, "once", c, "%+v follows %+v", *w, before)
 		creates := w.Op == history.Put || w.Op == history.Add
 		t.demand(passes && (creates || before.Exists()), "conditions", c, "%+v was made on %+v", *w, before)
-		return append(l, state{apply(w, w.Old), span{max(c.Sent, before.began.from), c.Done}})
+		return append(l, state{apply(w, w.Old), span{max(c.Sent, before.began.from), c.Done}, t.eventOf(c)})
 	case history.ConditionFailed:
 		t.demand(!passes, "conditions", c, "%+v was refused on %+v", *w, before)
 	case history.NotFound:
 		t.demand(!before.Exists(), "conditions", c, "%+v did not find %+v", *w, before)
 	case history.Duplicate: // checkUnique judges it.
+	case history.Cancelled: // It leaves no state, so whoever sees its stamp breaks a rule.
 	case history.NotReady:
 		t.demand(t.lost.Touch(0, c.Done), "errors", c, "%+v met a rebuild, though nothing was lost", *w)
 	case history.Unknown:
 		t.demand(false, "heals", c, "%+v never got a final answer", *w)
-		return append(l, state{apply(w, before.Record), span{c.Sent, never}})
+		return append(l, state{apply(w, before.Record), span{c.Sent, never}, t.eventOf(c)})
 	default:
 		t.demand(false, "errors", c, "%+v", *w)
 	}
@@ -80,6 +94,7 @@ func apply(w *history.Write, r history.Record) history.Record {
 		return history.Record{}
 	case history.Add:
 		r.N += w.Args.N
+		r.Email, r.Team = cmp.Or(w.Args.Email, r.Email), cmp.Or(w.Args.Team, r.Team)
 	case history.Move:
 		r.Email, r.Team = w.Args.Email, w.Args.Team
 	case history.Renew:
@@ -89,8 +104,9 @@ func apply(w *history.Write, r history.Record) history.Record {
 }
 
 // checkUnique demands that no write took an email which another record had throughout, and that each refusal had a
-// rival.
+// rival. The other records of its transaction count as that would leave them.
 func (t table) checkUnique(calls []history.Call) {
+	finalEmails := finalEmails(calls)
 	for _, c := range calls {
 		w := c.Write
 		if w == nil || w.Op == history.Delete || w.Args.Email == "" {
@@ -99,6 +115,9 @@ func (t table) checkUnique(calls []history.Call) {
 		var possible, certain []history.Key
 		for key, l := range t.lives {
 			some, all := l.during(span{c.Sent, c.Done}).matches(history.Scope{Email: w.Args.Email})
+			if email, isSet := finalEmails[w.Txn][key]; isSet {
+				some, all = email == w.Args.Email, email == w.Args.Email
+			}
 			if some && key != w.Args.Key {
 				possible = append(possible, key)
 			}

@@ -191,6 +191,7 @@ func (s *Store) submit(records []byte, done []func(), expectsOthers bool) positi
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
+		gather()
 		s.linger()
 		if _, err := s.Sync(); err != nil {
 			return err

@@ -42,6 +42,7 @@ We rank waits and capacity above CPU at a light load, so the default is three la
 
 With the client that chooses lanes and the other speed work, a second lane on two cores still cost 258 to 322 µs against 198 to 228, at a load that stands for 30,000 on nine nodes (three runs each on a busy machine).
 In a profile, a third of the difference was more syncs, a fifth more sleeps, and an eighth more packets. `--lanes 1` is the cheaper choice for a small node that stays below about 8,000 operations a second.
+Once group commits were aligned and the syncer lingered, that was 270 to 273 against 215. A further wait of 150 µs before each sync gained nothing (6d6ddc9c).
 There TLS cost no more than we could measure (133 against 133 µs in overload, and 481 against 509 at a light load). HTTP cost 468 µs with two lanes and 420 with one, against 445 at a1792f80. One run each.
 
 An idle node costs the same: 3.4% of a core with one lane and 3.5% with three at a1792f80, and now 3.3%, 3.4% and 3.6% with one, two and five (three nodes without tables, on a busy machine).

@@ -38,3 +38,11 @@ Above 100,000 a second the pinned loops still sent 7 to 20 ms late, even on 14 C
 an unlocked goroutine, and a CPU for all other threads (781732c3). At 80,000 a second on five loops, one run each, that gave 14 to 25 ms against 21. Second by second the cause was plain:
 0.4 ms in two seconds of three, and 14 to 33 in the one with a collection. A trace showed the loops without processors for most of each 13 ms mark.
 An operation leaves 2.7 KB of garbage, so the heap now holds 20 s of that, and is touched before the run.
+
+## Naps, and help for a late loop
+
+On 32 cores the generator then took 50 to 58 µs at 150,000 a second, and fell behind although its ten loops used only 8.5 CPUs: the slowest loop set the pace.
+Its profile is flat. The kernel has 54%: 26 for sending, 7 for receiving, 3 for epoll, and the rest for sleeping and waking. No function of ours has 2%.
+Now a loop with time takes over operations that are 300 µs late, and a busy loop naps instead of being woken by each reply. The two were measured together,
+on ten CPUs with one node at 42,000 a second, two runs each in turn: the generator went from 45 and 42 µs to 36 and 36, and the node from 75 and 67 to 66 and 63.
+Lookups' p99 was 1.6 and 0.9 ms before, and 1.2 twice after. Writes' was 11 and 13 before, and 16 twice after, which we did not trace.

@@ -56,6 +56,7 @@ func Keep(cpus []int) error {
 // Pin keeps the calling goroutine on one CPU for the rest of its life. Its thread then ends with it.
 func Pin(cpu int) error {
 	runtime.LockOSThread()
+	setSlice(shortSlice)
 	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
 }
 

@@ -18,13 +18,15 @@ const (
 	// Visibility is probed once for so many operations, within these rates a second.
 	opsPerProbe          = 200
 	minProbes, maxProbes = 2, 50
-	// So many bare round trips are timed each second, at most one for each operation.
+	// So many bare round trips are timed each second.
 	floorRate = 500
 	// One goroutine hands out at most so many operations a second. It must wake a worker for each.
 	dispatcherRate = 50_000
 	maxIdle        = 512
 	// A schedule that is behind sends so many operations before it reads replies again.
-	maxBurst = 32
+	maxBurst = 8
+	// An operation that is so late is sent by any dispatcher that has time.
+	helpAfter = 300 * time.Microsecond
 	// The schedule looks at its context at least this often.
 	longestSleep = 50 * time.Millisecond
 )
@@ -109,6 +111,8 @@ type run struct {
 	Plan
 	start    oracle.Time
 	followed float64
+	// timetables has one for each phase.
+	timetables []*timetable
 
 	finished sync.WaitGroup
 	failures struct {
@@ -146,6 +150,11 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 	if len(g.Loops) > 0 {
 		count = len(g.Loops)
 	}
+	from, to := r.start.Add(-plan.Warmup), r.start
+	for _, phase := range plan.Phases {
+		to = to.Add(phase.Duration)
+		r.timetables, from = append(r.timetables, newTimetable(phase.Rate, plan.Mix, g.Part, count, from, to)), to
+	}
 	for i := range count {
 		d := &dispatcher{
 			run: r, index: i, count: count, jobs: make(chan job),
@@ -166,40 +175,49 @@ func (d *dispatcher) keep(ctx context.Context) {
 	}
 	defer d.drain()
 	defer close(d.jobs)
-	from, to := d.start.Add(-d.Warmup), d.start
-	for _, phase := range d.Phases {
-		to = to.Add(phase.Duration)
-		d.schedule(ctx, phase.Rate/float64(d.Part.Count), from, to)
-		from = to
+	for _, table := range d.timetables {
+		d.follow(ctx, table)
 	}
 }
 
-// schedule spaces operations evenly, with the parts and their dispatchers taking turns.
-func (d *dispatcher) schedule(ctx context.Context, partRate float64, from, to oracle.Time) {
-	rate, turns := partRate/float64(d.count), float64(d.Part.Count)*float64(d.count)
-	gap := 1e6 / (rate * d.Mix.scheduled())
-	probeGap := 1e6 * float64(d.count) / min(max(partRate/opsPerProbe, minProbes), maxProbes)
-	d.creators = make([]int32, 1+int(rate*oracle.Recent.Seconds()*d.Mix[report.Create]/d.Mix.total()))
-	d.created = 0
+// follow sends the dispatcher's operations of one phase, and the probes that go with them.
+func (d *dispatcher) follow(ctx context.Context, table *timetable) {
+	probeGap := oracle.Time(1e6 / min(max(table.rate/opsPerProbe, minProbes), maxProbes))
+	const floorGap = oracle.Time(1e6 / floorRate)
+	index, count := oracle.Time(d.index), oracle.Time(d.count)
+	nextProbe, nextFloor := table.from+index*probeGap, table.from+index*floorGap
+	creates := table.rate / float64(d.count) * d.Mix[report.Create] / d.Mix.total()
+	d.creators, d.created = make([]int32, 1+int(creates*oracle.Recent.Seconds())), 0
 
-	next := gap * float64(d.Part.Index+int64(d.index)*d.Part.Count) / turns
-	nextProbe := probeGap * float64(d.index) / float64(d.count)
-	floorGap, nextFloor := 1e6*float64(d.count)/floorRate, 1e6*float64(d.index)/floorRate
-	for due := from + oracle.Time(next); due < to && ctx.Err() == nil; {
+	for other := d.index; table.next(d.index) < table.to && ctx.Err() == nil; {
 		now := d.now()
-		for sent := 0; sent < maxBurst && due <= now && due < to; due = from + oracle.Time(next) {
-			sent++
-			d.dispatch(d.draw(due))
-			if next += gap; next > nextProbe {
-				nextProbe += probeGap
-				d.dispatch(d.drawProbe(due))
-			}
-			if d.RoundTrip != nil && next > nextFloor {
-				nextFloor += floorGap
-				d.dispatch(job{kind: report.Floor, due: due})
-			}
+		d.sendDue(table, d.index, now)
+		for ; nextProbe <= min(now, table.to); nextProbe += count * probeGap {
+			d.dispatch(d.drawProbe(nextProbe))
 		}
-		d.wait(min(due.Sub(d.now()), longestSleep))
+		for ; d.RoundTrip != nil && nextFloor <= min(now, table.to); nextFloor += count * floorGap {
+			d.dispatch(job{kind: report.Floor, due: nextFloor})
+		}
+		next := min(table.next(d.index), nextProbe, table.to)
+		if d.RoundTrip != nil {
+			next = min(next, nextFloor)
+		}
+		// A dispatcher whose CPU is slow or taken would otherwise limit the whole generator.
+		if other = (other + 1) % d.count; next > d.now() {
+			d.sendDue(table, other, now.Add(-helpAfter))
+		}
+		d.wait(min(next.Sub(d.now()), longestSleep), table.busy())
+	}
+}
+
+// sendDue sends some of a dispatcher's operations that were due by a time.
+func (d *dispatcher) sendDue(table *timetable, of int, by oracle.Time) {
+	for range maxBurst {
+		due, ok := table.take(of, by)
+		if !ok {
+			return
+		}
+		d.dispatch(d.draw(due))
 	}
 }
 

@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
+
+// The kernel adds about 50 µs to a nap.
+const busyNap = 60 * time.Microsecond
 
 // Loop is the event loop of some clients.
 type Loop interface {
@@ -83,12 +87,20 @@ func (d *dispatcher) newTask() *Task {
 	return t
 }
 
-// wait returns after some time, or sooner. A loop's replies are taken meanwhile, even if there is no time.
-func (d *dispatcher) wait(length time.Duration) {
-	if d.loop != nil {
-		d.loop.Turn(length)
-	} else if length > 0 {
+// wait returns after about some time, or sooner. A loop's replies are taken meanwhile, even if there is no time.
+// A busy loop naps and then polls, since a reply that wakes it costs both it and the node more than the reading does.
+func (d *dispatcher) wait(length time.Duration, busy bool) {
+	switch {
+	case d.loop == nil && length > 0:
 		sleep(length)
+	case d.loop == nil:
+	case busy:
+		began := time.Now()
+		if d.loop.Turn(0); time.Since(began) < length {
+			sched.Nap(busyNap)
+		}
+	default:
+		d.loop.Turn(length)
 	}
 }
 

@@ -146,7 +146,7 @@ func (t *Table) Look(ctx context.Context) {
 
 // Doze is the only client of a table. It rests for so long between its calls that the shards fall asleep.
 func (t *Table) Doze(ctx, working context.Context) {
-	for Rest(working, 12*time.Second) {
+	for Rest(working, pick(4*time.Second, 24*time.Second)) {
 		if !oneIn(3) {
 			t.Gate.RLock()
 			t.writeNext(ctx, 0)

@@ -31,6 +31,7 @@ func get(sent history.Time, key history.Key, rows ...record) *history.Call {
 // a counter provided that another is unchanged. The reads overlap both.
 func newSwapStory() story {
 	var none record
+	both := history.Scope{Keys: []history.Key{cat.Key, dan.Key}}
 	s := story{
 		"cat":         write(1, history.Put, cat, history.OK, none),
 		"dan":         write(1, history.Put, dan, history.OK, none),
@@ -44,7 +45,7 @@ func newSwapStory() story {
 		"too late":    write(20, history.Add, record{Key: counter.Key, Stamp: 10, N: 1}, history.ConditionFailed, none),
 		"get cat":     get(18, cat.Key, catSwapped),
 		"get receipt": get(22, receipt.Key, receipt),
-		"snapshot":    at(read(history.Snapshot, history.Scope{Keys: []history.Key{cat.Key, dan.Key}}, cat, dan), 12, 21),
+		"snapshot":    at(read(history.Snapshot, both, cat, dan), 12, 21),
 		"login":       at(read(history.Login, history.Scope{Email: "x"}, danSwapped), 14, 15),
 		"global":      at(read(history.Global, history.Scope{Team: "blue"}, catSwapped), 40, 41),
 		"restore":     read(history.Restore, history.Scope{}, catSwapped, danSwapped, counter, tally),
@@ -105,7 +106,7 @@ func TestEachOutsideRuleForTransactionsCanFail(t *testing.T) {
 		}},
 		{"conditions", "a hot counter refuses too early", func(s story) { at(s["too late"], 5, 6) }},
 		{"get", "a part of a refused transaction shows", refuseSwap},
-		{"get", "a part of a committed transaction is lost", func(s story) { at(s["get receipt"], 40, 41).Read.Rows = nil }},
+		{"get", "a committed part is lost", func(s story) { at(s["get receipt"], 40, 41).Read.Rows = nil }},
 		{"duplicate", "a swap is refused", refuseSwap},
 		{"unique", "two parts take one email", func(s story) { s["swap dan"].Write.Args.Email = "y" }},
 		{"swap", "a login finds nobody", func(s story) { s["login"].Read.Rows = nil }},

@@ -11,7 +11,7 @@ func usualFrame() []byte {
 	for i := range 20 {
 		m := &RaftMessage{Type: 3, To: 4, From: 5, Index: uint64(i)}
 		if i%2 == 0 {
-			m.Entries = []*RaftEntry{{Term: 2, Data: make([]byte, 400)}}
+			m.Entries = []*RaftEntry{{Term: 2, Data: []byte("data")}}
 		}
 		frame.Envelopes = append(frame.Envelopes, &Envelope{ToShard: 7, VectorHash: 1, Body: &Envelope_Raft{Raft: m}})
 	}

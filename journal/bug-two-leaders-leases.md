@@ -17,3 +17,6 @@ The first draft had a command for each pair of shards. In an overload, where mar
 Nor does a child inherit its parent's, so it still waits once.
 
 **What holds it:** `model/lapse.pml`, which breaks without any of four rules; `scenarios/lapses_test.go`, which needs no seed; and two planted bugs.
+
+**Seed 4007 then failed in the same way** (at 5664ba0f), with no change of leaders. The last try of a mark began just before the lease had been waited out, and ran its whole 500 ms.
+A try now ends with the lease. The check is unchanged. It would also object to two writes that each wait for over a second within one lease, which the promise allows.

@@ -16,6 +16,7 @@ import (
 // owner is among them if it has one. There are three ways to an answer:
 //
 //   - The only holder is a trusted entry that carries its record. After a barrier, that is the record as it is now.
+//     The record may also come from a change that has arrived, and is not yet logged.
 //   - A holder's record is read at its base shard, and has the value. That is right however
 //     stale the holder was, so it needs no barrier here, and a follower may do it.
 //   - No holder's record has the value, the holders were read after a barrier, and no transaction was passing it on.

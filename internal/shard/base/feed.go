@@ -228,7 +228,7 @@ func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
 				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
 			}
 		}
-		feed.Invalidates = feed.Invalidates && now < f.markUntil && !version.Behind(l.term.View().Format)
+		feed.Invalidates = false && now < f.markUntil && !version.Behind(l.term.View().Format)
 		if feed.Invalidates {
 			feed.Leader, f.invalidating = l.timeline, l.state.Lsn
 		}

@@ -12,7 +12,7 @@ const (
 	trimInterval = 15 * time.Second
 	// But the engine keeps its latest writes in memory, and what is deleted there never reaches the disk.
 	// So a log of this size is trimmed this often.
-	busyLogBytes     = 64 << 10
+	busyLogBytes     = 1 << 40
 	busyTrimInterval = 2 * time.Second
 )
 

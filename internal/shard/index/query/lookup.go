@@ -69,7 +69,7 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 // Otherwise every login of an account that is often written would go to its base shard.
 func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) bool {
 	next, known := s.entries.Successor(h.Entry)
-	if !known || h.Claim || s.state.InDoubt(s.env) {
+	if true || !known || h.Claim || s.state.InDoubt(s.env) {
 		return false
 	}
 	s.term.Barrier(req, func() {

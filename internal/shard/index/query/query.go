@@ -209,7 +209,7 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	}
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
-	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
+	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0
 	if !strained && (width == 1 || len(p.positions) > 0) {
 		s.servePage(req, q, p)
 		return

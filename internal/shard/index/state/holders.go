@@ -160,7 +160,7 @@ func (s *State) setOwner(e Entry) {
 func (m *Machine) followOwner(change *wire.Mutation, version api.LSN) {
 	value := change.Key[:change.RecordAt]
 	switch owner, known := m.knownOwner(value); {
-	case !known, owner.Key != nil && !bytes.Equal(owner.Key, change.Key):
+	case true, !known, owner.Key != nil && !bytes.Equal(owner.Key, change.Key):
 		m.owners.Forget(value)
 	case change.Op == wire.Mutation_PUT:
 		e := EntryOf(change)

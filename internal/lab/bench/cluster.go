@@ -105,6 +105,7 @@ type Cluster struct {
 	local  *local.Cluster
 	urls   []string
 	web    *http.Client
+	pools  httpPools
 	apiKey string
 }
 
@@ -271,11 +272,10 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	}
 	var shops []traffic.Store
 	// Each request that is under way needs a connection, so the clients share theirs.
-	transport := c.web.Transport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = c.MaxInFlight
+	c.pools = newHTTPPools(c.urls, c.web.Transport.(*http.Transport).TLSClientConfig, c.apiKey, c.Timeout)
 	for _, other := range c.others {
 		shop := quillmart.Shop{Cluster: suspending{other}}
-		if web := (httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}); c.DynamoDB {
+		if web := (httpCluster{other, c.pools}); c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
 			shop.Cluster = web

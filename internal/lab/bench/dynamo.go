@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -91,40 +88,34 @@ func (c dynamoCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Q
 }
 
 func (c dynamoCluster) call(ctx context.Context, op string, body []byte, tokens []string, reply any) (http.Header, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.urls[rand.IntN(len(c.urls))]+"/", bytes.NewReader(body))
-	if err != nil {
-		return nil, err
+	lines := "X-Amz-Target: DynamoDB_20120810." + op + "\r\nContent-Type: application/x-amz-json-1.0\r\n" +
+		"Amz-Sdk-Invocation-Id: " + uuid.NewString() + "\r\nAmz-Sdk-Request: attempt=1; max=1\r\n" +
+		"X-Amz-Date: " + time.Now().UTC().Format("20060102T150405Z") + "\r\n"
+	for _, token := range tokens {
+		lines += "Ledgerline-Token: " + token + "\r\n"
 	}
-	req.Header = http.Header{
-		"X-Amz-Target": {"DynamoDB_20120810." + op}, "Content-Type": {"application/x-amz-json-1.0"},
-		"Amz-Sdk-Invocation-Id": {uuid.NewString()}, "Amz-Sdk-Request": {"attempt=1; max=1"}, "Ledgerline-Token": tokens,
-		"X-Amz-Date": {time.Now().UTC().Format("20060102T150405Z")},
-	}
-	if c.apiKey != "" {
-		req.Header.Set("Authorization", "Bearer "+c.apiKey)
-	}
-	resp, err := c.web.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	text, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return nil, err
-	}
+	var header http.Header
+	err := c.pools.post(ctx, "/", lines, body, func(resp *http.Response, text []byte) error {
+		header = resp.Header
+		return decodeDynamoReply(resp, text, reply)
+	})
+	return header, err
+}
+
+func decodeDynamoReply(resp *http.Response, text []byte, reply any) error {
 	if resp.StatusCode == http.StatusOK {
-		return resp.Header, json.Unmarshal(text, reply)
+		return json.Unmarshal(text, reply)
 	}
 	var refusal struct {
 		Type    string `json:"__type"`
 		Message string `json:"message"`
 	}
 	if err := json.Unmarshal(text, &refusal); err != nil {
-		return nil, fmt.Errorf("%s: %w", resp.Status, err)
+		return fmt.Errorf("%s: %w", resp.Status, err)
 	}
 	_, exception, _ := strings.Cut(refusal.Type, "#")
 	if refusal.Message == "The conditional request failed" { // It names no index, so it is an update's own.
-		return nil, api.Errorf(api.Error_NOT_FOUND, "there is no such record")
+		return api.Errorf(api.Error_NOT_FOUND, "there is no such record")
 	}
-	return nil, api.Errorf(codesByException[exception], "%s", refusal.Message)
+	return api.Errorf(codesByException[exception], "%s", refusal.Message)
 }

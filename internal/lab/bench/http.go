@@ -1,11 +1,8 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 
@@ -20,9 +17,7 @@ import (
 // It translates only what Quillmart asks for, and does not retry. The other calls go to the embedded Cluster.
 type httpCluster struct {
 	quillmart.Cluster
-	web    *http.Client
-	urls   []string
-	apiKey string
+	pools httpPools
 }
 
 func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
@@ -75,22 +70,11 @@ func (c httpCluster) post(ctx context.Context, path string, body, reply any) err
 	if err != nil {
 		return err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, c.urls[rand.IntN(len(c.urls))]+"/v1/tables/"+path, bytes.NewReader(text))
-	if err != nil {
-		return err
-	}
-	if c.apiKey != "" {
-		req.Header.Set("Authorization", "Bearer "+c.apiKey)
-	}
-	resp, err := c.web.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	text, err = io.ReadAll(resp.Body)
-	if err != nil {
-		return err
-	}
+	return c.pools.post(ctx, "/v1/tables/"+path, "Content-Type: application/json\r\n", text,
+		func(resp *http.Response, text []byte) error { return decodeReply(resp, text, reply) })
+}
+
+func decodeReply(resp *http.Response, text []byte, reply any) error {
 	if resp.StatusCode == http.StatusOK {
 		return json.Unmarshal(text, reply)
 	}

@@ -137,6 +137,8 @@ const (
 	Error_ID_REUSED Error_Reason = 196
 	// With OVERLOADED, from a transaction: others are in line for the record of this part.
 	Error_RECORD_BUSY Error_Reason = 197
+	// With INVALID, from a transaction: with this part it has too many bytes or terms.
+	Error_TRANSACTION_TOO_LARGE Error_Reason = 198
 )
 
 // Enum value maps for Error_Reason.
@@ -157,23 +159,25 @@ var (
 		195: "KEY_TWICE",
 		196: "ID_REUSED",
 		197: "RECORD_BUSY",
+		198: "TRANSACTION_TOO_LARGE",
 	}
 	Error_Reason_value = map[string]int32{
-		"OTHER":               0,
-		"NO_TABLE":            1,
-		"NO_INDEX":            2,
-		"ABSENT_OPERAND":      3,
-		"WRONG_KIND":          4,
-		"BAD_PATH":            5,
-		"OVERLAP":             6,
-		"CHANGES_KEY":         7,
-		"NUMBER_OUT_OF_RANGE": 8,
-		"RECORD_TOO_LARGE":    9,
-		"OTHER_SEGMENT":       20,
-		"NEEDS_UPGRADE":       21,
-		"KEY_TWICE":           195,
-		"ID_REUSED":           196,
-		"RECORD_BUSY":         197,
+		"OTHER":                 0,
+		"NO_TABLE":              1,
+		"NO_INDEX":              2,
+		"ABSENT_OPERAND":        3,
+		"WRONG_KIND":            4,
+		"BAD_PATH":              5,
+		"OVERLAP":               6,
+		"CHANGES_KEY":           7,
+		"NUMBER_OUT_OF_RANGE":   8,
+		"RECORD_TOO_LARGE":      9,
+		"OTHER_SEGMENT":         20,
+		"NEEDS_UPGRADE":         21,
+		"KEY_TWICE":             195,
+		"ID_REUSED":             196,
+		"RECORD_BUSY":           197,
+		"TRANSACTION_TOO_LARGE": 198,
 	}
 )
 
@@ -1158,10 +1162,9 @@ type TransactReply struct {
 	Results []*WriteReply `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// By table: a token that stands for all of the transaction's writes to it. The native protocol leaves them out.
 	Tokens map[string]string `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// For clients that route by themselves. Unless `ahead` is 0, so many others were in line for the key of this part.
-	// Later transactions with that key had better go to its shard, where they hold it for the shortest time.
-	Busiest uint32 `protobuf:"varint,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
-	Ahead   uint32 `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Others were in line for one of its records. A client that routes by itself should send transactions to the shard
+	// of a record that is often in such ones, where they hold it for the shortest time.
+	Contended bool `protobuf:"varint,4,opt,name=contended,proto3" json:"contended,omitempty"`
 	// Some of the records that the writes asked for are left out, since those before them have passed 6 MiB.
 	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1212,18 +1215,11 @@ func (x *TransactReply) GetTokens() map[string]string {
 	return nil
 }
 
-func (x *TransactReply) GetBusiest() uint32 {
+func (x *TransactReply) GetContended() bool {
 	if x != nil {
-		return x.Busiest
+		return x.Contended
 	}
-	return 0
-}
-
-func (x *TransactReply) GetAhead() uint32 {
-	if x != nil {
-		return x.Ahead
-	}
-	return 0
+	return false
 }
 
 func (x *TransactReply) GetCut() bool {
@@ -2315,7 +2311,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xf1\a\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\x8d\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2351,7 +2347,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\x86\x02\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xa2\x02\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2368,7 +2364,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\rNEEDS_UPGRADE\x10\x15\x12\x0e\n" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
 	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
-	"\vRECORD_BUSY\x10\xc5\x01B\t\n" +
+	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
+	"\x15TRANSACTION_TOO_LARGE\x10\xc6\x01B\t\n" +
 	"\a_lag_msB\a\n" +
 	"\x05_item\"\x86\x05\n" +
 	"\fWriteRequest\x12\x14\n" +
@@ -2435,12 +2432,11 @@ const file_api_data_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\bR\astamped\x12\x19\n" +
-	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\x83\x02\n" +
+	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
-	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x18\n" +
-	"\abusiest\x18\x03 \x01(\rR\abusiest\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\rR\x05ahead\x12\x10\n" +
+	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +
+	"\tcontended\x18\x04 \x01(\bR\tcontended\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\bR\x03cut\x1a9\n" +
 	"\vTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -44,7 +44,9 @@ func (s *Server) newHTTPServer() *http.Server {
 		verdict(w, s.clusterReady(r.Context()))
 	}))
 	// The API's methods check for themselves which table they are asked about.
-	mux.Handle("/v1/", s.guard(api.Grant_NONE, httpapi.New(httpBackend{records{Server: s}, audited{admin{Server: s}}}, s.turns).ServeHTTP))
+	for pattern, handler := range httpapi.Routes(httpBackend{records{Server: s}, audited{admin{Server: s}}}, s.turns) {
+		mux.Handle(pattern, s.guard(api.Grant_NONE, handler))
+	}
 	mux.Handle("/debug/pprof/", s.guard(api.Grant_ADMIN, report(pprof.Index)))
 	mux.Handle("/debug/pprof/profile", s.guard(api.Grant_ADMIN, pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", s.guard(api.Grant_ADMIN, pprof.Symbol))

@@ -38,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -155,11 +156,11 @@ func Serve(
 		Refuse(w, unknownOperation(r.Header.Get(targetHeader)))
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, op.timeout)
-	defer cancel()
+	limited := deadline.After(ctx, op.timeout)
+	defer limited.Cancel()
 	buffer := bufpool.Pool.Get(usualReplyBytes)
 	defer bufpool.Pool.Put(buffer)
-	c := &call{ctx: ctx, backend: backend, turns: turns, request: r, body: body, writes: op.writes, header: w.Header()}
+	c := &call{ctx: limited, backend: backend, turns: turns, request: r, body: body, writes: op.writes, header: w.Header()}
 	c.reply = append((*buffer)[:0], '{')
 	var err error
 	if op.writes {

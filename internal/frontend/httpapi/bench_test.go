@@ -20,7 +20,7 @@ func (echoing) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply,
 // BenchmarkUpdate measures this package's part of a call, with that of httptest.
 func BenchmarkUpdate(b *testing.B) {
 	const body = `{"key": {"id": 1234567}, "set": {"status": "closed", "note": "left at the door"}}`
-	handler := New(echoing{}, nil)
+	handler := newHandler(echoing{})
 	for b.Loop() {
 		r, _ := http.NewRequest(http.MethodPost, "/v1/tables/orders/update", strings.NewReader(body))
 		w := httptest.NewRecorder()

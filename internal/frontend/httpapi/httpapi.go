@@ -37,11 +37,11 @@ type Backend interface {
 
 type server struct{ backend Backend }
 
-// New returns the handler for all paths under /v1/. Serve it behind [Guard].
-func New(backend Backend, t limits.Turns) http.Handler {
+// Routes returns the handlers for all paths under /v1/, by their patterns for a ServeMux. Serve that behind [Guard].
+func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 	s := server{backend}
 	const table, index = "/v1/tables/{table}", "/v1/tables/{table}/indexes/{index}"
-	mux := http.NewServeMux()
+	routes := map[string]http.HandlerFunc{"/v1/": noSuchPath}
 	for path, handler := range map[string]methods{
 		table + "/put":    {"POST": endpoint(t, dataTimeout, s.put)},
 		table + "/update": {"POST": endpoint(t, dataTimeout, s.update)},
@@ -84,12 +84,13 @@ func New(backend Backend, t limits.Turns) http.Handler {
 		index + "/resume":  {"POST": endpoint(t, alterTimeout, s.resumeBuild)},
 		index + "/spread":  {"POST": endpoint(t, alterTimeout, s.spread)},
 	} {
-		mux.Handle(path, handler)
+		routes[path] = handler.ServeHTTP
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		Refuse(w, api.Errorf(api.Error_NOT_FOUND, "no such path: GET /v1/tables lists the tables, and docs/api.md the paths"))
-	})
-	return mux
+	return routes
+}
+
+func noSuchPath(w http.ResponseWriter, _ *http.Request) {
+	Refuse(w, api.Errorf(api.Error_NOT_FOUND, "no such path: GET /v1/tables lists the tables, and docs/api.md the paths"))
 }
 
 // methods dispatches by itself because ServeMux would not refuse in JSON.

@@ -48,7 +48,7 @@ const (
 
 func post(backend Backend, path, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	New(backend, nil).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
+	newHandler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
 	return w
 }
 
@@ -70,7 +70,7 @@ func TestAStrangeErrorNeverSaysThatNothingWasWritten(t *testing.T) {
 }
 
 func TestNothingIsDeniedWhileTheCatalogIsDown(t *testing.T) {
-	handler := New(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")}, nil)
+	handler := newHandler(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")})
 	for request, want := range map[string]int{"GET known": 200, "GET other": 503, "DELETE known": 504} {
 		method, table, _ := strings.Cut(request, " ")
 		w := httptest.NewRecorder()
@@ -81,7 +81,7 @@ func TestNothingIsDeniedWhileTheCatalogIsDown(t *testing.T) {
 }
 
 func TestAChangeOfSchemaHasTheSameLimitOnItsRequestIDAsAWrite(t *testing.T) {
-	handler := New(&failing{}, nil)
+	handler := newHandler(&failing{})
 	for request, fields := range map[string]string{
 		"PUT t": `"key":["id"],`, "DELETE t": "", "PUT t/indexes/x": `"partition":["a"],`, "DELETE t/indexes/x": "",
 		"POST t/indexes/x/pause": "", "POST t/indexes/x/resume": "", "POST t/indexes/x/spread": `"match":{"a":1},"width":2,`,
@@ -161,7 +161,7 @@ func FuzzBody(f *testing.F) {
 }
 
 func TestOverloadDeniesNoEarlierTryOfAChange(t *testing.T) {
-	handler := New(&failing{err: api.Errorf(api.Error_OVERLOADED, "busy")}, nil)
+	handler := newHandler(&failing{err: api.Errorf(api.Error_OVERLOADED, "busy")})
 	for retry, want := range map[bool]int{false: 429, true: 504} {
 		body := fmt.Sprintf(`{"request_id":"019b8e2f-6c4a-7d21-9f3b-5a0c7e14d862","retry":%v}`, retry)
 		w := httptest.NewRecorder()
@@ -174,9 +174,17 @@ func TestOverloadDeniesNoEarlierTryOfAChange(t *testing.T) {
 func TestAListFromAnOldCopyDoesNotPassForWhole(t *testing.T) {
 	for path, want := range map[string]string{"/v1/tables": `}],"unconfirmed":true}`, "/v1/tables/known/indexes": `"unavailable"`} {
 		w := httptest.NewRecorder()
-		New(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")}, nil).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		newHandler(&failing{err: api.Errorf(api.Error_UNAVAILABLE, "down")}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		if !strings.Contains(w.Body.String(), want) {
 			t.Errorf("%s: got %s", path, w.Body)
 		}
 	}
+}
+
+func newHandler(backend Backend) http.Handler {
+	mux := http.NewServeMux()
+	for pattern, handler := range Routes(backend, nil) {
+		mux.Handle(pattern, handler)
+	}
+	return mux
 }

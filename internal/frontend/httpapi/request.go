@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -81,8 +82,8 @@ func endpoint[Body timed, Reply any](
 			return nil, invalid("invalid UTF-8 in the path")
 		}
 		asked := time.Duration(cmp.Or(body.timeoutMS(), inURL)) * time.Millisecond
-		ctx, cancel := context.WithTimeout(r.Context(), min(cmp.Or(asked, usual+body.dwell()), maxTimeout))
-		defer cancel()
+		ctx := deadline.After(r.Context(), min(cmp.Or(asked, usual+body.dwell()), maxTimeout))
+		defer ctx.Cancel()
 		return serve(ctx, t, body)
 	}
 	return func(w http.ResponseWriter, r *http.Request) {

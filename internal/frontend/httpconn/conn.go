@@ -40,15 +40,23 @@ type conn struct {
 	hungUp    context.Context
 	stopWatch func()
 
+	// direct is what is read and written while the connection is taken over.
+	direct io.ReadWriter
 	// unread is a part of buffer, and begins with a request.
 	buffer, unread []byte
-	// The parser reads a request from source, and never from the connection.
+	// The parser reads a head from source, and never from the connection.
 	source   bytes.Reader
 	parser   *bufio.Reader
+	body     body
 	response response
 	// movedAt is when the deadlines were last moved.
 	movedAt time.Time
 }
+
+// body is that of the request being served. It reads from the connection's buffer, until the handler returns.
+type body struct{ bytes.Reader }
+
+func (*body) Close() error { return nil }
 
 // adopt takes a connection from net/http, with the reader that holds what has been read ahead.
 func (c *conn) adopt(ahead *bufio.Reader) {
@@ -64,7 +72,7 @@ func (c *conn) adopt(ahead *bufio.Reader) {
 	}
 	read, _ := ahead.Peek(ahead.Buffered())
 	c.unread = slices.Concat(read, c.unread)
-	c.parser, c.movedAt = ahead, time.Time{}
+	c.parser, c.movedAt, c.direct = ahead, time.Time{}, c.shortestWay()
 }
 
 // secured is how net/http learns that a connection has TLS.
@@ -136,9 +144,11 @@ func (c *conn) serve(first *http.Request) bool {
 		if r == nil || c.hungUp.Err() != nil {
 			return true
 		}
-		r.RemoteAddr, r.TLS = first.RemoteAddr, first.TLS
+		c.body.Reset(c.unread[size-int(r.ContentLength) : size])
+		r = r.WithContext(ctx)
+		r.RemoteAddr, r.TLS, r.Body = first.RemoteAddr, first.TLS, &c.body
 		c.response.begin(c)
-		c.server.handler.ServeHTTP(&c.response, r.WithContext(ctx))
+		c.server.handler.ServeHTTP(&c.response, r)
 		c.unread = c.unread[size:]
 		if !c.response.end() {
 			return false
@@ -164,7 +174,7 @@ func (c *conn) moveDeadlines() {
 // fill reads once. The buffer must have room.
 func (c *conn) fill() error {
 	kept := copy(c.buffer, c.unread)
-	n, err := c.Conn.Read(c.buffer[kept:])
+	n, err := c.direct.Read(c.buffer[kept:])
 	c.unread = c.buffer[:kept+n]
 	if n > 0 {
 		return nil // The next read meets the error again.
@@ -197,19 +207,29 @@ func (c *conn) parse() (_ *http.Request, size int) {
 	if headers < len(endOfHeaders) {
 		return nil, len(c.unread) + 1
 	}
-	if headerCost(c.unread[:headers]) > limits.FreeIntake {
-		return nil, 0
-	}
-	c.source.Reset(c.unread)
-	c.parser.Reset(&c.source)
-	r, err := http.ReadRequest(c.parser)
-	if err != nil || len(c.unread)-c.source.Len()-c.parser.Buffered() != headers || !c.server.usual(r) || !wellFormed(r) {
+	r := c.server.heads.get(c.unread[:headers], c.parseHead)
+	if r == nil {
 		return nil, 0
 	}
 	if size = headers + int(r.ContentLength); size > len(c.unread) {
 		return nil, size
 	}
 	return r, size
+}
+
+// parseHead returns a request without its body, or nil if that is unusual.
+func (c *conn) parseHead(text []byte) *http.Request {
+	if headerCost(text) > limits.FreeIntake {
+		return nil
+	}
+	c.source.Reset(text)
+	c.parser.Reset(&c.source)
+	r, err := http.ReadRequest(c.parser)
+	if err != nil || c.source.Len()+c.parser.Buffered() > 0 || !c.server.usual(r) || !wellFormed(r) {
+		return nil
+	}
+	r.Body = http.NoBody
+	return r
 }
 
 // usual reports whether a request is a short call, after which the connection stays open.

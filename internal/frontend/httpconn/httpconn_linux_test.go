@@ -145,6 +145,7 @@ func TestACallerCanTellNoDifference(t *testing.T) {
 	for name, request := range map[string]string{
 		"usual":               post("/a?b=c", "X-A: 1\r\nX-A: 2\r\n", "body"),
 		"empty":               post("/", "", ""),
+		"the same head again": post("/", "", "aa") + post("/", "", "bb") + post("/", "", "c|c") + post("/", "", "dd"),
 		"body left unread":    post("/unread", "", plain),
 		"large reply":         post("/large", "", ""),
 		"last reply":          post("/last", "", ""),

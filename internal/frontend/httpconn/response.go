@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 )
@@ -51,7 +54,7 @@ func (r *response) Write(body []byte) (n int, err error) {
 		err = r.sendHeaders(body[:n])
 	}
 	if err == nil && n < len(body) {
-		n, err = r.conn.Write(body)
+		n, err = r.conn.direct.Write(body)
 	}
 	r.left -= n
 	r.last = r.last || err != nil
@@ -70,11 +73,43 @@ func (r *response) sendHeaders(body []byte) error {
 	defer bufpool.Pool.Put(pooled)
 	text := strconv.AppendInt(append((*pooled)[:0], "HTTP/1.1 "...), int64(r.status), 10)
 	text = append(append(text, ' '), http.StatusText(r.status)...)
-	text = time.Now().UTC().AppendFormat(append(text, "\r\nDate: "...), http.TimeFormat)
-	out := bytes.NewBuffer(append(text, "\r\n"...))
-	_ = r.header.Write(out) // A buffer takes everything.
-	_, err = r.conn.Write(append(append(out.Bytes(), "\r\n"...), body...))
+	text = appendHeaders(append(append(text, "\r\n"...), dateLine()...), r.header)
+	_, err = r.conn.direct.Write(append(append(text, "\r\n"...), body...))
 	return err
+}
+
+// appendHeaders is Header.Write without the sorting. It leaves any header that needs cleaning to that.
+func appendHeaders(text []byte, header http.Header) []byte {
+	start := len(text)
+	for name, values := range header {
+		for _, value := range values {
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+				out := bytes.NewBuffer(text[:start])
+				_ = header.Write(out) // A buffer takes everything.
+				return out.Bytes()
+			}
+			text = append(append(text, name...), ": "...)
+			text = append(append(text, value...), "\r\n"...)
+		}
+	}
+	return text
+}
+
+type date struct {
+	second int64
+	line   string
+}
+
+var lastDate atomic.Pointer[date]
+
+// dateLine returns the Date header, which is formatted once in each second.
+func dateLine() string {
+	now, last := time.Now(), lastDate.Load()
+	if last == nil || last.second != now.Unix() {
+		last = &date{now.Unix(), "Date: " + now.UTC().Format(http.TimeFormat) + "\r\n"}
+		lastDate.Store(last)
+	}
+	return last.line
 }
 
 // end reports whether the connection can carry another request.

@@ -236,6 +236,7 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) hangUp() {
+	c.pools.close()
 	for _, each := range append(c.others, c.client) {
 		if each != nil {
 			_ = each.Close()

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -175,7 +176,7 @@ func (k *call) await(ctx context.Context, done bool) *api.Error {
 		select {
 		case e := <-k.events:
 			done = k.take(e)
-		case <-ctx.Done():
+		case <-deadline.Interrupted(ctx): // The router ends the call at its deadline.
 			done = k.giveUp(ctx)
 		}
 	}

@@ -113,6 +113,9 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 		feed := l.subscribe(b, req.From, fetch, afterBarrier, &wire.Feed{})
 		feed.Resolved = feed.Resolved.CloneVT()
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: feed}})
+		if r := l.reconciling; r != nil && len(feed.Eras) > 0 {
+			r.asking[f.shard] = false // It is about to log the era, so it is worth asking again without a pause.
+		}
 		if moved {
 			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
 		}

@@ -50,6 +50,7 @@ bool leads = true, written;
 /* The twin's recovery. */
 byte answered, target, newest;
 bool promotionLogged, sawTerm2;
+byte unpromotedIn;   /* the group of the other voter, if its answer has shown no promotion logged */
 
 /* Tie-breaks. A group is known by the index of its last change. Each process has asked for one group, and holds a grant for one. */
 byte groupAt[ENTRIES + 1], askedFor[4], holds[4];
@@ -95,7 +96,7 @@ hidden byte k;
 #ifdef NO_LOGGED_PROMOTION
 #define spared (demoted[newest] && settled(newest))
 #else
-#define spared (demoted[newest] && settled(newest) && !promotionLogged)
+#define spared (demoted[newest] && settled(newest) && (!promotionLogged || unpromotedIn == groupAt[newest]))
 #endif
 
 #if !defined(TIE)
@@ -141,6 +142,15 @@ inline noteChanges(p) {
   skip
 }
 
+/* The code leans on this only if it must discount the answer of replica 2. Here the twin always may. */
+inline noteUnpromoted(p) {
+  unpromotedIn = group(p);
+#ifndef NO_UNPROMOTED_WITNESS
+  for (k : n[p].applied + 1 .. n[p].length) { unpromotedIn = (kind[k] == promote -> 0 : unpromotedIn) }
+#endif
+  skip
+}
+
 inline advance() {
   if
   :: n[TWIN].phase == recovering && hasAnswers ->
@@ -150,7 +160,7 @@ inline advance() {
      if :: fetches -> n[TWIN].length = max(n[TWIN].length, unled) :: else fi;
      unled = 0; chosenAnswered = false;
      n[TWIN].phase = catchingUp; n[TWIN].inTerm2 = n[TWIN].inTerm2 || sawTerm2; n[TWIN].voted = n[TWIN].inTerm2;
-     answered = 0; newest = 0; promotionLogged = false; sawTerm2 = false
+     answered = 0; newest = 0; promotionLogged = false; unpromotedIn = 0; sawTerm2 = false
   :: else
   fi;
   if :: n[TWIN].phase == catchingUp && n[TWIN].length >= target -> n[TWIN].phase = normal; target = 0 :: else fi
@@ -218,6 +228,7 @@ proctype process(byte me) {
   :: d_step { id(me) != copied && n[TWIN].phase == recovering && !(answered & bit(me)) ->
        fence(me); answered = answered | bit(me); sawTerm2 = sawTerm2 || self.inTerm2; noteChanges(me);
        if :: votes(me) -> target = max(target, self.length) :: else fi;   /* A learner sets no target. */
+       if :: me != ABSENT && copied != ABSENT -> noteUnpromoted(me) :: else fi;
 #ifdef TIE
        if :: !votes(me) -> unled = self.length :: else fi;
 #ifdef NO_UNCHANGED_GROUP

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -55,6 +56,9 @@ type lostGiveUp struct {
 	// backups are of the members' machines: one of the abandoned history, and the others from before it. live are of the two, with the writes.
 	backups, live map[*machine]*disk
 	written       position
+	// rivals says that the abandoned disk has restarts of its own, and was copied before the give-up reached it.
+	// Nothing then marks it as torn, so it and the live disks may be stale to each other.
+	rivals bool
 }
 
 func afterALostGiveUp(t *testing.T, goOn func(*lostGiveUp)) {
@@ -83,7 +87,8 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	last, former := holders[0], holders[1:]
 	monday, mondayAgain, view := w.copyDisks(w.machines), w.copyDisks(w.machines), last.disk.view
 	had := len(w.copiesOn(last.image()))
-	for range oneOf(w.schedule, 0, 0, 3) { // The word then has a later version than any of the live history.
+	reboots := oneOf(w.schedule, 0, 0, 3)
+	for range reboots { // The word then has a later version than any of the live history.
 		for _, m := range w.machines {
 			m.reboot()
 		}
@@ -99,11 +104,14 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	if len(copies) != had || slices.ContainsFunc(copies, func(c storedCopy) bool { return c.BornVersion > view.Version }) {
 		return nil // No node makes or deletes a replica by a view that it has yet to save.
 	}
+	vector := w.copyOn(last, id).GetVector()
+	torn := slices.ContainsFunc(vector, func(i *wire.Incarnation) bool { return rejoin.GivesUp(vector, i.Replica) })
 	w.putBack(monday)
 	w.bootAll(monday)
 	w.sleep(8 * time.Second)
 
 	l := &lostGiveUp{world: w, load: load, id: id, last: last, moved: former[:oneOf(w.schedule, 1, 2, 2)], backups: map[*machine]*disk{}}
+	l.rivals = reboots > 0 && !torn
 	l.write()
 	l.live = w.copyDisks(former)
 	for _, m := range l.moved {
@@ -153,6 +161,12 @@ func (w *lostGiveUp) restoreInAnyOrder(backups map[*machine]*disk) {
 func (w *lostGiveUp) demand(history string) {
 	w.await("the shard to serve", func() bool { return w.termOf(w.id) != 0 })
 	w.sleep(5 * time.Second)
+	standsOff := func(r *wire.Report) bool { return r.Shard == w.id && slices.Contains(r.OtherHistory, w.last.disk.node) }
+	if w.rivals && w.mostMayBeOld(w.id) && slices.ContainsFunc(w.reports(), standsOff) {
+		// No current disk can say which history is the live one, so the shard rightly waits for an operator.
+		w.giveUpReplicas(w.id, func(m *machine) bool { return m == w.last })
+		w.sleep(5 * time.Second)
+	}
 	w.await("a move that has just begun", func() bool { return len(w.view.Shard(w.id).Joining) == 0 })
 	for _, m := range w.holders(w.id) {
 		if !w.truths[w.id].descends(w.copyOn(m, w.id).reach, w.written) {

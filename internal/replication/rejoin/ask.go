@@ -39,8 +39,18 @@ func (m *Machine) RecoverAgain() {
 	m.do.StartRaft()
 }
 
+// extraPause spares a large cluster whose catalog is down. After a power cut every replica waits for that, and their
+// questions would be most of all messages. It ends as soon as the view is confirmed.
+func (m *Machine) extraPause() time.Duration {
+	if m.askAt == 0 || m.ofCatalog() || m.node.Standing().Confirmed {
+		return 0
+	}
+	const nodesPerInterval = 60
+	return askInterval * time.Duration(min(m.node.View().Size()/nodesPerInterval, 4))
+}
+
 func (m *Machine) askVoters(now time.Duration) {
-	if now < m.askAt || m.unsynced > 0 {
+	if now < m.askAt+m.extraPause() || m.unsynced > 0 {
 		return
 	}
 	m.askAt = now + askInterval

@@ -26,6 +26,8 @@ const (
 	// listenTime lets a node that is running find one that has just started. It is that of package bootstrap.
 	listenTime  = 2 * time.Second
 	askInterval = 100 * time.Millisecond
+	// maxConfirmsPerSecond is for all nodes together.
+	maxConfirmsPerSecond = 600
 	// A binding round that some node has not answered in this time is called off.
 	bindWithin = 2 * time.Second
 	// boundFor outlasts an election. It ends at all because the canvass may fail. A node whose own replica has gone on stays bound.
@@ -119,7 +121,9 @@ func (a *agent) confirm() {
 	if a.confirmed || a.confirming || a.env.Now() < a.confirmAt {
 		return
 	}
-	a.confirming, a.confirmAt = true, a.env.Now()+askInterval
+	// After a power cut every node asks, while the catalog's members are busy with their canvass.
+	pause := max(askInterval, time.Duration(a.env.View().Size())*time.Second/maxConfirmsPerSecond)
+	a.confirming, a.confirmAt = true, a.env.Now()+pause
 	absence := a.absence.number
 	doubts, read := a.doubts, &wire.CatalogRequest_Read{Read: a.env.View().Read()}
 	a.env.Call(api.CatalogShard, &wire.Request{Op: &wire.Request_Catalog{Catalog: &wire.CatalogRequest{Op: read}}}, beatTimeout, func(reply *wire.Reply) {

@@ -99,6 +99,9 @@ type process struct {
 	// These keep the schedule from filling with repeats.
 	turnDue, syncDue, retryDue bool
 	alarmAt                    time.Duration
+
+	// stopIsOver says that its planned stop has ended, perhaps while it was suspended as a twin.
+	stopIsOver bool
 }
 
 func (m *machine) newDisk() *disk {

@@ -35,6 +35,9 @@ func (m *machine) stopInGoodOrder(stopped func()) {
 				must(p.logs.Sync())
 			})
 		}
+		if p != nil {
+			p.stopIsOver = true
+		}
 		m.crash(false)
 		m.held++
 		stopped()

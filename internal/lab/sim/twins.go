@@ -90,6 +90,11 @@ func (m *machine) swapTwins() {
 		m.crash(true)
 		return
 	}
+	if m.process.stopIsOver {
+		m.crash(false)
+		m.boot()
+		return
+	}
 	m.process.thaw()
 }
 

@@ -20,6 +20,15 @@ Links that open before they are needed were not built: dialling was a small part
 
 What remains grows with a table's shards times its indexes' shards. Each pair fetches, and under that load does so about seven times.
 
+While the catalog of over 60 nodes is down, the replicas and the nodes also ask less often. Their questions were most of all messages then.
+
+## With 300 processes on 20 CPUs
+
+A rolling reboot, twenty at a time beside three dead machines, took 72 s. None of 35,000 calls failed or was repeated, and the longest took 0.4 s.
+
+Service within 15 s of a power cut is **not** reached. With all nodes back it took 17 s twice, and once was at 99.8% after 20 s. With three dark, 90%, 71% and 0% of calls were served after 17 or 18 s.
+The machine's other load differed greatly between those runs, so they do not show whether the later changes helped. The catalog's members get no more CPU there than any other process, and in a slow run with 150 they missed each other's heartbeats.
+
 ## An idle node pays for waking up
 
 It switched context about 800 times a second, and did next to nothing each time. Now a node without work or trouble *rests* (`host/rest.go`): its ticks have slack,

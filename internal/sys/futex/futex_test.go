@@ -27,3 +27,13 @@ func TestNoRingIsLostOrInvented(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfTheCoresCanWorkBesideTheLoopsAndTheSyncer(t *testing.T) {
+	for cores := 2; cores <= 64; cores++ {
+		for loops := 1; loops <= cores; loops++ {
+			if spare := Threads(cores, loops) - loops - 1; spare < cores/2 {
+				t.Fatalf("%d cores with %d loops spare %d processors", cores, loops, spare)
+			}
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # What HTTP costs
 
-**The problem.** A call by HTTP should cost the nodes about what one by the Go client does. It does not: at a light load it cost 1.6 to 1.8 times as much, and [still costs about 1.5 times](#later-taking-connections-over-from-nethttp).
+**The problem.** A call by HTTP should cost the nodes about what one by the Go client does. It does not: at a light load it cost 1.6 to 1.8 times as much, and [still does](#later-still-beside-a-loop-for-each-lane).
 We had quoted 540 against 260 µs, but those were at 5,000 and 10,000 a second, and an operation is dearer at the lower rate. So `bench` now has `--http`, for like against like.
 
 ## Numbers
@@ -86,3 +86,67 @@ A ratio of 1.3 would leave 69 µs, and the first three rows alone are more. Only
 | The node's loop reads the second hop's replies | The loop keeps its processor while it waits, so another thread must wake for the caller all the same. |
 | A watch for hang-ups that begins only when a call has lasted 10 ms | Simpler, but it would cancel later than we promise. |
 | Our own parser for the usual headers | At most 8 µs, and two parsers that could disagree on where a request ends. |
+
+## Later still: beside a loop for each lane
+
+The goal was 1.5 times. **We did not reach it:** at 15,000 a second HTTP costs 1.6 to 1.9 times what the Go client does.
+
+All figures are from a shared machine with a load of 100 to 600, where tails mean little. Unless it says otherwise, three nodes had two cores each, the generator four,
+and a figure is one step of 4 s of `bench sweep`, with 127 shards and 80,000 records. Nothing here was confirmed on a quiet machine.
+
+### Had [the loops](loops.md) made HTTP slower?
+
+| | a1792f80 | With the loops |
+|---|--:|--:|
+| The servers' µs at 1,000 a second | 1,392 | 1,328 |
+| at 7,000 | 544, 544 | 476, 536 |
+| at 15,000 | 306 | 320 |
+| One caller's gets, median µs, with both clusters up and asked in turn | 710, 472, 417 | 612, 499, 550 |
+| The same with this section's changes; and without confined threads | | 812, 512, 459; 617, 461, 421 |
+| One node of 14 cores, 256 callers: thousands of gets a second | 30, 32, 31 | 27, 26, 30 |
+| **The same with seven spare processors instead of three** | | 32, 31, 39 |
+| Its puts: three; **seven** | 25, 28 | 29, 31; 33, 39 |
+
+So large nodes had become slower. Each loop keeps a processor, and all HTTP calls shared three with the engine. `futex.Threads` now spares half as many as there are cores, which changes nothing below eight.
+On seven cores four more showed no gain. What they cost the Go client on a large node we could not tell: 95 and 110 µs against 92 and 107, in runs whose generator was seconds late.
+
+A lone caller's get takes about a tenth longer, and we left that. We first measured twice as long (1.1 ms against 0.4 and 0.6), with the clusters run one after another. That did not recur when they took turns by the second.
+
+### Whose collapse it was
+
+`bench --http` sometimes answered only a fraction of its rate. At 30,000 a second it answered 3,200. The generator then used 3.5 of its 4 cores, over a third of that to dial, and the nodes 2 of their 6.
+With a bounded pool (`bench/httppool.go`) the same nodes answered all 30,000 in one run. In four more, at 25,000 and 36,000, they answered 24,000 to 27,000 three times, and once 10,000.
+One run at 15,000 answered 2,500, and we did not find what began that. But the pool then made it last: a call's timeout included its wait for a connection, so each was sent too late and cost its connection.
+Now the timeout begins anew, and lookups do not queue behind writes. Later runs shared their CPUs with a test suite. Lookups by HTTP then had a p99 of 60 to 590 ms,
+with the nodes of before this section too (390), and by the Go client 4 to 11. So at that rate HTTP has little room to spare.
+
+A node under a storm slows down and goes on. With 6,000 busy connections it answered 18,000 gets a second, and with 2,000 callers that dial for each call, 6,500 to 7,200. None failed.
+
+### Where the time goes
+
+At 15,000 a second the Go client cost 198 µs and HTTP 335. In a profile of HTTP that shows 300:
+
+| | µs |
+|---|--:|
+| The caller's socket | 30 |
+| The second hop: two writes, and the reads at both ends | about 35 |
+| Go's scheduler | 17 |
+| JSON both ways | 16 |
+| Headers both ways, routing and the timeout | 20 |
+
+**Our wrong guess** was that goroutines are the cost. Serving HTTP on the loops could save the 17 µs and a few wake-ups, and we did not build it. Handlers block, so they would have to be coroutines, or be written twice.
+And Go ties a coroutine to the locked thread that made it, so one that turned out to be slow could not leave its lane.
+
+| The second hop, by switches in bfb726f1, one run each | µs at 7,000 | at 15,000 |
+|---|--:|--:|
+| **Its own connections and readers** | 530 | 335 |
+| Its own connections, read by the lanes' pollers | 479 | 343 |
+| In the lanes' frames to their peers, as a forwarded try | 526 | 339 |
+
+Sharing frames gained nothing, probably since at these rates a lane seldom has a packet for that peer in the same cycle. It would also need admission and metrics at the second node. Try it again on full lanes.
+
+**What we kept** is less work on headers and routing: a cache of parsed heads, one lookup of the path instead of three, a timeout without a timer (`sys/deadline`), unsorted reply headers, and system calls that the runtime is not told of.
+The connection's goroutine went from 83 and 87 µs to 74 and 74. Of that, the cache gave 5 to 7, the reply's headers and write 6, and routing 1.5. The nodes' total does not show it (323 and 314 against 307 and 319).
+DynamoDB's heads never repeat, so it gains less. It cost 289 and 305 µs in the runs where HTTP cost 308 and the Go client 164 to 192, but some of its writes were refused.
+
+What limits the figure is the kernel: a call by HTTP has a packet each way to itself, and two calls in three have two more.

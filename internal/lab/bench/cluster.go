@@ -105,8 +105,9 @@ type Cluster struct {
 	local  *local.Cluster
 	urls   []string
 	web    *http.Client
-	pools  httpPools
 	apiKey string
+
+	lookupPools, writePools httpPools
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -236,7 +237,8 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) hangUp() {
-	c.pools.close()
+	c.lookupPools.close()
+	c.writePools.close()
 	for _, each := range append(c.others, c.client) {
 		if each != nil {
 			_ = each.Close()
@@ -273,10 +275,12 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	}
 	var shops []traffic.Store
 	// Each request that is under way needs a connection, so the clients share theirs.
-	c.pools = newHTTPPools(c.urls, c.web.Transport.(*http.Transport).TLSClientConfig, c.apiKey, c.Timeout)
+	secure := c.web.Transport.(*http.Transport).TLSClientConfig
+	c.lookupPools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
+	c.writePools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
 	for _, other := range c.others {
 		shop := quillmart.Shop{Cluster: suspending{other}}
-		if web := (httpCluster{other, c.pools}); c.DynamoDB {
+		if web := (httpCluster{other, c.lookupPools, c.writePools}); c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
 			shop.Cluster = web

@@ -58,7 +58,7 @@ func (c dynamoCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.W
 	} else {
 		body = append(attribute.AppendItem(append(body, `"Item":`...), req.Fields), '}')
 	}
-	header, err := c.call(ctx, op, body, nil, &struct{}{})
+	header, err := c.writes.postDynamo(ctx, op, body, nil, &struct{}{})
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (c dynamoCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Q
 		body = fmt.Appendf(body, `,"Limit":%d`, req.Limit)
 	}
 	var page struct{ Items []attribute.Item }
-	header, err := c.call(ctx, "Query", p.end(body), req.Tokens, &page)
+	header, err := c.lookups.postDynamo(ctx, "Query", p.end(body), req.Tokens, &page)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,9 @@ func (c dynamoCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Q
 	return reply, nil
 }
 
-func (c dynamoCluster) call(ctx context.Context, op string, body []byte, tokens []string, reply any) (http.Header, error) {
+func (pools httpPools) postDynamo(
+	ctx context.Context, op string, body []byte, tokens []string, reply any,
+) (http.Header, error) {
 	lines := "X-Amz-Target: DynamoDB_20120810." + op + "\r\nContent-Type: application/x-amz-json-1.0\r\n" +
 		"Amz-Sdk-Invocation-Id: " + uuid.NewString() + "\r\nAmz-Sdk-Request: attempt=1; max=1\r\n" +
 		"X-Amz-Date: " + time.Now().UTC().Format("20060102T150405Z") + "\r\n"
@@ -95,7 +97,7 @@ func (c dynamoCluster) call(ctx context.Context, op string, body []byte, tokens 
 		lines += "Ledgerline-Token: " + token + "\r\n"
 	}
 	var header http.Header
-	err := c.pools.post(ctx, "/", lines, body, func(resp *http.Response, text []byte) error {
+	err := pools.post(ctx, "/", lines, body, func(resp *http.Response, text []byte) error {
 		header = resp.Header
 		return decodeDynamoReply(resp, text, reply)
 	})

@@ -17,7 +17,8 @@ import (
 // It translates only what Quillmart asks for, and does not retry. The other calls go to the embedded Cluster.
 type httpCluster struct {
 	quillmart.Cluster
-	pools httpPools
+	// Lookups have connections of their own, or a slow disk would have them wait in the generator behind writes.
+	lookups, writes httpPools
 }
 
 func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
@@ -29,7 +30,7 @@ func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 		Version api.LSN `json:"version"`
 		Token   string  `json:"token"`
 	}
-	if err := c.post(ctx, req.Table+op, body, &reply); err != nil {
+	if err := c.writes.postJSON(ctx, req.Table+op, body, &reply); err != nil {
 		return nil, err
 	}
 	return &api.WriteReply{Version: reply.Version, Token: reply.Token}, nil
@@ -55,7 +56,7 @@ func (c httpCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 		} `json:"rows"`
 		LagMS *uint32 `json:"lag_ms"`
 	}
-	if err := c.post(ctx, req.Table+"/indexes/"+req.Index+"/query", body, &page); err != nil {
+	if err := c.lookups.postJSON(ctx, req.Table+"/indexes/"+req.Index+"/query", body, &page); err != nil {
 		return nil, err
 	}
 	reply := &api.QueryReply{LagMs: page.LagMS}
@@ -65,12 +66,12 @@ func (c httpCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 	return reply, nil
 }
 
-func (c httpCluster) post(ctx context.Context, path string, body, reply any) error {
+func (pools httpPools) postJSON(ctx context.Context, path string, body, reply any) error {
 	text, err := json.Marshal(body)
 	if err != nil {
 		return err
 	}
-	return c.pools.post(ctx, "/v1/tables/"+path, "Content-Type: application/json\r\n", text,
+	return pools.post(ctx, "/v1/tables/"+path, "Content-Type: application/json\r\n", text,
 		func(resp *http.Response, text []byte) error { return decodeReply(resp, text, reply) })
 }
 

@@ -72,7 +72,7 @@ func (pools httpPools) post(
 ) error {
 	p := pools[rand.IntN(len(pools))]
 	deadline := time.Now().Add(p.timeout)
-	p.busy <- struct{}{} // Calls wait in order, and those ahead of this one have earlier deadlines.
+	p.busy <- struct{}{} // Calls wait in order, and each that is ahead of this one has a timeout.
 	defer func() { <-p.busy }()
 	c, err := p.take(ctx, deadline)
 	if err != nil {
@@ -85,7 +85,8 @@ func (pools httpPools) post(
 		c.buffer = append(c.buffer, part...)
 	}
 	c.buffer = append(c.buffer, body...)
-	reusable, err := c.exchange(deadline, read)
+	// The timeout begins anew. Otherwise each call of a long queue would be sent too late, and cost its connection.
+	reusable, err := c.exchange(time.Now().Add(p.timeout), read)
 	if !reusable {
 		_ = c.Close()
 		return err

@@ -117,8 +117,9 @@ A lone caller's get takes about a tenth longer, and we left that. We first measu
 `bench --http` sometimes answered only a fraction of its rate. At 30,000 a second it answered 3,200. The generator then used 3.5 of its 4 cores, over a third of that to dial, and the nodes 2 of their 6.
 With a bounded pool (`bench/httppool.go`) the same nodes answered all 30,000 in one run. In four more, at 25,000 and 36,000, they answered 24,000 to 27,000 three times, and once 10,000.
 One run at 15,000 answered 2,500, and we did not find what began that. But the pool then made it last: a call's timeout included its wait for a connection, so each was sent too late and cost its connection.
-Now the timeout begins anew, and lookups do not queue behind writes. Later runs shared their CPUs with a test suite. Lookups by HTTP then had a p99 of 60 to 590 ms,
-with the nodes of before this section too (390), and by the Go client 4 to 11. So at that rate HTTP has little room to spare.
+Now the timeout begins anew, and lookups do not queue behind writes. Later runs shared their CPUs with a test suite. Lookups by HTTP then had a p99 of 60 to 1,200 ms,
+with the nodes of before this section too (390, 800), and by the Go client 4 to 11. So at that rate HTTP has little room to spare.
+In at least two of those runs, one with each kind of node, shards left writes unanswered for 5 s. We suspect the shared disk, and have not shown it.
 
 A node under a storm slows down and goes on. With 6,000 busy connections it answered 18,000 gets a second, and with 2,000 callers that dial for each call, 6,500 to 7,200. None failed.
 

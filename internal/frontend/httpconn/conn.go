@@ -90,6 +90,8 @@ func (s secured) ConnectionState() tls.ConnectionState {
 func (s secured) CloseWrite() error { return s.Conn.(*tls.Conn).CloseWrite() }
 
 func (c *conn) forHTTP() net.Conn {
+	// Our patience may have run out, and net/http replaces that deadline only if it has a timeout for headers.
+	_ = c.SetReadDeadline(time.Time{})
 	c.parser = nil
 	c.intake.end()
 	if _, ok := c.Conn.(*tls.Conn); ok {

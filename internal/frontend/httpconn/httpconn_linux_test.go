@@ -152,6 +152,8 @@ func TestACallerCanTellNoDifference(t *testing.T) {
 		"panic":               post("/panic", "", ""),
 		"in pieces":           "POST / HT|TP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r|\n{|}",
 		"slow":                "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n{#}",
+		"slow first line":     "POST / HT#TP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n{}",
+		"slow headers":        "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r#\n{}",
 		"long body":           post("/", "", strings.Repeat("b", 3*maxBytes)),
 		"long headers":        post("/", "X: "+strings.Repeat("h", maxBytes)+"\r\n", "{}"),
 		"long together":       post("/", "X: "+strings.Repeat("h", maxBytes/2)+"\r\n", strings.Repeat("b", maxBodyBytes)),

@@ -290,6 +290,11 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 	if k.owner.isLocal(t.Hop()) {
 		return k.submit(t.Hop()), nil
 	}
+	if viaLanes && k.owner.config.Local != nil {
+		k.request.NextHop = t.Node
+		k.request.SetRetry(true)
+		return k.submit(t.Hop()), nil
+	}
 	link := k.owner.link(t.Hop())
 	if local := k.owner.config.Local; local != nil && link.suspect.Load() {
 		local.Missed(t.Hop())
@@ -301,7 +306,7 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 
 func (k *call) Withdraw(t router.Try) {
 	k.abandoned = true
-	if k.owner.isLocal(t.Hop()) {
+	if k.owner.isLocal(t.Hop()) || viaLanes && k.owner.config.Local != nil {
 		k.withdrawLocal(t.ID)
 		return
 	}

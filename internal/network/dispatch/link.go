@@ -224,6 +224,9 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	if loop := l.owner.config.Loop; err == nil && loop != nil {
 		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(conn) })
 	}
+	if err == nil && lanesRead && PollerOf != nil {
+		read, err = PollerOf(hello.Shard).Serve(conn.Socket(), func() error { return l.receive(conn) })
+	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
 		l.open.Store(&connection{conn, l.queue, api.LaneOf(hello.Shard, lanes), lanes})

@@ -10,7 +10,11 @@
 // there a bell is a channel.
 package futex
 
-import "runtime"
+import (
+	"os"
+	"runtime"
+	"strconv"
+)
 
 // fewThreads is the most that a process can have and still spare none.
 const fewThreads = 3
@@ -22,7 +26,8 @@ func Threads(cores, loops int) int {
 	if cores == 1 && loops == 1 {
 		return fewThreads
 	}
-	return max(cores, loops+4)
+	more, _ := strconv.Atoi(os.Getenv("X_PROCS"))
+	return max(cores, loops+4) + more
 }
 
 // Bell has one waiter. It remembers one ring.

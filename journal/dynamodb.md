@@ -80,6 +80,9 @@ Neither is in this repository. Both ran against three nodes on loopback, without
 
 After the merge with the rest of the store, 505 passed in each of two runs. Those used the newest packages that the suite allows, since one in its lock file was not to be had.
 
+Transactions came later. Of the 103 tests in the seven files that version 3.3.0 of the suite has for them, **99 pass**. One sends 3.5 MB, where we take 2 MiB. One wants a repeated
+call to report read capacity. Two want other words for an update that empties an index's key. Its file `itemSizeBySurface` also failed 10 tests, which want `UpdateItem` to refuse items just under 400 KB.
+
 That score says little of other programs, so we then ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
 Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:
 

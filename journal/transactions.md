@@ -42,3 +42,19 @@ A login beside a transfer needs two looks. It must begin again if a transfer's c
 (`NO_LOOK_FOR_EARLIER_TRANSFER`), and also if one was granted while it read their records (`NO_LOOK_FOR_LATER_TRANSFER`).
 
 The models take Raft as given, have two shards, and check safety only. Giving way and timeouts are not in them.
+
+## What the models missed
+
+A quarter of the simulation's schedules now send transactions, and so does every fault run. The checker judges each part
+as a single call, looks for cycles of dependencies, and sums the money in snapshots, feeds and restored backups.
+
+- **A login found nobody during a swap.** The giver had both an old entry and a claim of its own. The taker's claim was
+  granted, but a value has room for one, so it was dropped. The giver's claim is now a rival until it ends.
+- **A node panicked** when it logged the refusal of a retry while it withheld its own record after a power cut. A part now
+  looks for its result before anything else can refuse it.
+- The new schedules also found that two tries of a single write in DynamoDB's protocol could both take effect, if the
+  second followed the first before that was applied.
+
+Of twelve planted bugs, the schedules caught three within a hundred seeds. Three others escaped hunts of 30 to 100
+transacting schedules: a feed that passes the horizon, a watermark that passes a prepared attempt, and a login that does
+not look again. Those and the last six are caught by scripted races.

@@ -58,3 +58,24 @@ as a single call, looks for cycles of dependencies, and sums the money in snapsh
 Of twelve planted bugs, the schedules caught three within a hundred seeds. Three others escaped hunts of 30 to 100
 transacting schedules: a feed that passes the horizon, a watermark that passes a prepared attempt, and a login that does
 not look again. Those and the last six are caught by scripted races.
+
+## What it costs
+
+**The goal of 20,000 checkouts a second within 25 ms on 32 cores is unmeasured.** In our one turn on such a machine,
+`bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 8 s, on ten shared
+CPUs with a busy disk, and from before attempts took their latches in order. None had a failure.
+
+| Checkouts a second | p50, ms | p99, ms | Longest, ms | CPU for each, µs |
+|---|--:|--:|--:|--:|
+| 3,000 on skewed items | 16 | 39 | 82 | 894 |
+| 6,000 on skewed items | 17 | 113 | 291 | 540 |
+| 500 on one item | 14 | 30 | 47 | 3,005 |
+| 3,000 on one item | 15 | 34 | 46 | 793 |
+
+On the 32 cores, in three runs, PostgreSQL with 128 connections and no commit delay took 10,000 skewed checkouts a second
+with a p99 of 5.4 to 9.2 ms. Offered 20,000, it failed about a third. It took 500 on one item with a p99 of 3.5 to 6 ms.
+Those figures cannot be compared with the table.
+
+The main job ran there too, at 100,000 operations a second, in turn with the commit before transactions. It took 112 to
+113 µs of CPU for each, against 108 to 125 before. The medians differ by 1.8%, which is within the noise. The generator
+was too late in those runs for the waits to mean anything.

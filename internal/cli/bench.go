@@ -136,6 +136,7 @@ func checkoutCommand() *cobra.Command {
 	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) {
 		return c.Checkout(ctx, stock, shards)
 	})
+	cmd.PreRun = func(*cobra.Command, []string) { s.cluster.Blocking = true } // Only the main job runs the event loops.
 	stock.Bind(cmd.Flags())
 	cmd.Flags().IntVar(&shards, "checkout-shards", 16, "shards of each of the three tables")
 	return cmd

@@ -66,7 +66,7 @@ type nodeHealth struct {
 // rest is a replica's part.
 type rest struct {
 	awake bool
-	// asked says that the replica has had a request since the last tick, other than a routine one. It is then in use for a while.
+	// asked says that the replica has had a request that showsUse since the last tick.
 	asked      bool
 	inUseUntil time.Duration
 	// pressed says that it needs the next tick, even if it is not in use.
@@ -116,6 +116,12 @@ func (s *Set) hasMany() bool { return len(s.replicas) > crowd }
 // the node slower still, and would help nobody, so among many replicas only those in use do.
 func (r *replica) shunsSickNode(now time.Duration) bool {
 	return r.set.Peer(r.set.Self).Sick && (now < r.inUseUntil || r.shard == api.CatalogShard || !r.set.hasMany())
+}
+
+// showsUse reports whether a request is a client's, or a step of one. After a power cut every index shard
+// calls every one of its sources, and if that counted, all of them would be in use.
+func showsUse(req *wire.Request) bool {
+	return req.ForClient() || req.Bulk() || req.GetIntent() != nil || req.MayUseLeaderLease()
 }
 
 // crowded reports whether so many replicas are awake that those which are not in use take turns at the ticks.

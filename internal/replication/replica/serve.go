@@ -48,7 +48,7 @@ func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
 		r.wake()
 		r.doubtLeader()
-		r.asked = r.asked || req.Priority() != wire.Routine
+		r.asked = r.asked || showsUse(req.Request)
 		if t := r.term; t != nil && t.slept {
 			t.slept = false
 			t.leader.Tick()

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,21 +10,17 @@ import (
 )
 
 // A transaction holds some latches while it waits for others, so transactions can wait for each other in a circle.
-// In any such circle some transaction waits for an older one, and the line does not move. So a branch gives way once
-// the same older transaction has held the latch for all of its patience. Its home then tries again with the same age,
-// so in the end it is the oldest, which never gives way.
+// That cannot happen among those that take them in one order: shards from the highest down, and keys from the least up.
 //
-// That is wait-die, but with two kinds of waiting that it would refuse. A line that moves is no deadlock, so a busy
-// key serves its transactions in the order of their arrival. And a holder that needs no further latch is part of no
-// circle.
+// But that takes a round trip for each shard, so a first attempt asks all its participants at once. If one of its
+// lines then stands still for all of its patience, it gives way, and the next attempt goes in order. That one never
+// gives way, and lines are served in the order of arrival, so no transaction starves.
 
 const (
 	// A branch's patience is what a deadlock costs. It lasts for some of its shard's commits, within these bounds.
 	commitsOfPatience        = 6
 	minPatience, maxPatience = 4 * time.Millisecond, 100 * time.Millisecond
 
-	// A record is busy if so many are ahead in its line. Its shard should then be the transaction's home.
-	busyLine = 2
 	// A branch is refused if more than maxWaiters wait for its key, and the first of them has for maxLatchWait.
 	maxWaiters, maxLatchWait = 32, 100 * time.Millisecond
 )
@@ -45,7 +40,10 @@ func (b *branch) latchNext() {
 		g, part := &b.guards[b.latched], b.step.Parts[b.latched]
 		g.Key, g.Owner = part.Key, b
 		outcome := b.owner.locks.Acquire(g)
-		if ahead := b.noteLine(g, part); b.step.MayMove && ahead >= busyLine || outcome != locks.Held && b.lineTooLong(g) {
+		ahead := g.Before()
+		b.vote.Contended = b.vote.Contended || ahead != nil
+		// With two ahead of it, this shard had better be the transaction's home.
+		if b.step.MayMove && ahead != nil && ahead.Before() != nil || outcome != locks.Held && b.lineTooLong(g) {
 			busy := shard.Overloaded(b.owner.term.Rand(), "its record is wanted more often than it can be had")
 			b.end(nil, busy.Because(api.Error_RECORD_BUSY).OfPart(int(part.Item)))
 			return
@@ -93,18 +91,6 @@ func (b *branch) Granted(*locks.Guard) {
 	}
 }
 
-// noteLine returns how many are ahead of a guard, and keeps in the vote which of the branch's keys is the busiest.
-func (b *branch) noteLine(g *locks.Guard, part *wire.TxnPart) (ahead uint32) {
-	const enough = 32
-	for g = g.Before(); g != nil && ahead < enough; g = g.Before() {
-		ahead++
-	}
-	if ahead > b.vote.Ahead {
-		b.vote.Busiest, b.vote.Ahead = part.Item, ahead
-	}
-	return ahead
-}
-
 // lineTooLong keeps a line from growing until every branch gets its turn only after its home has given it up.
 func (b *branch) lineTooLong(g *locks.Guard) bool {
 	waiters, longest := g.Waiters()
@@ -114,15 +100,15 @@ func (b *branch) lineTooLong(g *locks.Guard) bool {
 
 // watch notes who is in the way of a branch that waits, and looks again after its patience.
 func (b *branch) watch() {
-	if b.watching {
+	if b.watching || b.step.InOrder {
 		return
 	}
-	b.watching, b.blocker = true, b.olderHolder()
+	b.watching, b.blocker = true, b.obstacle()
 	b.owner.term.After(b.owner.patience(), func() {
 		b.watching = false
 		switch {
 		case b.ended() || b.latched == len(b.guards):
-		case b.blocker != nil && b.blocker == b.olderHolder():
+		case b.blocker != nil && b.blocker == b.obstacle():
 			b.retreat(wire.TxnVote_GAVE_WAY)
 		default:
 			b.watch()
@@ -130,19 +116,10 @@ func (b *branch) watch() {
 	})
 }
 
-// olderHolder returns the holder of the latch that the branch waits for, if that is older and may itself be waiting.
-func (b *branch) olderHolder() *branch {
+// obstacle returns the holder of the latch that the branch waits for, if that may itself be waiting for one.
+func (b *branch) obstacle() *branch {
 	holder, isBranch := b.owner.locks.First(b.guards[b.latched].Key).Owner.(*branch)
 	if !isBranch || holder.resolving || holder.role == last && holder.latched == len(holder.guards) {
-		return nil
-	}
-	mine, theirs := b.step, holder.step
-	order := cmp.Or(
-		cmp.Compare(theirs.BornUs, mine.BornUs),
-		cmp.Compare(theirs.Id.Leader, mine.Id.Leader),
-		cmp.Compare(theirs.Id.Sequence, mine.Id.Sequence),
-	)
-	if order > 0 {
 		return nil
 	}
 	return holder

@@ -77,8 +77,8 @@ type Node struct {
 
 // New makes a Node that is off the fast path. The configuration must have AsyncStorageWrites.
 //
-// Left is called each time that the Node has left the fast path, and a Ready may be due. It gets the followers that have
-// acknowledged more than their leader has synced. The library has not been told of that excess.
+// Left is called each time that the Node has left the fast path, and a Ready may be due. It gets the followers that
+// have acknowledged more than their leader has synced. The library has not been told of that excess.
 func New(cfg *raft.Config, left func(held []Follower)) (*Node, error) {
 	n := &Node{id: api.ReplicaID(cfg.ID), storage: cfg.Storage, left: left}
 	own := *cfg

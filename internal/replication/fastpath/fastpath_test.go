@@ -38,7 +38,8 @@ func newGroup(t *testing.T, size int) *group {
 	g, voters := &group{T: t, agreed: map[uint64][]byte{}}, []uint64{1, 2, 3, 4, 5}[:size]
 	for _, id := range voters {
 		m := &member{group: g, log: raft.NewMemoryStorage(), durable: 1, applied: 1}
-		first := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: voters}}
+		first := &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1))}
+		first.ConfState = &raftpb.ConfState{Voters: voters}
 		g.must(m.log.ApplySnapshot(&raftpb.Snapshot{Metadata: first}))
 		g.must(m.log.SetHardState(&raftpb.HardState{Term: first.Term, Commit: first.Index}))
 		var err error
@@ -88,7 +89,8 @@ func (m *member) propose(data []byte) {
 	}
 	e := m.Propose(data)
 	if e == nil {
-		_ = m.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: data}}}) // A hand-over drops it.
+		// A hand-over drops it.
+		_ = m.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Data: data}}})
 		return
 	}
 	m.group.fastLed++

@@ -10,10 +10,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Package fastpath decides which entries need not pass through the Raft library. This file logs, sends and applies them.
+// Package fastpath decides which entries need not pass through the Raft library. This file logs, sends and applies
+// them.
 //
 // A leader applies each entry as it commits. A follower applies when it leaves the fast path, so it fetches its shard's
-// state from memory once for many commands. Nobody waits for that, and a follower that is asked anything leaves at once.
+// state from memory once for many commands. Nobody waits for that, and a follower that is asked anything leaves at
+// once.
 
 const (
 	// Followers learn of a commit from the next entry, or from a heartbeat after this long.
@@ -118,10 +120,12 @@ func (r *replica) followFast() bool {
 func (r *replica) logFast(e *raftpb.Entry, leader api.ReplicaID, node api.NodeID) {
 	r.rejoin.Logging()
 	r.log.Append([]*raftpb.Entry{e})
-	r.set.unsynced.entries = append(r.set.unsynced.entries, fastEntry{r, e.GetIndex(), api.Term(e.GetTerm()), leader, node})
+	waiters := r.set.unsynced
+	waiters.entries = append(waiters.entries, fastEntry{r, e.GetIndex(), api.Term(e.GetTerm()), leader, node})
 }
 
-// synced acknowledges an entry even if its replica has left the fast path since, for the replay's own answer is dropped.
+// synced acknowledges an entry even if its replica has left the fast path since, for the replay's own answer is
+// dropped.
 func (e fastEntry) synced() {
 	r := e.r
 	if r.closed {
@@ -137,7 +141,9 @@ func (e fastEntry) synced() {
 	}
 	if r.rejoin.InRaft() {
 		out := &r.set.scratch
-		out.message = wire.RaftMessage{Type: uint32(raftpb.MsgAppResp), To: e.leader, From: r.id, Term: e.term, Index: e.index}
+		out.message = wire.RaftMessage{
+			Type: uint32(raftpb.MsgAppResp), To: e.leader, From: r.id, Term: e.term, Index: e.index,
+		}
 		r.send(e.node, out.raftEnvelope())
 	}
 	if r.raft.ReplayDue() {

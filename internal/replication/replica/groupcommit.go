@@ -14,14 +14,16 @@ import (
 // The times are those of the wall clock. All lanes of a copyset's nodes then propose at the same moment, and a node
 // syncs once for its own entries and its peers'. A wrong clock only loses that.
 //
-// A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its commands
-// are hurried: they are proposed at once, as long as they are few. journal/commit-timing.md has the measurements.
+// A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its
+// commands are hurried: they are proposed at once, as long as they are few. journal/commit-timing.md has the
+// measurements.
 
 // DefaultCommitInterval is how often a busy node proposes.
 const DefaultCommitInterval = 2 * time.Millisecond
 
 const (
-	// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it so.
+	// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it
+	// so.
 	busyCommands = 2
 	// A lane hurries commands while it is asked to less than once in an interval, on average over about so many ticks.
 	// Beyond that it hurries none, since hurrying only some would cost syncs and not shorten the longest waits.

@@ -16,15 +16,17 @@ import (
 )
 
 // A replica that has nothing to do sleeps: it is not ticked, and its last report stands. Whatever could give it work
-// wakes it. It is also visited, which is to say woken for a tick, once in each idle interval. That is when an idle leader
-// sends its heartbeat. The interval grows with the number of replicas, so a lane pays about the same for any number.
+// wakes it. It is also visited, which is to say woken for a tick, once in each idle interval. That is when an idle
+// leader sends its heartbeat. The interval grows with the number of replicas, so a lane pays about the same for any
+// number.
 //
-// A heartbeat says how long the interval is, and the follower waits accordingly before it gives its leader up. That delays
-// no failover: a leader's death is noticed by its node's silence, and a follower that anybody asks for anything has its
-// leader speak at once. Sleep only puts off ticks and heartbeats, so no rule of safety is concerned.
+// A heartbeat says how long the interval is, and the follower waits accordingly before it gives its leader up. That
+// delays no failover: a leader's death is noticed by its node's silence, and a follower that anybody asks for anything
+// has its leader speak at once. Sleep only puts off ticks and heartbeats, so no rule of safety is concerned.
 //
-// A power cut or a node's death wakes thousands at once. If all of them asked and campaigned at the usual pace, the answers
-// would come too late, and the retries would make them later still. So they take turns, and those in use go first.
+// A power cut or a node's death wakes thousands at once. If all of them asked and campaigned at the usual pace, the
+// answers would come too late, and the retries would make them later still. So they take turns, and those in use go
+// first.
 
 const (
 	// A lane visits about so many replicas each second, which takes under a hundredth of its time.
@@ -36,8 +38,8 @@ const (
 	// A leader that has reported a higher load stays awake until it has reported that this is over.
 	maxIdleLoad = 10
 
-	// Once more than a crowd of replicas are awake, only so many of those that are not in use get each tick. A lane that is
-	// late gives fewer. A turn of a replica that recovers costs the three nodes about 0.1 ms.
+	// Once more than a crowd of replicas are awake, only so many of those that are not in use get each tick. A lane that
+	// is late gives fewer. A turn of a replica that recovers costs the three nodes about 0.1 ms.
 	crowd, turnsPerTick = 512, 256
 	// A replica is in use for so long after a request.
 	inUseFor = 5 * time.Second
@@ -227,7 +229,9 @@ func (s *Set) Reports() (reports []*wire.Report, replicas int) {
 
 // noteReport takes nil for a shard that has nothing to report, or no replica here any more.
 func (s *Set) noteReport(id api.ShardID, report *wire.Report) {
-	at, found := slices.BinarySearchFunc(s.reports, id, func(r *wire.Report, id api.ShardID) int { return cmp.Compare(r.Shard, id) })
+	at, found := slices.BinarySearchFunc(s.reports, id, func(r *wire.Report, id api.ShardID) int {
+		return cmp.Compare(r.Shard, id)
+	})
 	if found && s.reports[at].EqualVT(report) || !found && report == nil {
 		return
 	}
@@ -291,7 +295,8 @@ func (t *term) idle(now time.Duration) bool {
 	// A heartbeat that is due at any other time than the next second has news for the followers.
 	told := t.heartbeatAt == nextSecond(t.beatenAt) && t.heartbeatAt > now
 	quiet := now-t.activeAt >= quietFor && t.load.low() && len(t.rounds.waiting) == 0 && !t.lease.Wanted(now)
-	if !told || !quiet || !t.placed || len(t.batches) > 0 || len(t.jobs) > 0 || len(group.Learners) > 0 || r.set.wasAbsent() {
+	working := len(t.batches) > 0 || len(t.jobs) > 0 || len(group.Learners) > 0
+	if !told || !quiet || !t.placed || working || r.set.wasAbsent() {
 		return false
 	}
 	for _, v := range group.Voters {
@@ -316,7 +321,8 @@ func (t *term) noteActivity() {
 
 // sleepsThrough reports whether a message is only the answer to the heartbeat with which a leader went to sleep.
 func (r *replica) sleepsThrough(m *wire.RaftMessage) bool {
-	return !r.awake && r.term != nil && m.GetType() == uint32(raftpb.MsgHeartbeatResp) && m.Term == r.term.number && !m.Doubts
+	answers := m.GetType() == uint32(raftpb.MsgHeartbeatResp) && !m.Doubts
+	return answers && !r.awake && r.term != nil && m.Term == r.term.number
 }
 
 // leaderDueAt returns when a follower gives up a leader whose node is alive.
@@ -333,6 +339,8 @@ func (r *replica) doubtLeader() {
 	}
 	r.leaderInterval, r.heardAt = 0, r.set.Lane.Now()
 	out := &r.set.scratch
-	out.message = wire.RaftMessage{Type: uint32(raftpb.MsgHeartbeatResp), To: r.leader, From: r.id, Term: r.raftTerm(), Doubts: true}
+	out.message = wire.RaftMessage{
+		Type: uint32(raftpb.MsgHeartbeatResp), To: r.leader, From: r.id, Term: r.raftTerm(), Doubts: true,
+	}
 	r.send(r.nodeOf(r.leader), out.raftEnvelope())
 }

@@ -11,8 +11,8 @@ import (
 // expiryNotice is longer than a replica sleeps, so a leader is awake when a record's time comes.
 const expiryNotice = 2 * time.Minute
 
-// Idle implements shard.Idler. What is left for the rare ticks only frees space: trimming the change log, aging results,
-// purging tombstones, and dropping captured changes.
+// Idle implements shard.Idler. What is left for the rare ticks only frees space: trimming the change log, aging
+// results, purging tombstones, and dropping captured changes.
 func (l *leader) Idle() bool {
 	for range l.locks.All() {
 		return false

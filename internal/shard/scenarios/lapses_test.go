@@ -79,3 +79,13 @@ func TestLeasesReturnAfterALapseThatAnEarlierLeaderLogged(t *testing.T) {
 	s.Run(2 * wire.SourceLeaseTime)
 	s.expect(orders.checks("ann", "bob") == 0, "the lease has not come back")
 }
+
+func TestAWriteGoesOnAsSoonAsTheLeaseHasBeenWaitedOut(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	orders.cutOff()
+	s.Run(2400 * time.Millisecond)
+	closing := s.closeOrder("ann").waits(tick)
+	s.Run(2 * tick)
+	closing.succeedsAtOnce()
+	orders.list().shows("bob")
+}

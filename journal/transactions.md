@@ -42,3 +42,40 @@ A login beside a transfer needs two looks. It must begin again if a transfer's c
 (`NO_LOOK_FOR_EARLIER_TRANSFER`), and also if one was granted while it read their records (`NO_LOOK_FOR_LATER_TRANSFER`).
 
 The models take Raft as given, have two shards, and check safety only. Giving way and timeouts are not in them.
+
+## What the models missed
+
+A quarter of the simulation's schedules now send transactions, and so does every fault run. The checker judges each part
+as a single call, looks for cycles of dependencies, and sums the money in snapshots, feeds and restored backups.
+
+- **A login found nobody during a swap.** The giver had both an old entry and a claim of its own. The taker's claim was
+  granted, but a value has room for one, so it was dropped. The giver's claim is now a rival until it ends.
+- **A node panicked** when it logged the refusal of a retry while it withheld its own record after a power cut. A part now
+  looks for its result before anything else can refuse it.
+- The new schedules also found that two tries of a single write in DynamoDB's protocol could both take effect, if the
+  second followed the first before that was applied.
+
+Of twelve planted bugs, the schedules caught three within a hundred seeds. Three others escaped hunts of 30 to 100
+transacting schedules: a feed that passes the horizon, a watermark that passes a prepared attempt, and a login that does
+not look again. Those and the last six are caught by scripted races.
+
+## What it costs
+
+**The goal of 20,000 checkouts a second within 25 ms on 32 cores is unmeasured.** In our one turn on such a machine,
+`bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 8 s, on ten shared
+CPUs with a busy disk, and from before attempts took their latches in order. None had a failure.
+
+| Checkouts a second | p50, ms | p99, ms | Longest, ms | CPU for each, µs |
+|---|--:|--:|--:|--:|
+| 3,000 on skewed items | 16 | 39 | 82 | 894 |
+| 6,000 on skewed items | 17 | 113 | 291 | 540 |
+| 500 on one item | 14 | 30 | 47 | 3,005 |
+| 3,000 on one item | 15 | 34 | 46 | 793 |
+
+On the 32 cores, in three runs, PostgreSQL with 128 connections and no commit delay took 10,000 skewed checkouts a second
+with a p99 of 5.4 to 9.2 ms. Offered 20,000, it failed about a third. It took 500 on one item with a p99 of 3.5 to 6 ms.
+Those figures cannot be compared with the table.
+
+The main job ran there too, at 100,000 operations a second, in turn with the commit before transactions. It took 112 to
+113 µs of CPU for each, against 108 to 125 before. The medians differ by 1.8%, which is within the noise. The generator
+was too late in those runs for the waits to mean anything.

@@ -62,15 +62,15 @@ not look again. Those and the last six are caught by scripted races.
 ## What it costs
 
 **The goal of 20,000 checkouts a second within 25 ms on 32 cores is unmeasured.** In our one turn on such a machine,
-`bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 8 s, on ten shared
-CPUs with a busy disk, and from before attempts took their latches in order. None had a failure.
+`bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 5 s, with three nodes
+on 15 CPUs of an overloaded machine. There the goal is missed by far.
 
-| Checkouts a second | p50, ms | p99, ms | Longest, ms | CPU for each, µs |
-|---|--:|--:|--:|--:|
-| 3,000 on skewed items | 16 | 39 | 82 | 894 |
-| 6,000 on skewed items | 17 | 113 | 291 | 540 |
-| 500 on one item | 14 | 30 | 47 | 3,005 |
-| 3,000 on one item | 15 | 34 | 46 | 793 |
+| Checkouts a second | Refused | p50, ms | p99, ms | Longest, ms | CPU for each, µs |
+|---|--:|--:|--:|--:|--:|
+| 10,000 on skewed items | 0 | 17 | 109 | 200 | 628 |
+| 20,000 on skewed items | 2.3% | 1,174 | | | 361 |
+| 500 on one item | 0 | 6 | 19 | 125 | 4,956 |
+| 5,000 on one item | 0 | 15 | 66 | 107 | 817 |
 
 On the 32 cores, in three runs, PostgreSQL with 128 connections and no commit delay took 10,000 skewed checkouts a second
 with a p99 of 5.4 to 9.2 ms. Offered 20,000, it failed about a third. It took 500 on one item with a p99 of 3.5 to 6 ms.

@@ -78,6 +78,15 @@ func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.Cha
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, req)
 }
 
+// Cut serves the streams of DynamoDB's protocol (stream.Feed). It is a backup's read, but needs only the read right,
+// since the time is one that a shard of the table has reached, and not one that the caller chose.
+func (r records) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (cursor string, _ error) {
+	req = req.CloneVT()
+	req.Backup, req.Limit = &api.BackupRead{UntilUs: untilUs}, 1
+	reply, err := pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, req)
+	return reply.GetCursor(), err
+}
+
 // Watch checks the caller's right again before each message, since the stream may outlast it.
 func (r records) Watch(req *api.ChangesRequest, stream api.Records_WatchServer) error {
 	ctx, cancel := r.untilStop(stream.Context())

@@ -50,7 +50,7 @@ type settings struct {
 	OnDemandThroughput        *onDemandThroughput
 	TableClass                *string
 	DeletionProtectionEnabled *bool
-	StreamSpecification       *struct{ StreamEnabled bool }
+	StreamSpecification       *streamSpec
 	SSESpecification          *struct{ Enabled bool }
 }
 
@@ -119,13 +119,12 @@ func (r *settings) constrain(k *constraints) {
 	k.oneOf(r.BillingMode, "billingMode", provisioned, payPerRequest)
 	k.oneOf(r.TableClass, "tableClass", "STANDARD", "STANDARD_INFREQUENT_ACCESS")
 	r.ProvisionedThroughput.constrain(k, "provisionedThroughput")
+	r.StreamSpecification.constrain(k)
 }
 
 // labels returns the settings that were given, for a table that is to have a billing mode.
 func (r *settings) labels(mode string) (labels []*api.Label, _ error) {
 	switch {
-	case r.StreamSpecification != nil && r.StreamSpecification.StreamEnabled:
-		return nil, invalid("Ledgerline does not support streams. See docs/dynamodb.md")
 	case r.SSESpecification != nil && r.SSESpecification.Enabled:
 		return nil, invalid("Ledgerline does not support encryption with KMS keys: encrypt the nodes' disks")
 	case mode == payPerRequest && r.ProvisionedThroughput != nil:
@@ -287,6 +286,10 @@ func (r *createTableRequest) table(createdMs int64) (*api.CreateTable, error) {
 		if t.Shards = uint32(shards); err != nil {
 			return nil, invalidValues("The tag %s must be a whole number", shardsTag)
 		}
+	}
+	if r.StreamSpecification.enabled() {
+		t.Labels = append(t.Labels, r.StreamSpecification.label(tags, 0, true))
+		t.Changes = &api.ChangeRetention{KeepS: streamKeepS}
 	}
 	return t, r.addIndexes(t, k)
 }

@@ -54,6 +54,9 @@ type description struct {
 	BillingModeSummary               *struct{ BillingMode string } `json:",omitzero"`
 	TableClassSummary                *struct{ TableClass string }  `json:",omitzero"`
 	OnDemandThroughput               *onDemandThroughput           `json:",omitzero"`
+	StreamSpecification              *streamSpec                   `json:",omitzero"`
+	LatestStreamArn                  string                        `json:",omitzero"`
+	LatestStreamLabel                string                        `json:",omitzero"`
 	LocalSecondaryIndexes            []indexDescription            `json:",omitempty"`
 	GlobalSecondaryIndexes           []indexDescription            `json:",omitempty"`
 }
@@ -80,6 +83,10 @@ func (c *call) describe(t table) *description {
 	}
 	if t.Dropping {
 		shown.TableStatus = "DELETING"
+	}
+	if s := t.stream(); s != nil {
+		shown.StreamSpecification = &streamSpec{new(true), &s.view}
+		shown.LatestStreamArn, shown.LatestStreamLabel = c.summarize(t, s).StreamArn, s.name()
 	}
 	for _, d := range t.definitions() {
 		shown.AttributeDefinitions = append(shown.AttributeDefinitions, attributeDefinition{&d.name, &d.typeName})

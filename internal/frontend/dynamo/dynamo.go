@@ -20,6 +20,8 @@
 //	tables.go    the other calls on tables
 //	describe.go  descriptions of tables
 //	tags.go      tags, and time to live
+//	reply.go     lists and tokens in replies
+//	streams.go   reading streams, which streamspec.go switches on and off
 package dynamo
 
 import (
@@ -36,6 +38,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
@@ -60,6 +63,7 @@ const (
 
 // Backend carries out requests, and checks the caller's rights. Its errors are *api.Error.
 type Backend interface {
+	stream.Feed
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
@@ -100,6 +104,11 @@ var operations = map[string]operation{
 	"TransactWriteItems": {decoded((*call).transactWriteItems), dataTimeout, true},
 	"TransactGetItems":   {decoded((*call).transactGetItems), dataTimeout, false},
 
+	streamsPrefix + "ListStreams":      {decoded((*call).listStreams), dataTimeout, false},
+	streamsPrefix + "DescribeStream":   {decoded((*call).describeStream), dataTimeout, false},
+	streamsPrefix + "GetShardIterator": {decoded((*call).getShardIterator), dataTimeout, false},
+	streamsPrefix + "GetRecords":       {decoded((*call).getRecords), dataTimeout, false},
+
 	"CreateTable":               {decoded((*call).createTable), alterTimeout, false},
 	"UpdateTable":               {decoded((*call).updateTable), alterTimeout, false},
 	"DeleteTable":               {decoded((*call).deleteTable), alterTimeout, false},
@@ -118,7 +127,7 @@ func IsCall(r *http.Request) bool {
 	return r.URL.Path == "/" && r.Method == http.MethodPost && len(r.Header[targetHeader]) > 0
 }
 
-// Operation returns the name of a call's operation.
+// Operation returns the name of a call's operation. One of the streams' service keeps its prefix.
 func Operation(r *http.Request) string {
 	return strings.TrimPrefix(r.Header.Get(targetHeader), targetPrefix)
 }
@@ -152,7 +161,7 @@ func Serve(
 	ctx context.Context, backend Backend, turns limits.Turns, w http.ResponseWriter, r *http.Request, body []byte,
 ) (bad bool) {
 	op, known := operations[Operation(r)]
-	if !known || !strings.HasPrefix(r.Header.Get(targetHeader), targetPrefix) {
+	if !known || strings.Count(r.Header.Get(targetHeader), ".") != 1 { // A target has exactly one prefix.
 		Refuse(w, unknownOperation(r.Header.Get(targetHeader)))
 		return true
 	}

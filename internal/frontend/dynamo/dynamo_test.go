@@ -124,6 +124,14 @@ func (f *fake) Query(_ context.Context, q *api.QueryRequest) (*api.QueryReply, e
 	return &api.QueryReply{Records: [][]byte{f.item}}, err
 }
 
+func (f *fake) Changes(context.Context, *api.ChangesRequest) (*api.ChangesReply, error) {
+	return nil, invalid("the table has no feed")
+}
+
+func (f *fake) Cut(context.Context, *api.ChangesRequest, int64) (string, error) {
+	return "", invalid("the table has no feed")
+}
+
 func (f *fake) Alter(context.Context, *api.AlterRequest) (*api.AlterReply, error) { return nil, nil }
 
 func (f *fake) Catalog(context.Context) (*api.Delta, error) {

@@ -46,8 +46,6 @@ func unknownOperation(target string) error {
 	switch {
 	case strings.Contains(target, "Execute"):
 		what = "PartiQL"
-	case strings.Contains(target, "Stream"):
-		what = "streams"
 	}
 	return except("UnknownOperationException", "Ledgerline does not support %s. See docs/dynamodb.md", what)
 }
@@ -62,6 +60,7 @@ var (
 		api.Error_DUPLICATE:        "ConditionalCheckFailedException",
 		api.Error_CONDITION_FAILED: "ConditionalCheckFailedException",
 		api.Error_OVERLOADED:       "ThrottlingException",
+		api.Error_CURSOR_EXPIRED:   "TrimmedDataAccessException",
 		api.Error_NOT_CURRENT:      "IndexNotCurrentException",
 		api.Error_INDEX_NOT_READY:  "ServiceUnavailable",
 		api.Error_UNAVAILABLE:      "ServiceUnavailable",

@@ -134,12 +134,17 @@ func (c *call) updateTable(r *updateTableRequest) error {
 		return err
 	}
 	u, err := r.plan(t)
+	ofStream, streamErr := c.planStream(t, r.StreamSpecification)
+	err = first(err, streamErr)
 	// The index goes first, since it is the one that the catalog may refuse.
 	if err == nil && u.index != nil {
 		err = c.alter(u.index)
 	}
 	if err == nil {
 		err = c.setLabels(t, u.set, u.remove)
+	}
+	for i := 0; i < len(ofStream) && err == nil; i++ {
+		err = c.alter(ofStream[i])
 	}
 	if err != nil {
 		return err

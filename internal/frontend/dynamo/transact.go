@@ -311,17 +311,11 @@ func (c *call) transactGetItems(r *transactGetRequest) error {
 		return x.failure(err)
 	}
 
-	c.member("Responses")
-	c.reply = append(c.reply, '[')
-	for i := 0; i < len(reply.Results) && !c.overdrawn; i++ {
-		c.reply = append(attribute.Separate(c.reply), '{')
+	c.answerObjects("Responses", len(reply.Results), func(i int) {
 		if item := projections[i].Apply(reply.Results[i].Reply.GetRecord()); len(item) > 0 {
-			c.member("Item")
-			c.turns.Do(len(item), func() { c.overdrawn = !c.appendItem(item) })
+			c.answerRead("Item", item)
 		}
-		c.reply = append(c.reply, '}')
-	}
-	c.reply = append(c.reply, ']')
+	})
 	return x.answerCapacity(r.metered, func(i int, used *capacity) {
 		used.table += readUnits(record.Doc(reply.Results[i].Reply.GetRecord()).Size(), true)
 	})

@@ -1,0 +1,50 @@
+package stream
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+const tieDigits = 20
+
+// Sequence is a sequence number: a commit time, and a hash of the key, which orders the changes that share the time.
+type Sequence struct {
+	TimeUs int64
+	Tie    uint64
+}
+
+func sequenceOf(c *api.Change) Sequence {
+	digest := sha256.Sum256(c.Key)
+	return Sequence{c.TimeUs, binary.BigEndian.Uint64(digest[:])}
+}
+
+// String returns a decimal number that has between 21 and 40 digits, as SDKs require.
+func (s Sequence) String() string { return fmt.Sprintf("%d%0*d", s.TimeUs, tieDigits, s.Tie) }
+
+// ParseSequence is the reverse of String.
+func ParseSequence(text string) (Sequence, error) {
+	cut := max(len(text)-tieDigits, 0)
+	timeUs, badTime := strconv.ParseUint(text[:cut], 10, 63)
+	tie, badTie := strconv.ParseUint(text[cut:], 10, 64)
+	if badTime != nil || badTie != nil {
+		return Sequence{}, api.Errorf(api.Error_INVALID, "Invalid SequenceNumber: %.64q", text)
+	}
+	return Sequence{int64(timeUs), tie}, nil
+}
+
+func (s Sequence) compare(other Sequence) int {
+	return cmp.Or(cmp.Compare(s.TimeUs, other.TimeUs), cmp.Compare(s.Tie, other.Tie))
+}
+
+func (s Sequence) previous() Sequence {
+	if s.Tie == 0 {
+		s.TimeUs--
+	}
+	s.Tie--
+	return s
+}

@@ -1,7 +1,7 @@
 # DynamoDB's protocol
 
 **The problem.** Only Go and Python had a client. Every language has an SDK for DynamoDB, whose users want what we have: a global index that is never wrong, and one that is unique.
-[The guide](../docs/dynamodb.md) says what came of that. This page has the four decisions, the outside suites and the cost.
+[The guide](../docs/dynamodb.md) says what came of that. This page has the decisions, the outside suites and the cost.
 
 ## It only translates
 
@@ -68,11 +68,32 @@ To check SigV4 a node needs the secret, and the catalog keeps only its hash.
 | Derive them from a secret that only nodes hold | The same, and one more secret to hand out and replace. Keys that exist would not work. |
 | **The access key id is the secret, masked by its hash** | Nothing new is stored, and every key works. An id in a proxy's log tells nothing, and neither does a disk. Both together give the secret. Hashes are never shown to callers. |
 
+## One order for a stream's shard
+
+A consumer of a stream saves one sequence number of at most 40 digits, and resumes from that alone. Our cursor has a time for each of the table's shards, and an idle shard's time stands still.
+Sorting a page by time is not enough: a shard whose clock is behind can later commit below a number that was given out, and a consumer that resumes would skip that change.
+
+| Option | |
+|---|---|
+| A stream shard for each table shard, with parents and children as in DynamoDB | The catalog would have to keep dead shards and their last times for a day. That is new stored state, and no translation. |
+| Give out only what is some seconds old | Right only while clocks are. |
+| Number the records in a log of their own | Every change is stored once more. |
+| **Fixed segments, given out up to the time that all their shards have reached** | Chosen. A shard that is behind is moved on by a backup's cut. That costs it one Raft entry for each poll that finds a newer change elsewhere, and nothing while the table is idle. |
+
+Only the chosen one was built, and its cost has not been measured. A sequence number is the commit time and a hash of the key, since a transaction's changes share a time. It has no room for the timelines that an iterator carries.
+A backup's cut needs the admin right, because its caller picks the time. A stream's needs only the read right, since its time always comes from a shard's answer. A sequence number from the future is refused.
+
+## PartiQL
+
+Statements are parsed into the same trees as expressions. Rewriting them as the text of expressions would have reused that parser, but with its 4 KB limit and with errors about text that the caller never wrote.
+A `SELECT` always applies its whole `WHERE` as a filter, so its plan can be simple: it need only read no less than what matches. The price is that `(pk = 1 AND sk = 2) OR (pk = 3 AND sk = 4)` reads both partitions whole.
+A batch reports each statement's error, except for a write in doubt. That fails the whole call, since the SDK's retry has the same id and the application's would not.
+
 ## Outside suites
 
 Neither is in this repository. Both ran against three nodes on loopback, without TLS.
 
-**Parity** (nubo-db/dynamodb-conformance, at 0ba4393) has 601 tests. 96 need transactions, PartiQL or streams, which we refuse. Of the other 505, **504 passed in one run and 505 in the next two**.
+**Parity** (nubo-db/dynamodb-conformance, at 0ba4393) has 601 tests. 96 need transactions, PartiQL or streams, which we refused at first. Of the other 505, **504 passed in one run and 505 in the next two**.
 
 | Failure | Reason |
 |---|---|

@@ -148,6 +148,9 @@ func (r *rig) signatures(t *testing.T, admin aws.Credentials) {
 	denied(r.BatchWriteItem(ctx, &dynamodb.BatchWriteItemInput{RequestItems: puts}, signedBy(reader)))
 	gets := map[string]types.KeysAndAttributes{"other": {Keys: []item{put.Item}}}
 	denied(r.BatchGetItem(ctx, &dynamodb.BatchGetItemInput{RequestItems: gets}, writer))
+	insert := &dynamodb.ExecuteStatementInput{Statement: new("INSERT INTO shop VALUE {'pk': 'never', 'sk': 0}")}
+	denied(r.ExecuteStatement(ctx, insert, signedBy(reader)))
+	denied(r.ExecuteStatement(ctx, &dynamodb.ExecuteStatementInput{Statement: new("SELECT * FROM other")}, writer))
 	denied(r.CreateTable(ctx, plainTable("other"), writer))
 	denied(r.DeleteTable(ctx, &dynamodb.DeleteTableInput{TableName: shop}, writer))
 	tags := []types.Tag{{Key: new("a"), Value: new("b")}}

@@ -113,7 +113,7 @@ class Tools(unittest.TestCase):
             '{":e": {"S": "ann@example.com"}}',
         )
         self.assertEqual([item["id"] for item in found["Items"]], [{"S": "ann"}])
-        self.assertIn("does not support PartiQL", aws("execute-statement", "--statement", "SELECT * FROM accounts"))
+        self.assertEqual(aws("execute-statement", "--statement", "SELECT * FROM accounts")["Items"], found["Items"])
 
     def test_a_table_through_its_life(self):
         table = boto3.resource("dynamodb", endpoint_url=URL).create_table(

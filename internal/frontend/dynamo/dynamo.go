@@ -22,6 +22,7 @@
 //	tags.go      tags, and time to live
 //	reply.go     lists and tokens in replies
 //	streams.go   reading streams, which streamspec.go switches on and off
+//	statement.go PartiQL's ExecuteStatement, with select.go; statements.go has its batches and transactions
 package dynamo
 
 import (
@@ -103,6 +104,10 @@ var operations = map[string]operation{
 
 	"TransactWriteItems": {decoded((*call).transactWriteItems), dataTimeout, true},
 	"TransactGetItems":   {decoded((*call).transactGetItems), dataTimeout, false},
+
+	"ExecuteStatement":      {decoded((*call).executeStatement), dataTimeout, true},
+	"BatchExecuteStatement": {decoded((*call).batchExecuteStatement), dataTimeout, true},
+	"ExecuteTransaction":    {decoded((*call).executeTransaction), dataTimeout, true},
 
 	streamsPrefix + "ListStreams":      {decoded((*call).listStreams), dataTimeout, false},
 	streamsPrefix + "DescribeStream":   {decoded((*call).describeStream), dataTimeout, false},

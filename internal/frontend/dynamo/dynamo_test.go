@@ -172,6 +172,13 @@ func transactionOf(action string, sks ...string) string {
 	return `{"ReturnConsumedCapacity":"TOTAL","TransactItems":[` + strings.Join(sks, ",") + `]}`
 }
 
+func deletions(member string, sks ...string) string {
+	for i, sk := range sks {
+		sks[i] = `{"Statement":"DELETE FROM orders WHERE pk = 'a' AND sk = ` + sk + `"}`
+	}
+	return `{"` + member + `":[` + strings.Join(sks, ",") + `]}`
+}
+
 // Each answer is a part of the reply.
 var calls = []struct{ operation, body, answer string }{
 	{"CreateTable", createOrders, `"TableStatus":"ACTIVE"`},
@@ -180,7 +187,13 @@ var calls = []struct{ operation, body, answer string }{
 	{"UntagResource", `{"ResourceArn":"arn:aws:dynamodb:a:1:table/orders","TagKeys":["ledgerline:unique"]}`, "cannot change"},
 	{"UpdateTimeToLive", `{"TableName":"orders","TimeToLiveSpecification":{"AttributeName":"at","Enabled":false}}`, "already disabled"},
 	{"ListTables", `{"Limit":1}`, `{"TableNames":["orders"]}`},
-	{"ExecuteTransaction", `{}`, "does not support PartiQL"},
+	{"CreateGlobalTable", `{}`, "does not support"},
+	{"ExecuteStatement", `{"Statement":"SELECT l[1].x FROM orders WHERE pk = 'a'"}`, `{"Items":[{"x":{"N":"2"}}]}`},
+	{"ExecuteStatement", `{"Statement":"SELECT * FROM orders","NextToken":"e30"}`, "ValidationException"},
+	{"ExecuteTransaction", deletions("TransactStatements", "1", "4"), "[None, ConditionalCheckFailed]"},
+	{"BatchExecuteStatement", deletions("Statements", "5", "2"), `"orders"},{"TableName":"orders","Error":{"Code":"Thr`},
+	{"BatchExecuteStatement", deletions("Statements", "1", "3"), "#InternalServerError"},
+	{"BatchExecuteStatement", deletions("Statements", "1", "1"), "contains duplicates"},
 	{"TransactWriteItems", `{}`, "must not be null"},
 	{"GetItem", `{"TableName":1}`, "SerializationException"},
 	{"GetItem", `{"TableName":"orders","AttributesToGet":[` + strings.Repeat(`"",`, maxValues) + `""]}`, "more than 10000"},

@@ -42,12 +42,8 @@ func notFound(format string, args ...any) error {
 func BadSignature(cause error) error { return except("InvalidSignatureException", "%v", cause) }
 
 func unknownOperation(target string) error {
-	what := fmt.Sprintf("the operation %.64q", target)
-	switch {
-	case strings.Contains(target, "Execute"):
-		what = "PartiQL"
-	}
-	return except("UnknownOperationException", "Ledgerline does not support %s. See docs/dynamodb.md", what)
+	const text = "Ledgerline does not support the operation %.64q. See docs/dynamodb.md"
+	return except("UnknownOperationException", text, target)
 }
 
 // SDKs try again after a ThrottlingException and any status from 500 up, and after nothing else.

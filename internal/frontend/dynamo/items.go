@@ -157,27 +157,10 @@ func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) e
 	if err != nil {
 		return err
 	}
-	returns := text(r.ReturnValues)
 	w.Table, w.ReturnOnFailure = t.Name, text(r.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
-	w.ReturnOld = returns == "ALL_OLD" || returns == "UPDATED_OLD" || r.wantsCapacity()
-	w.ReturnRecord = w.Op == api.WriteRequest_UPDATE && (returns == "ALL_NEW" || returns == "UPDATED_NEW" || r.wantsCapacity())
-	reply, err := c.backend.Write(c.ctx, c.identify(w))
-	if err == nil {
-		c.header.Set(tokenHeader, reply.Token)
-	} else if !absent(asError(err)) {
+	reply, attributes, err := c.writeReturning(w, text(r.ReturnValues), r.wantsCapacity())
+	if err != nil {
 		return err
-	}
-
-	var attributes record.Doc
-	switch returns {
-	case "ALL_OLD":
-		attributes = reply.GetOld()
-	case "ALL_NEW":
-		attributes = reply.GetRecord()
-	case "UPDATED_OLD":
-		attributes = updated(w.Actions).Apply(reply.GetOld())
-	case "UPDATED_NEW":
-		attributes = updated(w.Actions).Apply(reply.GetRecord())
 	}
 	if len(attributes) > 0 {
 		c.answerItem("Attributes", attributes)
@@ -192,6 +175,39 @@ func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) e
 	var used capacity
 	used.addWrite(t, w, reply)
 	return c.answer("ConsumedCapacity", used.describe(t, r.metered))
+}
+
+// writeReturning makes a write, and returns the attributes that a ReturnValues names.
+// The reply is nil if there was no item to change.
+func (c *call) writeReturning(w *api.WriteRequest, returns string, sized bool) (*api.WriteReply, record.Doc, error) {
+	reply, err := c.backend.Write(c.ctx, c.identify(askFor(w, returns, sized)))
+	if err == nil {
+		c.header.Set(tokenHeader, reply.Token)
+	} else if !absent(asError(err)) {
+		return nil, nil, err
+	}
+	return reply, returned(w, returns, reply), nil
+}
+
+// askFor has a write ask for the records that a ReturnValues needs, and for both if their sizes are wanted.
+func askFor(w *api.WriteRequest, returns string, sized bool) *api.WriteRequest {
+	w.ReturnOld = w.Op != api.WriteRequest_CHECK && (returns == "ALL_OLD" || returns == "UPDATED_OLD" || sized)
+	w.ReturnRecord = w.Op == api.WriteRequest_UPDATE && (returns == "ALL_NEW" || returns == "UPDATED_NEW" || sized)
+	return w
+}
+
+func returned(w *api.WriteRequest, returns string, reply *api.WriteReply) record.Doc {
+	switch returns {
+	case "ALL_OLD":
+		return reply.GetOld()
+	case "ALL_NEW":
+		return reply.GetRecord()
+	case "UPDATED_OLD":
+		return updated(w.Actions).Apply(reply.GetOld())
+	case "UPDATED_NEW":
+		return updated(w.Actions).Apply(reply.GetRecord())
+	}
+	return nil
 }
 
 // updated returns the paths that some actions change. Where a list's item was removed, the next one now is.

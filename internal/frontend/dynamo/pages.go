@@ -177,8 +177,10 @@ func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
 	return false, nil
 }
 
-// readPage takes a function that returns the next rows.
-func (c *call) readPage(r *reading, next func(limit, maxBytes uint32) (rows, error)) (pg page, _ error) {
+// nextRows returns the rows that follow those which it returned last.
+type nextRows func(limit, maxBytes uint32) (rows, error)
+
+func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 	limit := math.MaxInt32
 	if r.Limit != nil {
 		limit = int(*r.Limit)
@@ -208,7 +210,7 @@ func (c *call) readPage(r *reading, next func(limit, maxBytes uint32) (rows, err
 	}
 }
 
-func (c *call) answerPage(r *reading, next func(limit, maxBytes uint32) (rows, error)) error {
+func (c *call) answerPage(r *reading, next nextRows) error {
 	pg, err := c.readPage(r, next)
 	if err != nil {
 		return err
@@ -226,6 +228,10 @@ func (c *call) answerPage(r *reading, next func(limit, maxBytes uint32) (rows, e
 	if pg.last != nil {
 		c.answerItem("LastEvaluatedKey", r.placeOf(pg.last))
 	}
+	return c.answerPageCapacity(r, pg)
+}
+
+func (c *call) answerPageCapacity(r *reading, pg page) error {
 	if !r.wantsCapacity() {
 		return nil
 	}
@@ -313,7 +319,11 @@ func (c *call) query(r *queryRequest) error {
 		return err
 	}
 	q.Full = read.whole()
-	return c.answerPage(read, func(limit, maxBytes uint32) (rows, error) {
+	return c.answerPage(read, c.rowsOfQuery(q))
+}
+
+func (c *call) rowsOfQuery(q *api.QueryRequest) nextRows {
+	return func(limit, maxBytes uint32) (rows, error) {
 		asked := q.CloneVT() // A request that has timed out may still be in use.
 		asked.Limit, asked.MaxBytes = limit, maxBytes
 		reply, err := c.backend.Query(c.ctx, asked)
@@ -322,7 +332,7 @@ func (c *call) query(r *queryRequest) error {
 		}
 		q.Cursor = reply.Cursor
 		return rows{reply.Records, reply.Cursor != "", reply.LagMs}, nil
-	})
+	}
 }
 
 // takeTokens returns those of the header, and those of the reserved value, which it removes.
@@ -427,7 +437,11 @@ func (c *call) scan(r *scanRequest) error {
 		return err
 	}
 	q.Full = read.whole()
-	return c.answerPage(read, func(limit, maxBytes uint32) (rows, error) {
+	return c.answerPage(read, c.rowsOfScan(q))
+}
+
+func (c *call) rowsOfScan(q *api.ScanRequest) nextRows {
+	return func(limit, maxBytes uint32) (rows, error) {
 		q.Limit, q.MaxBytes = limit, maxBytes
 		reply, err := c.backend.Scan(c.ctx, q)
 		if asError(err).GetReason() == api.Error_OTHER_SEGMENT {
@@ -438,7 +452,7 @@ func (c *call) scan(r *scanRequest) error {
 		}
 		q.Cursor = reply.Cursor
 		return rows{reply.Records, len(reply.Cursor) > 0, reply.LagMs}, nil
-	})
+	}
 }
 
 func (r *scanRequest) setSegment(q *api.ScanRequest) error {

@@ -71,26 +71,30 @@ func (r *conditionCheck) translate() (itemWrite, error) {
 	return w, nil
 }
 
-// transactItems checks how many parts a transaction has.
-func (k *constraints) transactItems(given bool, count int) {
+func (k *constraints) requestToken(token *string) {
+	if token != nil {
+		k.length(*token, len(*token), "clientRequestToken", 1, maxTokenLength)
+	}
+}
+
+// list checks how many parts a transaction or a batch has.
+func (k *constraints) list(given bool, count int, path string, most int) {
 	shown := "[]"
 	if count > 0 {
 		shown = fmt.Sprintf("[%d items]", count)
 	}
-	if k.present(given, "transactItems") {
-		k.length(shown, count, "transactItems", 1, api.MaxTransaction)
+	if k.present(given, path) {
+		k.length(shown, count, path, 1, most)
 	}
 }
 
 // translate makes all the checks that need no table.
 func (r *transactWriteRequest) translate() ([]itemWrite, error) {
 	var k constraints
-	k.transactItems(r.TransactItems != nil, len(r.TransactItems))
+	k.list(r.TransactItems != nil, len(r.TransactItems), "transactItems", api.MaxTransaction)
 	r.metered.constrain(&k)
 	r.collecting.constrain(&k)
-	if token := r.ClientRequestToken; token != nil {
-		k.length(*token, len(*token), "clientRequestToken", 1, maxTokenLength)
-	}
+	k.requestToken(r.ClientRequestToken)
 	if err := k.err(); err != nil {
 		return nil, err
 	}
@@ -114,6 +118,8 @@ type transaction struct {
 	*call
 	tables  []table
 	reasons []exception
+	// statements has the parts of an ExecuteTransaction.
+	statements []*statement
 }
 
 // add checks a part against its table. An item or a key that does not fit cancels the transaction,
@@ -132,10 +138,14 @@ func (x *transaction) add(name string, fits func(table) error) error {
 var reasonCodes = map[string]string{
 	"ValidationException":             "ValidationError",
 	"ConditionalCheckFailedException": "ConditionalCheckFailed",
+	duplicateItem:                     "DuplicateItem",
 }
 
 func (x *transaction) blame(item int, refusal *api.Error) {
 	e := translate(refusal)
+	if x.statements != nil {
+		e = translate(first(x.statements[item].refusal(refusal), refusal))
+	}
 	x.reasons[item] = exception{name: reasonCodes[e.name], message: e.message, item: e.item}
 }
 
@@ -194,39 +204,42 @@ func (c *call) transactWriteItems(r *transactWriteRequest) error {
 	if err != nil {
 		return err
 	}
-	x, req := &transaction{call: c}, &api.TransactRequest{}
-	if c.requestID != nil {
-		req.RequestId, req.Stamped, req.Retry = c.requestID, true, IsRetry(c.request)
-	}
+	x := &transaction{call: c}
+	var parts []*api.WriteRequest
 	for _, w := range writes {
 		if err := x.add(w.name(), w.fits); err != nil {
 			return err
 		}
-		req.Writes = append(req.Writes, w.asPart(r.wantsCapacity()))
+		w.request.Table, w.request.ReturnOnFailure = w.name(), text(w.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
+		parts = append(parts, asPart(w.request, r.wantsCapacity()))
 	}
 	if err := x.cancellation(); err != nil {
 		return err
 	}
-	reply, err := c.backend.Transact(c.ctx, req)
+	return x.commit(parts, r.metered, r.collecting)
+}
+
+func (x *transaction) commit(parts []*api.WriteRequest, r metered, metrics collecting) error {
+	req := &api.TransactRequest{Writes: parts}
+	if x.requestID != nil {
+		req.RequestId, req.Stamped, req.Retry = x.requestID, true, IsRetry(x.request)
+	}
+	reply, err := x.backend.Transact(x.ctx, req)
 	if err != nil {
 		return x.failure(err)
 	}
 
-	c.header.Set(tokenHeader, strings.Join(slices.Sorted(maps.Values(reply.Tokens)), ","))
-	x.answerMetrics(r.collecting, req.Writes)
-	return x.answerCapacity(r.metered, func(i int, used *capacity) {
+	x.header.Set(tokenHeader, strings.Join(slices.Sorted(maps.Values(reply.Tokens)), ","))
+	x.answerMetrics(metrics, req.Writes)
+	return x.answerCapacity(r, func(i int, used *capacity) {
 		used.addWrite(x.tables[i], req.Writes[i], reply.Results[i])
 	})
 }
 
-// asPart returns the write as a part of a transaction, which asks for its records if their sizes are wanted.
-func (w itemWrite) asPart(sized bool) *api.WriteRequest {
-	part := w.request
-	part.Table, part.ReturnOnFailure = w.name(), text(w.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
-	part.MayBeAbsent = part.Op == api.WriteRequest_DELETE || part.Op == api.WriteRequest_UPDATE
-	part.ReturnOld = sized && part.Op != api.WriteRequest_CHECK
-	part.ReturnRecord = sized && part.Op == api.WriteRequest_UPDATE
-	return part
+// asPart returns a write as a part of a transaction, which asks for its records if their sizes are wanted.
+func asPart(w *api.WriteRequest, sized bool) *api.WriteRequest {
+	w.MayBeAbsent = w.Op == api.WriteRequest_DELETE || w.Op == api.WriteRequest_UPDATE
+	return askFor(w, "", sized)
 }
 
 func (x *transaction) answerMetrics(r collecting, writes []*api.WriteRequest) {
@@ -287,7 +300,7 @@ func (r *transactGetRequest) expressionBytes() (size int) {
 
 func (c *call) transactGetItems(r *transactGetRequest) error {
 	var k constraints
-	k.transactItems(r.TransactItems != nil, len(r.TransactItems))
+	k.list(r.TransactItems != nil, len(r.TransactItems), "transactItems", api.MaxTransaction)
 	if r.constrain(&k); k != nil {
 		return k.err()
 	}
@@ -306,17 +319,27 @@ func (c *call) transactGetItems(r *transactGetRequest) error {
 	if err := x.cancellation(); err != nil {
 		return err
 	}
-	reply, err := c.backend.TransactGet(c.ctx, req)
+	return x.read(req.Gets, r.metered, func(i int, item record.Doc) error {
+		if item = projections[i].Apply(item); len(item) > 0 {
+			c.answerRead("Item", item)
+		}
+		return nil
+	})
+}
+
+// read makes a transaction's gets. It takes what adds an item, which is empty if there is none, to its response.
+func (x *transaction) read(gets []*api.GetRequest, r metered, answer func(i int, item record.Doc) error) error {
+	reply, err := x.backend.TransactGet(x.ctx, &api.TransactGetRequest{Gets: gets})
 	if err != nil {
 		return x.failure(err)
 	}
-
-	c.answerObjects("Responses", len(reply.Results), func(i int) {
-		if item := projections[i].Apply(reply.Results[i].Reply.GetRecord()); len(item) > 0 {
-			c.answerRead("Item", item)
-		}
+	x.answerObjects("Responses", len(reply.Results), func(i int) {
+		err = first(err, answer(i, reply.Results[i].Reply.GetRecord()))
 	})
-	return x.answerCapacity(r.metered, func(i int, used *capacity) {
+	if err != nil {
+		return err
+	}
+	return x.answerCapacity(r, func(i int, used *capacity) {
 		used.table += readUnits(record.Doc(reply.Results[i].Reply.GetRecord()).Size(), true)
 	})
 }

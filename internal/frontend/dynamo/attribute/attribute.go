@@ -9,7 +9,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -81,6 +80,12 @@ func (r *reader) refuse(format string, args ...any) record.Value {
 		r.refusal = api.Errorf(api.Error_INVALID, format, args...)
 	}
 	return record.Null()
+}
+
+// note keeps the reason to refuse a value that has just been made, if there is one.
+func (r *reader) note(v record.Value, refusal error) record.Value {
+	r.refusal = cmp.Or(r.refusal, refusal)
+	return v
 }
 
 // expect reads a token of one kind.
@@ -180,14 +185,7 @@ func (r *reader) typed(typeName string, depth int) (record.Value, error) {
 		}
 		if typeName == "M" {
 			doc, err := r.fields(depth + 1)
-			if v, has := doc.Get(record.BytesName); has && len(doc) == record.FieldSize(record.BytesName, v) {
-				r.refuse("Ledgerline reserves a map whose only key is %s", record.BytesName)
-			}
-			v := record.Map(doc)
-			if v.IsSet() { // It would be read back as SS, NS or BS.
-				r.refuse("Ledgerline reserves a map whose only key is %s, and holds a list of one type", record.SetName)
-			}
-			return v, err
+			return r.note(Map(doc)), err
 		}
 		items, err := r.sequence(func() (record.Value, error) { return r.value(depth + 1) })
 		return record.List(items...), err
@@ -218,11 +216,7 @@ func (r *reader) scalar(typeName string) (record.Value, error) {
 		b, err := base64.StdEncoding.DecodeString(token.String())
 		return record.Bytes(b), err
 	}
-	v, problem := parseNumber(token.String())
-	if problem != "" {
-		return r.refuse("%s", problem), nil
-	}
-	return v, nil
+	return r.note(Number(token.String())), nil
 }
 
 func (r *reader) set(memberType string) (record.Value, error) {
@@ -235,14 +229,7 @@ func (r *reader) set(memberType string) (record.Value, error) {
 	case len(members) == 0:
 		return r.refuse(Invalid+"An %s set  may not be empty", map[string]string{"S": "string", "N": "number"}[memberType]), nil
 	}
-	if set := record.Set(members...); len(set.Members()) == len(members) {
-		return set, nil
-	}
-	var shown []string
-	for _, member := range members[:min(len(members), 100)] {
-		shown = append(shown, Plain(member))
-	}
-	return r.refuse(Invalid+"Input collection [%.2000s] contains duplicates.", strings.Join(shown, ", ")), nil
+	return r.note(Set(members)), nil
 }
 
 var typeNames = [...]string{

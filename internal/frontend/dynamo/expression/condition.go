@@ -14,14 +14,16 @@ import (
 //	negation    = NOT negation | "(" condition ")" | function
 //	            | term comparator term | term BETWEEN term AND term | term IN "(" term { "," term } ")"
 
-const maxInOperands = 100
+// MaxInOperands bounds the alternatives of an IN.
+const MaxInOperands = 100
 
-var comparators = map[string]api.Condition_Op{
+// Comparators has the operators by their signs.
+var Comparators = map[string]api.Condition_Op{
 	"=": api.Condition_EQ, "<>": api.Condition_NE, "<": api.Condition_LT, "<=": api.Condition_LE, ">": api.Condition_GT, ">=": api.Condition_GE,
 }
 
-// kindNames has, by DynamoDB's name for a type, package expr's.
-var kindNames = map[string]string{
+// KindNames has, by DynamoDB's name for a type, package expr's.
+var KindNames = map[string]string{
 	"NULL": "null", "BOOL": "boolean", "N": "number", "S": "text", "B": "bytes", "L": "list", "M": "map",
 	"NS": "number_set", "SS": "text_set", "BS": "bytes_set",
 }
@@ -48,11 +50,13 @@ func countTests(c *api.Condition) int {
 }
 
 func (p *parser) condition() *api.Condition {
-	return joined(api.Condition_OR, separated(p, "OR", func() *api.Condition { return joined(api.Condition_AND, separated(p, "AND", p.negation)) }))
+	return Joined(api.Condition_OR, separated(p, "OR", func() *api.Condition {
+		return Joined(api.Condition_AND, separated(p, "AND", p.negation))
+	}))
 }
 
-// joined makes one list of (a OR b) OR c. SDKs' builders bracket every pair, which would soon be too deep.
-func joined(op api.Condition_Op, terms []*api.Condition) *api.Condition {
+// Joined makes one list of (a OR b) OR c. SDKs' builders bracket every pair, which would soon be too deep.
+func Joined(op api.Condition_Op, terms []*api.Condition) *api.Condition {
 	if len(terms) == 1 {
 		return terms[0]
 	}
@@ -92,14 +96,14 @@ func (p *parser) afterBrackets(ahead int) token {
 }
 
 func continuesOperand(next token) bool {
-	_, compares := comparators[next.text]
+	_, compares := Comparators[next.text]
 	return compares || next.is("BETWEEN") || next.is("IN")
 }
 
 func (p *parser) test() *api.Condition {
 	first, operator := p.term(), p.peek(0).text
 	terms := []term{first}
-	op, compares := comparators[operator]
+	op, compares := Comparators[operator]
 	switch {
 	case compares:
 		p.at++
@@ -124,7 +128,7 @@ func (p *parser) test() *api.Condition {
 	switch op {
 	case api.Condition_EQ, api.Condition_NE:
 	case api.Condition_IN:
-		if len(operands)-1 > maxInOperands {
+		if len(operands)-1 > MaxInOperands {
 			p.refuse("The IN operator is provided with too many operands; number of operands: %d", len(operands)-1)
 		}
 	default:
@@ -168,10 +172,10 @@ func (p *parser) predicate(t term) *api.Condition {
 			p.refuse("The second operand of attribute_type must be a value")
 		}
 		name, _ := record.Value(operands[1].Value).Text()
-		if kindNames[name] == "" {
+		if KindNames[name] == "" {
 			p.refuse("Invalid attribute type name found; type: %.256s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}", name)
 		}
-		return expr.Test(api.Condition_IS, operands[0], expr.Value(record.Text(kindNames[name])))
+		return expr.Test(api.Condition_IS, operands[0], expr.Value(record.Text(KindNames[name])))
 	}
 	p.needPath(t)
 	exists := expr.Test(api.Condition_EXISTS, operands...)

@@ -46,6 +46,17 @@ func (p *parser) update() (actions []*api.Action) {
 	return actions
 }
 
+// CheckDisjoint refuses actions of which one's path leads through another's.
+func CheckDisjoint(actions []*api.Action) error {
+	p, paths := &parser{}, &Projection{}
+	for _, a := range actions {
+		if p.include(paths, a.Path); !p.sound() {
+			return api.Errorf(api.Error_INVALID, "%s", p.problem)
+		}
+	}
+	return nil
+}
+
 func countOperators(o *api.Operand) (count int) {
 	for _, inner := range o.GetOperands() {
 		count += countOperators(inner)

@@ -198,7 +198,8 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	var next nextRows
 	switch {
 	case queries == nil:
-		next = c.rowsOfScan(&api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After, Full: read.whole()})
+		scan := &api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After, Full: read.whole()}
+		next = c.rowsOfScan(scan)
 	case token.Partition < uint(len(queries)):
 		next = c.queryRows(read, queries, &token)
 	default:

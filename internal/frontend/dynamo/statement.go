@@ -51,7 +51,8 @@ func (c *call) parseStatement(r statementRequest) (s *statement, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s = &statement{consistent: r.ConsistentRead, returnOnFailure: text(r.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"}
+	s = &statement{consistent: r.ConsistentRead}
+	s.returnOnFailure = text(r.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
 	if c.turns.Do(size, func() { s.Statement, err = partiql.Parse(*r.Statement, parameters) }); err != nil {
 		return nil, err
 	}

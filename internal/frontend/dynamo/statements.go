@@ -29,7 +29,8 @@ func (all statementRequests) expressionBytes() (size int) {
 // allReads passes over the statements that are nil.
 func allReads(statements []*statement) (bool, error) {
 	reads := slices.ContainsFunc(statements, func(s *statement) bool { return s != nil && s.Verb == partiql.Select })
-	if reads && slices.ContainsFunc(statements, func(s *statement) bool { return s != nil && s.Verb != partiql.Select }) {
+	writes := slices.ContainsFunc(statements, func(s *statement) bool { return s != nil && s.Verb != partiql.Select })
+	if reads && writes {
 		return false, errMixedStatements
 	}
 	return reads, nil
@@ -245,7 +246,8 @@ func (b *statementBatch) write() error {
 // call, for the SDK then sends that again under the same id, where the application would use a new one.
 func (b *statementBatch) doubt() error {
 	for _, err := range b.failures {
-		if err != nil && (translate(err).name == "InternalServerError" || IsRetry(b.request) && postponed(asError(err))) {
+		unknown := err != nil && translate(err).name == "InternalServerError"
+		if unknown || IsRetry(b.request) && postponed(asError(err)) {
 			return err
 		}
 	}

@@ -170,7 +170,8 @@ func (c *call) getShardIterator(r *shardIteratorRequest) error {
 	if segment < 0 {
 		return notFound(": Shard does not exist")
 	}
-	place, err := c.startOf(r, stream.Shard{Feed: c.backend, Table: t.Table, Segment: uint32(segment), Segments: s.shards})
+	shard := stream.Shard{Feed: c.backend, Table: t.Table, Segment: uint32(segment), Segments: s.shards}
+	place, err := c.startOf(r, shard)
 	if err != nil {
 		return err
 	}

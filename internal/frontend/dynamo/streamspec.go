@@ -49,7 +49,8 @@ type streamSettings struct {
 func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool) *api.Label {
 	shards, _ := strconv.Atoi(others.get(shardsTag)) // Without the tag there is one shard.
 	shards = min(max(shards, 1), maxStreamShards)
-	return &api.Label{Name: streamLabel, Value: fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)}
+	value := fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)
+	return &api.Label{Name: streamLabel, Value: value}
 }
 
 // stream returns nil if the table has none.

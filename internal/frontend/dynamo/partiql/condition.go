@@ -57,7 +57,8 @@ func (p *parser) negation() *api.Condition {
 func (p *parser) hasType(subject *api.Operand, typeName string) *api.Condition {
 	kind := expression.KindNames[typeName]
 	if kind == "" {
-		p.refuse("Invalid attribute type name found; type: %.64s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}", typeName)
+		p.refuse("Invalid attribute type name found; type: %.64s, valid types: {B,NULL,SS,BOOL,L,BS,N,NS,S,M}",
+			typeName)
 	}
 	return expr.Test(api.Condition_IS, subject, expr.Value(record.Text(kind)))
 }

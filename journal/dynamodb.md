@@ -83,6 +83,9 @@ Sorting a page by time is not enough: a shard whose clock is behind can later co
 Only the chosen one was built, and its cost has not been measured. A sequence number is the commit time and a hash of the key, since a transaction's changes share a time. It has no room for the timelines that an iterator carries.
 A backup's cut needs the admin right, because its caller picks the time. A stream's needs only the read right, since its time always comes from a shard's answer. A sequence number from the future is refused.
 
+In one run by boto3, four writers made 10,190 changes while the table went from 2 shards to 7, 1 and 5, one node was frozen for 4 s, and another was killed.
+One consumer followed iterators, and one resumed from its last sequence number for every page. Both got every change once and in order. That run is not among the tests, and the simulation does not read streams.
+
 ## PartiQL
 
 Statements are parsed into the same trees as expressions. Rewriting them as the text of expressions would have reused that parser, but with its 4 KB limit and with errors about text that the caller never wrote.
@@ -101,7 +104,14 @@ Neither is in this repository. Both ran against three nodes on loopback, without
 
 After the merge with the rest of the store, 505 passed in each of two runs. Those used the newest packages that the suite allows, since one in its lock file was not to be had.
 
-That score says little of other programs, so we then ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
+With transactions, streams and PartiQL, **599 of the 601 passed** and none was skipped. That was one run, on a machine with a load of over 300, again with the newest packages.
+
+| Failure | Reason |
+|---|---|
+| TransactWriteItems: "total item size approaching 4MB succeeds" | A transaction may have 2 MiB here. It will always fail. |
+| Query, GSI: "queries a composite GSI (gsi2) with hash and range" | It found no item. This is the test above, which reads an index that it has not waited for. |
+
+Parity's score says little of other programs, so before those three features we also ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
 Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:
 
 - `KeyConditions` beside a `FilterExpression` or a `ProjectionExpression` was refused.

@@ -104,7 +104,10 @@ Neither is in this repository. Both ran against three nodes on loopback, without
 
 After the merge with the rest of the store, 505 passed in each of two runs. Those used the newest packages that the suite allows, since one in its lock file was not to be had.
 
-With transactions, streams and PartiQL, **599 of the 601 passed** and none was skipped. That was one run, on a machine with a load of over 300, again with the newest packages.
+Transactions came later. Of the 103 tests in the seven files that version 3.3.0 of the suite has for them, **99 pass**. One sends 3.5 MB, where we take 2 MiB. One wants a repeated
+call to report read capacity. Two want other words for an update that empties an index's key. Its file `itemSizeBySurface` also failed 10 tests, which want `UpdateItem` to refuse items just under 400 KB.
+
+With transactions, streams and PartiQL, **599 of the 601 at 0ba4393 passed** and none was skipped. That was one run, on a machine with a load of over 300, again with the newest packages.
 
 | Failure | Reason |
 |---|---|

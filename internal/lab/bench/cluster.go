@@ -106,6 +106,8 @@ type Cluster struct {
 	urls   []string
 	web    *http.Client
 	apiKey string
+
+	lookupPools, writePools httpPools
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -235,6 +237,8 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) hangUp() {
+	c.lookupPools.close()
+	c.writePools.close()
 	for _, each := range append(c.others, c.client) {
 		if each != nil {
 			_ = each.Close()
@@ -271,11 +275,12 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	}
 	var shops []traffic.Store
 	// Each request that is under way needs a connection, so the clients share theirs.
-	transport := c.web.Transport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = c.MaxInFlight
+	secure := c.web.Transport.(*http.Transport).TLSClientConfig
+	c.lookupPools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
+	c.writePools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
 	for _, other := range c.others {
 		shop := quillmart.Shop{Cluster: suspending{other}}
-		if web := (httpCluster{other, &http.Client{Transport: transport, Timeout: c.Timeout}, c.urls, c.apiKey}); c.DynamoDB {
+		if web := (httpCluster{other, c.lookupPools, c.writePools}); c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
 			shop.Cluster = web

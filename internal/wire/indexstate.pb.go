@@ -212,8 +212,10 @@ type IndexState struct {
 	// How many entries have come without their claims, to values that others held, since the last walk began that found no duplicate.
 	Suspicions uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
 	// No value that is free here was let go at a later commit time.
-	ReleasedUs    int64 `protobuf:"varint,50,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
-	Redundant     bool  `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	ReleasedUs int64 `protobuf:"varint,50,opt,name=released_us,json=releasedUs,proto3" json:"released_us,omitempty"`
+	Redundant  bool  `protobuf:"varint,135,opt,name=redundant,proto3" json:"redundant,omitempty"`
+	// Some transaction has claimed a value here beside the entry of the record that gives it away.
+	HasTransfers  bool `protobuf:"varint,220,opt,name=has_transfers,json=hasTransfers,proto3" json:"has_transfers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *IndexState) GetRedundant() bool {
 	return false
 }
 
+func (x *IndexState) GetHasTransfers() bool {
+	if x != nil {
+		return x.HasTransfers
+	}
+	return false
+}
+
 // ChunkAhead is the latest chunk of one timeline of a source, while the checkpoint has not reached it.
 type ChunkAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +465,7 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xc0\x05\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xe6\x05\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -480,7 +489,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"suspicions\x12\x1f\n" +
 	"\vreleased_us\x182 \x01(\x03R\n" +
 	"releasedUs\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\x88\x01\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\x12$\n" +
+	"\rhas_transfers\x18\xdc\x01 \x01(\bR\fhasTransfers\"\x88\x01\n" +
 	"\n" +
 	"ChunkAhead\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +

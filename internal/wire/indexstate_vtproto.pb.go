@@ -88,6 +88,7 @@ func (m *IndexState) CloneVT() *IndexState {
 	r.Suspicions = m.Suspicions
 	r.ReleasedUs = m.ReleasedUs
 	r.Redundant = m.Redundant
+	r.HasTransfers = m.HasTransfers
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]api.LSN, len(rhs))
 		copy(tmpContainer, rhs)
@@ -434,6 +435,9 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 	if this.Redundant != that.Redundant {
 		return false
 	}
+	if this.HasTransfers != that.HasTransfers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -712,6 +716,18 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasTransfers {
+		i--
+		if m.HasTransfers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Redundant {
 		i--
@@ -1203,6 +1219,9 @@ func (m *IndexState) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedUs))
 	}
 	if m.Redundant {
+		n += 3
+	}
+	if m.HasTransfers {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2529,6 +2548,26 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Redundant = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTransfers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTransfers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -288,3 +288,30 @@ func TestAHomeLogsARefusalThoughItWithholdsItsOwnRecord(t *testing.T) {
 	s.get("ann").gets(api.Error_UNAVAILABLE)
 	s.tryTransaction("ann", 1, true, addOne("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
 }
+
+// Bob gives his email to Ann. His shard loses its part before the index has heard anything from it.
+func TestAnEmailThatALostBranchLeavesWithTwoOwnersIsNoticed(t *testing.T) {
+	for name, lost := range map[string]bool{"the branch is lost": true, "only the power is": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			emails := s.ready(uniqueHints("email"))
+			s.signUp("bob", "a").succeeds()
+			s.Run(time.Second)
+			restore := s.home("bob").BackUp()
+			fetches := s.Hold(of(s.home("bob"), changes))
+			held := s.Hold(sent(func(r *wire.Request) bool { return r.GetTxnResolution().GetCommit() }))
+			s.transact("ann", 1, emailOf("ann", "a"), putOf("bob", `"name":"Bob"`))
+			held.Await()
+			if s.Run(tick); lost {
+				restore()
+			} else {
+				powerCut(s.home("bob"))
+			}
+			held.Release()
+			fetches.Steal() // A push from before the restore would give the loss away.
+			fetches.Release()
+			s.Run(5 * time.Second)
+			emails.expectLost(lost)
+		})
+	}
+}

@@ -45,6 +45,7 @@ func (m *Machine) noteEras(source int, eras []*wire.Era, checkpoint api.LSN) {
 		if e.After >= checkpoint {
 			m.space.Set(eraKey(source, e), wire.Encode(e))
 			m.eras[source] = append(m.eras[source], e.CloneVT())
+			m.suspectTransfers()
 		}
 	}
 }

@@ -53,6 +53,7 @@ func (m *Machine) applyClaim(source int, claim *wire.Intent, vacant bool) Verdic
 	}
 	if len(claim.Giver) > 0 {
 		m.transfers++
+		m.saved.HasTransfers = true
 	}
 	m.claims.Place(source, claim)
 	return Granted
@@ -69,7 +70,15 @@ func (m *Machine) suspectUnclaimed(put *wire.Mutation) {
 	}
 }
 
-// Suspicions returns how many such entries have come that no walk over the entries has cleared.
+// suspectTransfers is called when a source begins an era. The source may have lost its part of a transaction that gave
+// a value to a record of another shard. Both records then have the value, although each entry came with its claim.
+func (m *Machine) suspectTransfers() {
+	if m.saved.HasTransfers {
+		m.saved.Suspicions++
+	}
+}
+
+// Suspicions returns how many such entries and eras have come that no walk over the entries has cleared.
 func (s *State) Suspicions() uint64 { return s.saved.Suspicions }
 
 // ClaimOn returns the claim on a value, or nil.

@@ -50,6 +50,8 @@ type resharding struct {
 	pullsHeldUntil time.Duration
 	// scannedAt is when a child last logged a part of its parent's rows that was not the end of them.
 	scannedAt time.Duration
+	// scanned counts the rows of such parts, and begunAgain the copies that were thrown away.
+	scanned, begunAgain int
 }
 
 // tinyPulls is so few rows that a thousand take a minute of round trips.
@@ -62,6 +64,16 @@ func (w *world) copiesSlowly(problem string) bool {
 	isTheProblem := func(t *api.Table) bool { return len(t.Steps) > 0 && w.reshardProblem(t) == problem }
 	return r != nil && r.pullRows == tinyPulls && w.now-r.scannedAt < time.Second &&
 		slices.ContainsFunc(w.view.Tables(), isTheProblem)
+}
+
+// keepsPace returns a test of whether, since this call, no copy has begun again and the scans have brought at least
+// four tiny pulls a second. A table has only so many rows, so a copy cannot pass that test for ever.
+func (w *world) keepsPace() func() bool {
+	r, since := w.resharding, w.now
+	scanned, begunAgain := r.scanned, r.begunAgain
+	return func() bool {
+		return r.begunAgain == begunAgain && r.scanned-scanned >= 4*tinyPulls*int((w.now-since)/time.Second)
+	}
 }
 
 // souvenir is a write that was acknowledged by a shard.

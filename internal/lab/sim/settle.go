@@ -14,7 +14,9 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
-	extended := false
+	earnedMoreTime := func() bool { return true }
+	// While clients write, a single look may meet the mark of a write under way, which would hide a slow copy.
+	var onlyCopyingAt time.Duration
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
 		problem := w.problem(reports)
@@ -33,8 +35,11 @@ func (w *world) settle(when string) bool {
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}
-		if w.now > deadline && !extended && w.copiesSlowly(problem) {
-			deadline, extended = deadline+settleTimeout, true
+		if w.copiesSlowly(problem) {
+			onlyCopyingAt = w.now
+		}
+		if w.now > deadline && w.now-onlyCopyingAt < time.Second && earnedMoreTime() {
+			deadline, earnedMoreTime = deadline+settleTimeout, w.keepsPace()
 		}
 		if w.now > deadline {
 			w.tellReplicas(reports)

@@ -88,7 +88,9 @@ func (w *watched) noteParent(table *api.Table) {
 func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
 	if r := w.process.resharding; r != nil && len(answer.To.GetCursor()) > 0 {
-		r.scannedAt = w.process.now
+		r.scannedAt, r.scanned = w.process.now, r.scanned+len(answer.Scanned)
+	} else if r != nil && answer.To == nil {
+		r.begunAgain++
 	}
 	if answer.To == nil {
 		t.finals = nil

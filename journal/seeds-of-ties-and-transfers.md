@@ -1,0 +1,67 @@
+# Failing seeds after tie-breaks and transactions
+
+Five failures were traced. Two were the product's, and three the simulation's. A seed replays only at its commit.
+
+## A damaged voter held a shard up though it had no vote
+
+Seed 401 of 485d6cf6: "shard 5 waits to rejoin". C was demoted, and came back with a damaged log. The leader A logged
+its promotion while B was cut off, and then lost power. A asks a voter whose promotion is logged. A rebooted disk and a
+damaged one discount each other's answers, so both waited for ever. Yet B's disk was current and lacked the promotion,
+so no write can have been on A and C alone.
+
+The first guess was that the simulated operator was wrong. It did not give C up, because it expected a tie-break, which
+nobody asks for while A runs. But no second history fits what the nodes saw, so the wait was needless.
+
+| Option | Verdict |
+|---|---|
+| Let the operator give C up | It would excuse a needless wait. |
+| Never ask a voter whose promotion the others lack | `demotion.pml` shows it safe. But it changes many recoveries that work. |
+| Pass it over only if its answer is discounted | Chosen: `staysDemoted`. The model checks the wider rule, which includes it. |
+
+The model breaks if the other voter's log is not looked at (`-DNO_UNPROMOTED_WITNESS`). The tests are the two scenarios
+`damaged-voter-whose-promotion-*`, and the seed passes with the fix. If the catalog shows a tie-break for the same
+group, A still waits for C. No schedule has met that.
+
+## A lost half of a transfer left two owners, and the index stayed ready
+
+Seed 2800503 of 7bf2bc4a: "it is ready, and has two entries". All machines were restored from backups taken some tenths
+of a second apart. A transaction had passed an email between records of two shards. The taker's shard kept its part,
+and the giver's lost it. That much is documented. But the index must then be rebuilt, so that `status` lists the records.
+
+It looks for duplicates after an entry that comes without its claim. This one had its claim, which had been granted
+beside the giver's entry. And the index had none of the giver's lost changes.
+
+| Option | Verdict |
+|---|---|
+| Suspect every entry that lands beside its giver's | Each swap would cost a walk over the shard. |
+| Walk after every era of a source | Every unique shard would walk after every power cut, and format 3 would count differently. |
+| The same, once the shard has granted a transfer | Chosen: `has_transfers`. Only format 4 has transfers. |
+
+The new field shifts the seed. So the cause was confirmed with a build that walks only after the last restore: it found
+the duplicate, and the schedule passed. The test is `TestAnEmailThatALostBranchLeavesWithTwoOwnersIsNoticed`. Its first
+form held back an abort instead of the commit. Its second passed without the fix, since a held push gave the loss away.
+The cost of the walk after a power cut was not measured.
+
+## A copy of two rows a pull ran out of time
+
+Seed 2800107 of 7bf2bc4a, and 2802107 with the two fixes above: "does not settle after the outage". A merge begins when
+an outage of minutes ends, and must copy all the results of that time. These schedules cut a pull from 1,024 rows to two.
+In the first the scan advanced for 94 s, and the simulation extended its deadline only once. In the second the mark of a
+write under way hid the copy at the one look that decided on the extension. (That seed also showed a P1 violation, since
+a failed schedule stops with a write still open. The checker finds none once the schedule runs to its end.)
+
+Now any look of the last second counts. Each further extension must be earned: eight rows a second, and no copy begun again.
+
+## A give-up that had not reached the disk
+
+`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` failed for one of 100 seeds of 7bf2bc4a, 56. It copied the
+abandoned disk 100 ms after the give-up, before the replica had acted on it. So the copy was not torn. It had restarts of
+its own, and it and the live disks were stale to each other. With none of them current they must wait for an operator.
+In just that case the test now gives the abandoned replica up, and then demands the live writes as before.
+
+## Batches
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 7bf2bc4a | 600 from 2800000 | 2800107, 2800503 |
+| 7bf2bc4a with the first fix | 70 from 2801000 | None |

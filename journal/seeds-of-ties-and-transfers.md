@@ -42,15 +42,17 @@ the duplicate, and the schedule passed. The test is `TestAnEmailThatALostBranchL
 form held back an abort instead of the commit. Its second passed without the fix, since a held push gave the loss away.
 The cost of the walk after a power cut was not measured.
 
-## A copy of two rows a pull ran out of time
+## A copy of a few rows a pull ran out of time
 
 Seed 2800107 of 7bf2bc4a, and 2802107 with the two fixes above: "does not settle after the outage". A merge begins when
-an outage of minutes ends, and must copy all the results of that time. These schedules cut a pull from 1,024 rows to two.
-In the first the scan advanced for 94 s, and the simulation extended its deadline only once. In the second the mark of a
-write under way hid the copy at the one look that decided on the extension. (That seed also showed a P1 violation, since
+an outage of minutes ends, and must copy all the results of that time. These schedules cut a pull from 1,024 rows to two
+and to eight.
+In the first the scan advanced for 94 s, and the simulation extended its deadline only once. In the second it brought 4,040
+rows in 48 s, and got no extension. The first guess, that a passing mark hid the copy at the one look that decides, was
+only half of it: pulls of eight rows were not allowed for at all. (That seed also showed a P1 violation, since
 a failed schedule stops with a write still open. The checker finds none once the schedule runs to its end.)
 
-Now any look of the last second counts. Each further extension must be earned: eight rows a second, and no copy begun again.
+Now any look of the last second counts. Each new extension must be earned: four full pulls a second, and no copy begun again.
 
 ## A give-up that had not reached the disk
 
@@ -65,3 +67,4 @@ In just that case the test now gives the abandoned replica up, and then demands 
 |---|---|---|
 | 7bf2bc4a | 600 from 2800000 | 2800107, 2800503 |
 | 7bf2bc4a with the first fix | 70 from 2801000 | None |
+| 2ef21af4 with both fixes | 500 from 2802000 | 2802107 |

@@ -58,21 +58,21 @@ type resharding struct {
 const tinyPulls = 2
 
 // copiesSlowly reports whether a problem is only a table's resharding, whose copy is advancing, and is slow
-// because this schedule has made its pulls tiny. A shard that is amiss is reported first, and so gets no more time.
+// because this schedule has made its pulls small. A shard that is amiss is reported first, and so gets no more time.
 func (w *world) copiesSlowly(problem string) bool {
 	r := w.resharding
 	isTheProblem := func(t *api.Table) bool { return len(t.Steps) > 0 && w.reshardProblem(t) == problem }
-	return r != nil && r.pullRows == tinyPulls && w.now-r.scannedAt < time.Second &&
+	return r != nil && r.pullRows != 0 && w.now-r.scannedAt < time.Second &&
 		slices.ContainsFunc(w.view.Tables(), isTheProblem)
 }
 
 // keepsPace returns a test of whether, since this call, no copy has begun again and the scans have brought at least
-// four tiny pulls a second. A table has only so many rows, so a copy cannot pass that test for ever.
+// four full pulls a second. A table has only so many rows, so a copy cannot pass that test for ever.
 func (w *world) keepsPace() func() bool {
 	r, since := w.resharding, w.now
 	scanned, begunAgain := r.scanned, r.begunAgain
 	return func() bool {
-		return r.begunAgain == begunAgain && r.scanned-scanned >= 4*tinyPulls*int((w.now-since)/time.Second)
+		return r.begunAgain == begunAgain && r.scanned-scanned >= 4*r.pullRows*int((w.now-since)/time.Second)
 	}
 }
 

@@ -15,6 +15,9 @@ const pollInterval = 100 * time.Millisecond
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
 	earnedMoreTime := func() bool { return true }
+	if r := w.resharding; r != nil && r.pullRows != tinyPulls {
+		earnedMoreTime = w.keepsPace()
+	}
 	// While clients write, a single look may meet the mark of a write under way, which would hide a slow copy.
 	var onlyCopyingAt time.Duration
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {

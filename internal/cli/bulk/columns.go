@@ -98,7 +98,28 @@ type column struct {
 	// kind is a key of cellKinds, or empty until settle.
 	kind string
 	seen [shapes]sightings
+	// spellings is nil unless the column is a field of the key.
+	spellings *spellings
 }
+
+// spellings finds out whether two different cells may be the same number, as the sections 1.1 and 1.10 are.
+// That takes a number whose decimals end in a zero, and numbers with different counts of decimals.
+type spellings struct {
+	padded   sightings
+	decimals map[int]bool
+}
+
+func (s *spellings) see(number string, line int64) {
+	_, decimals, _ := strings.Cut(number, ".")
+	if len(s.decimals) < 2 {
+		s.decimals[len(decimals)] = true
+	}
+	if strings.HasSuffix(decimals, "0") {
+		s.padded.add(number, line)
+	}
+}
+
+func (s *spellings) mayCollide() bool { return s != nil && s.padded.count > 0 && len(s.decimals) > 1 }
 
 // sightings counts a column's cells of one shape, and keeps the first for a message.
 type sightings struct {
@@ -106,13 +127,19 @@ type sightings struct {
 	first       string
 }
 
+func (s *sightings) add(cell string, line int64) {
+	if s.count++; s.count == 1 {
+		s.first, s.line = cell, line
+	}
+}
+
 func (c *column) see(cell string, line int64) {
 	if cell = strings.TrimSpace(cell); c.kind != "" || cell == "" {
 		return
 	}
-	s := &c.seen[shapeOf(cell)]
-	if s.count++; s.count == 1 {
-		s.first, s.line = cell, line
+	looks := shapeOf(cell)
+	if c.seen[looks].add(cell, line); c.spellings != nil && looks.isNumber() {
+		c.spellings.see(cell, line)
 	}
 }
 
@@ -141,10 +168,18 @@ func (c *column) settle(separator rune) error {
 		c.kind = "number"
 		for _, odd := range doubtful {
 			if s := c.seen[odd]; s.count > 0 {
-				return fmt.Errorf("column %q may hold numbers or text: line %d has %.40q; add --type %q, or with number for 1,234.5 or decimal-comma for 1.234,5",
-					c.name, s.line, s.first, c.name+"=text")
+				return c.ambiguity(s)
 			}
+		}
+		if c.spellings.mayCollide() {
+			return c.ambiguity(c.spellings.padded)
 		}
 	}
 	return nil
+}
+
+func (c *column) ambiguity(s sightings) error {
+	const text = "column %q may hold numbers or text: line %d has %.40q; " +
+		"add --type %q, or with number for 1,234.5 or decimal-comma for 1.234,5"
+	return fmt.Errorf(text, c.name, s.line, s.first, c.name+"=text")
 }

@@ -133,7 +133,11 @@ func columnsOf(header []string, table *api.Table, named map[string]string) ([]*c
 	}
 	var columns []*column
 	for _, name := range header {
-		columns = append(columns, &column{name: name, kind: kindOf[name]})
+		c := &column{name: name, kind: kindOf[name]}
+		if slices.Contains(table.Key, name) {
+			c.spellings = &spellings{decimals: map[int]bool{}}
+		}
+		columns = append(columns, c)
 	}
 	return columns, nil
 }

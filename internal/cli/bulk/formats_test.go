@@ -93,6 +93,29 @@ func TestFormats(t *testing.T) {
 	}
 }
 
+// As numbers, 1.1 and 1.10 are one key, so the later row would replace the earlier without a word.
+func TestCSVKeysThatDifferOnlyAsTextDoNotReplaceEachOther(t *testing.T) {
+	const sections = "id,a\n1.1,x\n2,y\n1.10,z\n"
+	for _, c := range []struct {
+		text  string
+		kinds map[string]string
+		want  []string
+	}{
+		{sections, nil, []string{`stop: column "id" may hold numbers or text: line 4 has "1.10"`}},
+		{"id\n250\n250.0\n", nil, []string{`line 3 has "250.0"`}},
+		{sections, map[string]string{"id": "text"}, []string{`"id":"1.1"`, `"id":"2"`, `"id":"1.10"`}},
+		{sections, map[string]string{"id": "number"}, []string{`"id":1.1`, `"id":2`, `"id":1.10`}},
+		// No two of these cells can be one key.
+		{"id\n1.0\n2.0\n", nil, []string{`"id":1.0`, `"id":2.0`}},
+		{"id\n10\n1.5\n", nil, []string{`"id":10`, `"id":1.5`}},
+		{"id,price\n1,1.5\n2,1.50\n", nil, []string{`"price":1.5`, `"price":1.50`}},
+	} {
+		if got := read(CSV, c.text, c.kinds, Position{}); !slices.EqualFunc(got, c.want, strings.Contains) {
+			t.Errorf("%q gives %q, not %q", c.text, got, c.want)
+		}
+	}
+}
+
 func TestEveryFormatResumesBetweenRecords(t *testing.T) {
 	for format, text := range map[Format]string{
 		CSV:       "id,zip\n1,01067\n\n2,10115\n",

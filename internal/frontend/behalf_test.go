@@ -3,7 +3,9 @@ package frontend
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"math/big"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,5 +108,38 @@ func TestANodeTakesNoGiveUpForRevokedCredentials(t *testing.T) {
 		if host.told != (account == 8) || host.told != (err == nil) {
 			t.Errorf("for account %d the host is told: %v, and the caller %v", account, host.told, err)
 		}
+	}
+}
+
+// droppingHost is one whose shards can all leave its view.
+type droppingHost struct {
+	callingHost
+	dropped atomic.Bool
+}
+
+func (h *droppingHost) View() *topology.View {
+	if h.dropped.Load() {
+		return new(topology.View).Apply(&api.Delta{Cluster: 7, Version: 2})
+	}
+	return h.callingHost.View()
+}
+
+func TestACheckOfReplicasEndsWhenItsShardIsDropped(t *testing.T) {
+	s, _ := startServer(t)
+	host := &droppingHost{callingHost: callingHost{calls: make(chan heldCall, 1)}}
+	s.Attach(Backend{Host: host})
+	failure := make(chan error, 1)
+	go func() {
+		ctx := s.withCaller(t.Context(), certs.Admin, "")
+		_, err := admin{Server: s}.CheckReplicas(ctx, &api.CheckReplicasRequest{Shard: 2})
+		failure <- err
+	}()
+	call := <-host.calls
+	if host.dropped.Store(true); !call.client.Abandoned() {
+		t.Error("the call goes on, although no replica is left to answer it")
+	}
+	call.done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled")})
+	if refusal, _ := errors.AsType[*api.Error](<-failure); refusal.GetCode() != api.Error_NOT_FOUND {
+		t.Errorf("the caller is told %v", refusal)
 	}
 }

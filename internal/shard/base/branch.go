@@ -63,7 +63,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	b.whole.commit.TableVersion = b.table.Version
 
 	var outcomes []*wire.TxnOutcome
-	follows, size := false, 0
+	follows, size, memory := false, 0, 0
 	for i, part := range b.step.Parts {
 		g := &b.guards[i]
 		follows = follows || g.Before() != nil
@@ -71,6 +71,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		if !mayFollow {
 			return false, nil
 		}
+		memory += copiesOf(part) * bytes
 		if size += bytes; size > schema.MaxTransactionBytes && outcome.GetResult().GetToken() == "" {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: txn.TooLarge()})
 			break
@@ -84,7 +85,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	if follows && (len(outcomes) > 0 || claims) {
 		return false, nil
 	}
-	if err := b.charge(size); err != nil {
+	if err := b.charge(memory); err != nil {
 		return true, err
 	}
 	if vote.Outcomes = outcomes; len(outcomes) == 0 {
@@ -171,12 +172,22 @@ func resultOfPart(w *write, version api.LSN, token string) *api.WriteReply {
 	return &api.WriteReply{Version: version, Token: token, Record: w.returned, Old: w.returnedOld}
 }
 
+// copiesOf returns how many times over a part's bytes are held. A get or a check logs no record, so it has at most
+// the copies in the branch, in its vote, and on the way to the home.
+func copiesOf(part *wire.TxnPart) int {
+	const readCopies = 3
+	if part.Write == nil || part.Write.Op == api.WriteRequest_CHECK {
+		return readCopies
+	}
+	return commitCopies
+}
+
 // charge has the branch's account pay for its memory until it ends, or says that there is no room.
-func (b *branch) charge(size int) (refusal *api.Error) {
+func (b *branch) charge(memory int) (refusal *api.Error) {
 	account := &wire.Request{Account: b.req.Account}
 	payer := shard.NewRequest(account, shard.Address{}, 0, func(reply *wire.Reply) { refusal = reply.Error })
 	payer.Memory = b.req.Memory
-	b.whole.release, _ = payer.ReserveBeyond(b.term, min(commitCopies*size, maxCharge))
+	b.whole.release, _ = payer.ReserveBeyond(b.term, min(memory, maxCharge))
 	return refusal
 }
 

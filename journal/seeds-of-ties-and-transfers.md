@@ -68,3 +68,4 @@ In just that case the test now gives the abandoned replica up, and then demands 
 | 7bf2bc4a | 600 from 2800000 | 2800107, 2800503 |
 | 7bf2bc4a with the first fix | 70 from 2801000 | None |
 | 2ef21af4 with both fixes | 500 from 2802000 | 2802107 |
+| 4012b370 | 700 from 1, and the package's other tests | None |

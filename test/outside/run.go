@@ -57,7 +57,7 @@ func (r *run) stage() error {
 		n.Program = cmp.Or(r.oldProgram, r.program)
 	}
 	r.cluster.Begin()
-	if err := r.cluster.Heal(); err != nil {
+	if err := errors.Join(r.cluster.Heal(), r.cluster.CheckMarkers()); err != nil {
 		return err
 	}
 

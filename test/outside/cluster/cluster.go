@@ -3,6 +3,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -62,7 +63,9 @@ func New(config Config) *Cluster {
 			Name: name, Program: c.Program, cluster: c,
 			addr: fmt.Sprint("127.0.0.1:", c.Port+3*i), http: fmt.Sprint("127.0.0.1:", c.Port+3*i+1),
 			proxyAddr: fmt.Sprint("127.0.0.1:", c.Port+3*i+2),
-			disk:      filepath.Join(c.Dir, "machines", name), memory: filepath.Join(c.Dir, "machines", name+".memory"),
+			disk:      filepath.Join(c.Dir, "machines", name),
+			// A node keeps its marker only on a tmpfs. Anywhere else, each crash would count as a reboot.
+			memory: fmt.Sprintf("/dev/shm/ledgerline-outside-%d-%d", os.Getpid(), c.Port+3*i),
 		})
 		addrs = append(addrs, c.Nodes[i].addr)
 	}
@@ -78,8 +81,8 @@ func (c *Cluster) Begin() {
 	each(c.Nodes, (*Node).start)
 }
 
-// Close kills every node.
-func (c *Cluster) Close() { kill(c.Nodes) }
+// Close switches every node off.
+func (c *Cluster) Close() { powerOff(c.Nodes) }
 
 // URLs returns the nodes' HTTP addresses.
 func (c *Cluster) URLs() []string {
@@ -110,6 +113,17 @@ func (c *Cluster) Heal() error {
 			return err
 		}
 	}
+}
+
+// CheckMarkers fails if a node would take every crash for a reboot, which would leave plain restarts untested.
+func (c *Cluster) CheckMarkers() error {
+	s, err := c.status()
+	for _, note := range s.Notes {
+		if strings.Contains(note, "marker") {
+			return errors.New(note)
+		}
+	}
+	return err
 }
 
 func (n *Node) start() {

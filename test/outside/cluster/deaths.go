@@ -92,6 +92,7 @@ type status struct {
 		Name string
 	}
 	Shards []shard
+	Notes  []string
 }
 
 type shard struct {

@@ -88,28 +88,25 @@ func (w *write) in(t *Table) *write {
 	return w
 }
 
-// watching reads the writes' records and emails over and over while they are being made.
+// watching reads the writes' records and emails over and over while they are being made. Some get several watchers,
+// since it takes two reads within one commit to see half of a transaction.
 func watching(ctx context.Context, writes []*write, makeThem func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	defer cancel()
-	isDone := make(chan struct{})
-	watcher.Go(func() {
-		for pause := time.Millisecond; Rest(ctx, pause); pause = min(2*pause, 200*time.Millisecond) {
-			glance(ctx, writes)
-			select {
-			case <-isDone:
-				return
-			default:
+	reading, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	underWay, finish := context.WithCancel(reading)
+	var watchers sync.WaitGroup
+	for range pick(1, 1, 6) {
+		watchers.Go(func() {
+			for pause := 100 * time.Microsecond; Rest(underWay, pause); pause = min(pause*5/4, 200*time.Millisecond) {
+				glance(reading, writes)
 			}
-		}
-	})
+		})
+	}
 	makeThem()
-	close(isDone)
-	// The read that is under way has overlapped the commit, so it is the one most worth waiting for.
-	defer time.AfterFunc(time.Second, cancel).Stop()
-	watcher.Wait()
+	finish()
+	// The reads that are still open have overlapped the commit, so they are the most worth waiting for.
+	defer time.AfterFunc(time.Second, hangUp).Stop()
+	watchers.Wait()
 }
 
 // glance makes one read, which records any error that matters.

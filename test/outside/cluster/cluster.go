@@ -131,11 +131,13 @@ func (n *Node) start() {
 	log, err := os.OpenFile(filepath.Join(c.Dir, n.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	must(err)
 	defer log.Close()
-	command := exec.Command(n.Program, append([]string{
+	command := exec.Command(n.Program,
 		"node", "--name", n.Name, "--dir", n.disk, "--run-dir", n.memory, "--listen", n.addr, "--http", n.http,
 		"--peers", c.peers, "--cores", "2", "--memory", "512MiB", "--shed-after", "200ms",
-		"--lanes", fmt.Sprint(1 + rand.N(4)), "--peer-proxy", n.proxyAddr,
-	}, c.Flags...)...)
+		"--lanes", fmt.Sprint(1 + rand.N(4)), "--peer-proxy", n.proxyAddr)
+	if n.Program == c.Program { // The last release does not know them all.
+		command.Args = append(command.Args, c.Flags...)
+	}
 	command.Stderr = log
 	listener, err := net.Listen("tcp", n.proxyAddr)
 	must(err)

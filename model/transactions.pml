@@ -19,6 +19,8 @@ byte value[2], prepared[2];
 bool result[2];
 /* Who holds the key's latch at its leader: an attempt, READER, or 0. */
 byte latch[2];
+/* A parent that is fenced still has the reader's latch, and would confirm it. */
+bool parentConfirms[2];
 
 typedef Attempt {
   bit home;
@@ -136,6 +138,9 @@ end:
      }
   :: d_step { faults < FAULTS && drained(s) ->
        for (i : 1 .. ATTEMPTS) { t[i].decision = t[i].decision && t[i].home != s };
+#ifdef NO_FENCE_FOR_READERS
+       parentConfirms[s] = latch[s] == READER;
+#endif
        prepared[s] = 0; forget(s); check()
      }
   od
@@ -163,8 +168,8 @@ end:
      atomic { latch[s] = (latch[s] -> latch[s] : READER) };
 #endif
 #ifndef NO_CONFIRMING_LATCHES
-     latch[s] == READER;
-     latch[1 - s] == READER;
+     latch[s] == READER || parentConfirms[s];
+     latch[1 - s] == READER || parentConfirms[1 - s];
 #endif
      assert(first == second)
   fi

@@ -55,7 +55,7 @@ func writeOf(g *locks.Guard) *write {
 }
 
 func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
-	if b.table.Dropping || b.fencing || b.term.View().Table(b.table.Id).GetDropping() {
+	if !b.txns.Serves() {
 		return true, b.gone()
 	}
 	b.whole, b.writes = newWrite(b.req, nil), nil

@@ -106,6 +106,11 @@ func (t *transactions) Inherit(prepared *wire.TxnBranch) txn.Work {
 	return b
 }
 
+func (t *transactions) Serves() bool {
+	l := t.leader
+	return !l.table.Dropping && !l.fencing && !l.term.View().Table(l.table.Id).GetDropping()
+}
+
 func (t *transactions) Forget(ids []*wire.TxnID) {
 	t.leader.proposeTxn(&wire.TxnCommand{Forget: ids}, func(any) { t.leader.followCatalog() })
 }

@@ -181,22 +181,48 @@ func TestABuildWaitsForPreparedBranches(t *testing.T) {
 	orders.finish().list().shows("bob")
 }
 
+// The parent still has the latch, but that keeps nobody out of its children.
+func TestATransactionalGetBeginsAgainIfAShardIsSplitUnderIt(t *testing.T) {
+	s := begin(t)
+	split := s.split("bob").catchesUp()
+	slow := s.Hold(commits(s.home("ann")))
+	ahead := s.write("ann", addOne("ann"))
+	slow.Await()
+	both := s.getBoth().waits(moment) // It has read Bob, and waits for Ann's latch.
+	split.cutsOver()
+	s.write("bob", addOne("bob")).succeeds()
+	s.get("ann").counts(0) // So Bob's write comes before Ann's.
+	slow.Release()
+	ahead.succeeds()
+	both.countsEach(1)
+}
+
+func (s *scenario) getBoth() *call {
+	gets := []*api.GetRequest{{Table: s.table.Name, Key: keyOf("ann")}, {Table: s.table.Name, Key: keyOf("bob")}}
+	op := &wire.Request_TransactGet{TransactGet: &api.TransactGetRequest{Gets: gets}}
+	return s.submit(s.home("ann"), &wire.Request{Op: op})
+}
+
+// countsEach is counts for a transactional get.
+func (c *call) countsEach(want int64) {
+	c.t.Helper()
+	for _, result := range c.succeeds().reply.GetTransactGet().Results {
+		n, _ := record.Doc(result.Reply.GetRecord()).Get("n")
+		c.expect(record.Equal(n, record.Int(want)), "the counts differ: %v", c.reply)
+	}
+}
+
 func TestATransactionalGetBeginsAgainIfItHasLostALatch(t *testing.T) {
 	s := begin(t)
 	s.transact("ann", 1, addOne("ann"), addOne("bob")).succeeds()
 	held := s.Hold(answered(txnStep))
-	gets := []*api.GetRequest{{Table: s.table.Name, Key: keyOf("ann")}, {Table: s.table.Name, Key: keyOf("bob")}}
-	op := &wire.Request_TransactGet{TransactGet: &api.TransactGetRequest{Gets: gets}}
-	both := s.submit(s.home("ann"), &wire.Request{Op: op})
+	both := s.getBoth()
 	held.Await()
 	bobsVote := held.Steal()
 	s.home("bob").FailOver()
 	s.transact("ann", 2, addOne("ann"), addOne("bob")).succeeds()
 	takeAll(bobsVote)
-	for _, result := range both.succeeds().reply.GetTransactGet().Results {
-		n, _ := record.Doc(result.Reply.Record).Get("n")
-		s.expect(record.Equal(n, record.Int(2)), "the counts differ: %v", both.reply)
-	}
+	both.countsEach(2)
 }
 
 func TestAHomeIsNotDroppedBeforeItsDecisionsAreDelivered(t *testing.T) {

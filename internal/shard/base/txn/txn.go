@@ -44,6 +44,8 @@ type Store interface {
 	Begin(req *shard.Request, step *wire.TxnStep, guards []locks.Guard) Work
 	// Inherit returns the work of a branch that an earlier leader has prepared. Only Resolve is called on it.
 	Inherit(*wire.TxnBranch) Work
+	// Serves reports whether the records are still this shard's. After a split, a merge or a drop they are not.
+	Serves() bool
 	// Forget logs that some decisions are no longer needed.
 	Forget(ids []*wire.TxnID)
 }

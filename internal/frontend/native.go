@@ -24,7 +24,10 @@ func (s *Server) serveNative(conn *transport.ClientConn) {
 	defer end(nil)
 	conn.EndWhenRevoked(ctx, end)
 	session, refusal := s.admitSession(ctx, conn, &hello)
-	welcome := &api.NativeReply{Error: refusal, Lanes: uint32(s.Transport.Lanes())}
+	welcome := &api.NativeReply{Error: refusal}
+	if hello.Shard != 0 { // A client that knows nothing of lanes has been promised an empty answer.
+		welcome.Lanes = uint32(s.Transport.Lanes())
+	}
 	if conn.SendHandshake(welcome) == nil && refusal == nil {
 		conn.Near(hello.Shard)
 		native.Serve(ctx, conn, session)

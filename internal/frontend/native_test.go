@@ -60,6 +60,18 @@ func (g fakeClient) handshake(cluster uint64) *api.Error {
 	return g.reply().Error
 }
 
+// The last release's documents promise an empty answer, and its clients name no shard.
+func TestOnlyAHelloThatNamesAShardIsToldOfLanes(t *testing.T) {
+	_, _, address := serveClients(t)
+	for _, shard := range []api.ShardID{0, 2} {
+		g := dialAs(t, address, framed.FromClient)
+		must(t, g.SendHandshake(&api.NativeHello{Cluster: 7, Shard: shard}))
+		if reply := g.reply(); reply.Error != nil || (reply.SizeVT() == 0) != (shard == 0) {
+			t.Errorf("a hello for shard %d gets %v", shard, reply)
+		}
+	}
+}
+
 func admitted(t *testing.T, address string) fakeClient {
 	g := dialAs(t, address, framed.FromClient)
 	if err := g.handshake(7); err != nil {

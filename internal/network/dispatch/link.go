@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -206,6 +207,7 @@ func (l *link) dial(shard api.ShardID) bool {
 		return false
 	}
 	ctx, hangUp := context.WithCancelCause(l.owner.crew.Life)
+	shard = cmp.Or(shard, api.CatalogShard) // A node tells its lanes only to a hello that names some shard.
 	hello := &api.NativeHello{Cluster: view.Cluster, Shard: shard, ApiKey: l.owner.config.APIKey, Gateway: l.owner.config.Local != nil}
 	if !l.owner.crew.Go(func() { l.fail(node, l.carry(ctx, hangUp, node.Address, hello)) }) {
 		hangUp(nil)

@@ -200,6 +200,13 @@ A third review read the pledges, before any long run. These were found by argume
 | A login returned an old password as its index began to be rebuilt. A base shard did not wait out a unique build's source leases before it stopped marking. That was argued safe for a drop, which waits for fences first, but a rebuild does not. | The simulation held each removed entry to every lease, and a shard that no longer keeps a build removes none. | No build is exempt, which costs the drop of a unique index up to 2.5 s. | The removal of a build now counts as that of all its entries. Planted `unique-lease-not-waited-out`, seed 13. |
 | Coalesced queries of a `check_on_read` index used the leader lease. | The rule was a flag on each request, and coalescing makes a new one. The simulation allowed the lease in any index. | The rule is in the term that all parts get their barriers from. | Planted `coalesced-under-lease`, seed 21. |
 
+## Found by `test/outside` and the reproductions
+
+| What was wrong | Why our tests missed it | The fix | What holds it |
+|---|---|---|---|
+| A transactional get showed records of two instants if one of its shards was split under it. | The model let a parent forget its latches. | [A fenced shard confirms no get](checks.md#transactions-and-the-new-data-path-from-outside). | `TestATransactionalGetBeginsAgainIfAShardIsSplitUnderIt` |
+| The answer to a `NativeHello` was not empty, as the last release had promised. | Our clients decode it, and ignore what they do not know. | Only a hello that names a shard is told of lanes. | `TestOnlyAHelloThatNamesAShardIsToldOfLanes` |
+
 ## Found on 300 machines
 
 | What was wrong | How it showed | The fix | What holds it |

@@ -732,6 +732,62 @@ The planted bugs were hunted only in part, each by the owner of its area. `shado
 
 Just after the merge, `2ffeca2c` took 203, 210 and 217 µs at 40,000 a second, against 231, 206 and 200.
 
+## Transactions and the new data path, from outside
+
+Whoever ran these wrote none of the store before. They found a wrong answer, a break with the last release, and a hole in the check.
+
+**A transactional get showed two instants.** It returned one counter as 779 and another as 768. But the write of 780 was acknowledged 40 ms before a plain get still saw 766.
+The get had latched the first counter, and then waited in the second one's line while the first one's table was being split. A fence waits only for prepared branches, so the parent kept the latch and confirmed it, while its child took writes.
+The first guesses were a stale cache and a barrier that answers twice. The model had missed it by letting a parent forget its latches at a split. A fenced or dropped shard now confirms nothing.
+`TestATransactionalGetBeginsAgainIfAShardIsSplitUnderIt` failed without that, and the model breaks with `NO_FENCE_FOR_READERS`. It showed once in 21 runs, in one whose planted bug concerns only feeds.
+
+**The answer to a `NativeHello` was no longer empty,** as the last release's documents promise. It had the number of lanes, which two reproductions took for a refusal.
+Only a hello that names a shard now gets that (`TestOnlyAHelloThatNamesAShardIsToldOfLanes`).
+
+**test/outside had never staged a plain crash** unless its `--dir` was on a tmpfs. Its run directories were on disk, where a node keeps no marker, so each kill counted as a reboot. A run now refuses to begin so.
+
+### The runs
+
+The load was 100 to 900 on 32 cores. U began on `07279f2b`, L ran with `--losses`, and T had ten nodes. Several drew from a few faults only.
+
+| Commit | Run | Result |
+|---|---|---|
+| `f3d403f3` | The saved check, seed 270911, 33 plans, 1,690,275 calls | held |
+| `485d6cf6` | 127 reproductions | 121 passed. 4 **failed**: two for the hello, and the two below. The same two as before **could not be staged**. |
+| `f3d403f3` | test/outside without markers: 400, 406 | held |
+| `485d6cf6` | The same: 401, 402 U, 404 T | held |
+| `91913c72` | The same: 410 L, 411 | held. 409 U **could not be staged**, since the check gave the old program new flags. |
+| `91913c72` | With markers: 409 U, 412 U, 413, 416 | held |
+| `7bf2bc4a` | With markers: 417 L, 419 T | held |
+| `485d6cf6` | 492, with `txn-feed-past-the-horizon` planted | **Broke `serial`,** by the get above. The planted bug was missed. |
+
+Other bugs were planted in real nodes for runs of 30 to 60 s. The check caught `txn-two-commit-times` (456) and `refusal-rests-on-a-proposal` (480).
+It missed `txn-read-past-a-prepare` (450), and caught it once transactions had more readers (462). It **missed** `txn-latches-not-restored` twice (468, 486), and `txn-login-between-two-owners` (474).
+
+**`newcomer_calls_as_the_restored_catalog_goes_on`** failed because a new table did not serve in time. Two other clusters took almost no writes in those seconds.
+It failed once more in 46 further rounds, again while four other clusters stood still. Nine copies, three on `a1792f80`, then passed 137 rounds and all stalled within the same 35 s. So it was the machine.
+In such a stall the leaders of new shards come and go, on both commits.
+
+**`slow_rebuild_never_ends`** failed at a load of about 600: the rebuild began again four times in 100 s. Side by side, `a1792f80`, `485d6cf6` and `7bf2bc4a` then each passed in 48 s.
+The failed run kept no node logs, so that it was the machine is likely, and not shown.
+
+### Tests that others had changed
+
+| Test | Was it wrong? | Is it as strict? |
+|---|---|---|
+| `TestAWriteWaitsForOneLeaseThoughItsShardIsHandedOver` | It was an expected failure, whose bug is mended. | Stricter: it needs no seed. Before the fix it fails, with 3.6 and 4.6 s. |
+| `TestASoleVoterThatWasLongAbsentWaitsForTheCatalog` | Yes: two shuffles could overlap. | Yes. It still catches its planted bug. |
+| Four scenarios that now use `succeedsWithoutItsPush` | The protocol changed, and they hold the message that it now needs. | As to pages, yes. In time it is **looser**, 85 ms for 10, which still shows that no lease is waited out. A new test holds the usual path to 10 ms. |
+| The two tests of marks that now also hold the acknowledgement | The protocol changed. | Yes. `restored-index-reuses-term` is still caught. |
+| The scenarios that count `results` | No, the layout changed. | Yes. They count both kinds of row, and the report. |
+| `lostGiveUp.demand` | Yes: a replica that is joining has no writes yet. | Yes, it asks the same of every holder. Two planted bugs that rest on these tests are still caught. |
+| The simulation's operator | No, it changed with tie-breaks. | Stricter where a tie can be broken. **Looser** in one wait, for a demoted voter that may have counted since, which the design needs. |
+| `TestAPairThatWasGivenUpDuringPlannedStopsAnswersNothing` | Yes: its stop was shorter than a node's wait for receipts. | Yes. 2.4 s is less than a real stop allows, and no assertion changed. |
+| The saved check's `disks` (a patch that was read, and neither applied nor run) | Yes: it demands healing where the documents say that a shard waits. | **Looser** in those rounds: any wait that names the node passes. Its new plan demands the wait. |
+| pebblekv: the two tests of the queue of commits | Their queue has gone. | `buffer_test.go` also compares values, snapshots and crashes. It bounds bytes, and bounds the number of runs only after merging. |
+| pebblekv: the tests of holes | Their layer changed. | Stricter: 1,312 steps for 17,184, in two orders. But they now count our iterator's steps, and not Pebble's. |
+| pebblekv: the two tests of level 0, and `TestAQuietEngineFlushesUnasked` | A flush is now an ingestion. | Yes, with the same expectations. The last fails if the timed flush is taken out. |
+
 ## The check of `067629a`
 
 Made on `067629a` by someone who had not written the features, after listing the promises afresh. **No run gave a wrong answer or lost a write,

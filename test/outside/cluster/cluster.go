@@ -134,7 +134,7 @@ func (n *Node) start() {
 	command := exec.Command(n.Program,
 		"node", "--name", n.Name, "--dir", n.disk, "--run-dir", n.memory, "--listen", n.addr, "--http", n.http,
 		"--peers", c.peers, "--cores", "2", "--memory", "512MiB", "--shed-after", "200ms",
-		"--lanes", fmt.Sprint(1 + rand.N(4)), "--peer-proxy", n.proxyAddr)
+		"--lanes", fmt.Sprint(1+rand.N(4)), "--peer-proxy", n.proxyAddr)
 	if n.Program == c.Program { // The last release does not know them all.
 		command.Args = append(command.Args, c.Flags...)
 	}

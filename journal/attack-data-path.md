@@ -1,9 +1,9 @@
 # An attack on transactions, the new data path and the import's formats
 
 A model that had written none of the code read what is new between a1792f80 and 3ee75bed, and some of the commits up to
-7bf2bc4a. It looked for ways to lose confirmed data, to answer wrongly, or to crash or wedge a node, and tried the
-likeliest on real processes, by HTTP and the command line. It found three faults. None is a wrong answer or a lost
-write in the store itself.
+5ebbf429. It looked for ways to lose confirmed data, to answer wrongly, or to crash or wedge a node, and tried the
+likeliest on real processes, by HTTP and the command line. It found four faults. None is a lost write, a crash, or a
+wrong answer by a shard.
 
 The machine had a load average of 150 to 575, and a process sometimes took four seconds to start. So these runs say
 nothing about latency, and could not tell a stall of a few seconds from the machine's own.
@@ -52,6 +52,13 @@ of more than about 10 MB on one such node do not fit either. To divide the 12 Mi
 transaction through, but the node would then hold memory that nobody is charged for. A clear `invalid` would be better.
 For that the home must know each participant's memory, and which of them share a node.
 
+## A row that PartiQL returned twice
+
+On an index that ignores case, `SELECT … WHERE e IN ['u1', 'U1']` returned one row twice. Each spelling became a query,
+both found the row, and the filter passed it each time. To merge the two queries would have upset `ORDER BY`, so each now
+keeps only the rows of its own spelling. `TestASelectOfTwoSpellingsOfOneValueReturnsItsRowOnce` fails without that.
+As before, a `WHERE` compares text exactly, also on such an index.
+
 ## What was tried and held
 
 The stress had transfers of 2 to 12 parts, swaps of unique values, and increments on six busy keys, with records of up
@@ -67,6 +74,8 @@ before it, that the replayed feeds equal the tables, and that `index verify` and
 |---|---|
 | The stress at 3ee75bed, on three nodes without faults, for 45 s | Held. An earlier run never ended, since the script retried for ever on a dropped table. |
 | On four nodes with invariants, for 120 s and 60 s, with kills, stops and pauses of one to all, reboots, and other numbers of lanes | Held. In the first of these and the run above, 11 backups each failed because the script gave both runs one folder. |
+| The same for 180 s at 7bf2bc4a with the first two fixes: 25 faults, 43,000 writes and transactions, and 28 restores | Held. Two swaps ran out of time beside a merge, an index's reshard and one planned stop, and without faults some took 2 to 11 s beside builds. That was not traced. |
+| DynamoDB's streams at 5ebbf429, through PartiQL's transactions, a split and a merge, with 102 resumptions by sequence number | Held for 2,173 records. |
 | 07279f2b to 3ee75bed node by node, under writes to four keys, with two steps back; then a merge, and retries of old ids | Held for 3,692 writes. The script's transactions did not reach an upgraded node. |
 | Transactions of 6 MB on one shard and of 39 MB on twelve, with a feed, a split and retries | Right. Three of four deletes of 39 MB on 24 shards timed out with `outcome_unknown`, and the fourth took 0.36 s. That was not traced. A round that times out after 250 to 500 ms prepares everything again, which may be the cause. |
 | 1,000 shards that sleep, with resting indexes: expiry, and transactions of 100 parts followed by a query with their token | Held, also beside a paused and a killed node. A first run was cut short, since the script called the paused node. |
@@ -81,7 +90,7 @@ before it, that the replayed feeds equal the tables, and that `index verify` and
 - The write buffers: runs, merges, flushes, snapshots, prefetches and holes.
 - Pushes as invalidations, lapses, resting indexes, logins from unlogged changes, the filter of unique values, and relays.
 - Deposits, the marker, tie-breaks, dark machines and testimony.
-- The asynchronous Go client and its loop.
+- The asynchronous Go client and its loop, and DynamoDB's streams.
 
-The asynchronous client, relays, DynamoDB's transactions, tie-breaks and dark machines were only read, and not run.
+The asynchronous client, relays, `TransactWriteItems`, tie-breaks and dark machines were only read, and not run.
 The rest of the reshaped `rejoin` and `mend` was not read.

@@ -758,6 +758,10 @@ Twice a node could not listen; the third message was not kept. With ports below 
 The hole that `model/moves.pml` found is held by that model alone. Just before this check, a simulation that loses several disks in turn found
 [two ways to lose acknowledged writes](bugs.md#found-by-the-simulation) that every earlier check had missed. Both are fixed.
 
+## A reading of `3ee75bed`
+
+[An attack on transactions and the new data path](attack-data-path.md) has its runs, the failed ones too, and its four finds.
+
 ## The tally
 
 The earlier `ledgerline chaos` runs on one machine, failed ones included, but not the short ones in the tests or those made to try a feature out. Nearly all

@@ -158,6 +158,12 @@ func (c *call) queryRows(read *reading, queries []*api.QueryRequest, token *sele
 		q := queries[at]
 		q.Full, q.Tokens = read.whole(), c.takeTokens(&queryRequest{})
 		part, err := c.rowsOfQuery(q)(limit, maxBytes)
+		if read.index.GetDefinition().GetCaseInsensitive() {
+			// The queries for two spellings of a value find the same rows. Each row belongs to that of its own.
+			part.records = slices.DeleteFunc(slices.Clone(part.records), func(row []byte) bool {
+				return !hasExactly(row, q.Match)
+			})
+		}
 		if len(part.records) > 0 {
 			token.Partition = uint(at)
 		}
@@ -167,6 +173,15 @@ func (c *call) queryRows(read *reading, queries []*api.QueryRequest, token *sele
 		}
 		return part, err
 	}
+}
+
+func hasExactly(row, fields record.Doc) bool {
+	for name, wanted := range fields.All() {
+		if v, has := row.Get(string(name)); !has || !record.Equal(v, wanted) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *call) selectPage(r *executeStatementRequest, s *statement) error {

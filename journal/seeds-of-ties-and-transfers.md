@@ -1,6 +1,6 @@
 # Failing seeds after tie-breaks and transactions
 
-Five failures were traced. Two were the product's, and three the simulation's. A seed replays only at its commit.
+Six failures were traced. Three were the product's, and three the simulation's. A seed replays only at its commit.
 
 ## A damaged voter held a shard up though it had no vote
 
@@ -42,9 +42,17 @@ the duplicate, and the schedule passed. The test is `TestAnEmailThatALostBranchL
 form held back an abort instead of the commit. Its second passed without the fix, since a held push gave the loss away.
 The cost of the walk after a power cut was not measured.
 
+## The fast path did not know that a snapshot had made its group joint
+
+Seed 2803538 of a55e25c9 panicked: "the library commits just what the fast path has". The fast path keeps out of joint
+groups, and learned of one only at its start or by an applied change. A replica that got one by a snapshot, and then led,
+asked for three of all four voters. The library committed with the two that are in both sets. Three of four are a
+majority of each set too, so nothing was committed too early. `Step` now reads the group again after a snapshot.
+The test is `TestAGroupThatASnapshotShowsToBeJointIsLeftToTheLibrary`.
+
 ## A copy of a few rows a pull ran out of time
 
-Seed 2800107 of 7bf2bc4a, and 2802107 with the two fixes above: "does not settle after the outage". A merge begins when
+Seed 2800107 of 7bf2bc4a, and 2802107 with the first two fixes: "does not settle after the outage". A merge begins when
 an outage of minutes ends, and must copy all the results of that time. These schedules cut a pull from 1,024 rows to two
 and to eight.
 In the first the scan advanced for 94 s, and the simulation extended its deadline only once. In the second it brought 4,040
@@ -67,5 +75,5 @@ In just that case the test now gives the abandoned replica up, and then demands 
 |---|---|---|
 | 7bf2bc4a | 600 from 2800000 | 2800107, 2800503 |
 | 7bf2bc4a with the first fix | 70 from 2801000 | None |
-| 2ef21af4 with both fixes | 500 from 2802000 | 2802107 |
+| 2ef21af4 with the first two fixes | 500 from 2802000 | 2802107 |
 | 4012b370 | 700 from 1, and the package's other tests | None |

@@ -270,3 +270,25 @@ func TestASteadyGroupStaysOnTheFastPath(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatASnapshotShowsToBeJointIsLeftToTheLibrary(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 4)
+	for _, m := range g.members {
+		joint := &raftpb.ConfState{Voters: []uint64{1, 2, 4}, VotersOutgoing: []uint64{1, 2, 3}}
+		at := &raftpb.SnapshotMetadata{Index: new(uint64(5)), Term: new(uint64(1)), ConfState: joint}
+		snapshot := &raftpb.Snapshot{Metadata: at}
+		g.must(m.Step(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(uint64(9)), Term: at.Term, Snapshot: snapshot}))
+		g.must(m.log.ApplySnapshot(snapshot))
+		m.applied = at.GetIndex()
+		m.work()
+		m.sync()
+	}
+	g.inFlight = nil
+	leader := g.elect()
+	leader.propose([]byte("x"))
+	leader.work()
+	if g.settle(0); g.fastLed > 0 || string(g.agreed[leader.applied]) != "x" {
+		t.Errorf("%d entries were led on the fast path, and the last applied is %q", g.fastLed, g.agreed[leader.applied])
+	}
+}

@@ -56,7 +56,13 @@ func (n *Node) Ready() raft.Ready {
 }
 
 // Step is that of raft.RawNode.
-func (n *Node) Step(m *raftpb.Message) error { return n.current().Step(m) }
+func (n *Node) Step(m *raftpb.Message) error {
+	err := n.current().Step(m)
+	if m.GetType() == raftpb.MsgSnap { // A snapshot brings its group with it, and no change is applied for that.
+		n.joint = len(n.library.Status().Config.Voters[1]) > 0
+	}
+	return err
+}
 
 // Tick is that of raft.RawNode.
 func (n *Node) Tick() { n.current().Tick() }

@@ -77,3 +77,5 @@ In just that case the test now gives the abandoned replica up, and then demands 
 | 7bf2bc4a with the first fix | 70 from 2801000 | None |
 | 2ef21af4 with the first two fixes | 500 from 2802000 | 2802107 |
 | 4012b370 | 700 from 1, and the package's other tests | None |
+| a55e25c9 | 1,200 from 2803000 | 2803538 |
+| 39276756 | 700 from 1, and the package's other tests | None |

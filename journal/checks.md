@@ -760,6 +760,8 @@ The load was 100 to 900 on 32 cores. U began on `07279f2b`, L ran with `--losses
 | `91913c72` | With markers: 409 U, 412 U, 413, 416 | held |
 | `7bf2bc4a` | With markers: 417 L, 419 T | held |
 | `485d6cf6` | 492, with `txn-feed-past-the-horizon` planted | **Broke `serial`,** by the get above. The planted bug was missed. |
+| `3406b75f` | 420, with the get mended | held |
+| `41d7e8d8` | 421 U, and the two reproductions of the hello | held, and passed |
 
 Other bugs were planted in real nodes for runs of 30 to 60 s. The check caught `txn-two-commit-times` (456) and `refusal-rests-on-a-proposal` (480).
 It missed `txn-read-past-a-prepare` (450), and caught it once transactions had more readers (462). It **missed** `txn-latches-not-restored` twice (468, 486), and `txn-login-between-two-owners` (474).

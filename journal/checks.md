@@ -855,3 +855,9 @@ for another reason, since fixed. In 22 a write waited too long for a dead index 
 **On 12 real machines** the checker found no violation in 732,742 calls (935e01b, seed 1201), 506,020 (91c0ce4, seed 1202), 399,153 (9336b6c, seed 1203) and 507,795 (401eaaa, seed 9301). Each run had
 power loss of one machine, of two zones and of all; partitions, also one way; packet loss; slow disks; clocks that jumped by an hour; a
 replaced machine; and an emptied disk. See [journal/scale.md](scale.md).
+
+**A bad week on 300 processes** (46063164, 32 otherwise quiet cores, one run) passed all six events. All calls were served 2 s after a zone lost power, 4 s after a zone rebooted
+while three other machines died, and 9 s after a power cut. With three machines dark after a cut, 88% were served after 12 s, and all 4 s after their give-up. An idle node took 2.2% of a core.
+Three earlier runs, on a machine with a load of 300 to 900, had passed three, four and three events.
+
+**The race tests under a load of 300 to 570** (485d6cf6) failed eleven times: nine by refusals for overload, lag or missed progress, and two by bugs that were then fixed. At 2ef21af4, under a load of 120 to 240, all passed.

@@ -79,3 +79,9 @@ In just that case the test now gives the abandoned replica up, and then demands 
 | 4012b370 | 700 from 1, and the package's other tests | None |
 | a55e25c9 | 1,200 from 2803000 | 2803538 |
 | 39276756 | 700 from 1, and the package's other tests | None |
+
+## A second reader on the two changed tests
+
+Both tests were wrong, but the new `settle` was looser than the old: its extensions had no end, and repeated rows earned them. They now end at four times the deadline.
+It is still looser in that one advancing copy earns time for a stalled one, and for any problem that is reported after it.
+The test of an abandoned give-up now also demands commits after the operator has acted. It still excuses a standoff when most disks may be old, where none being current would be the strict rule.

@@ -163,9 +163,10 @@ func (w *lostGiveUp) demand(history string) {
 	w.sleep(5 * time.Second)
 	standsOff := func(r *wire.Report) bool { return r.Shard == w.id && slices.Contains(r.OtherHistory, w.last.disk.node) }
 	if w.rivals && w.mostMayBeOld(w.id) && slices.ContainsFunc(w.reports(), standsOff) {
-		// No current disk can say which history is the live one, so the shard rightly waits for an operator.
+		// Most disks may be old, and none marks the abandoned history as torn, so the shard waits for an operator.
 		w.giveUpReplicas(w.id, func(m *machine) bool { return m == w.last })
 		w.sleep(5 * time.Second)
+		w.allCommit(settleTimeout, "after the operator's give-up")
 	}
 	w.await("a move that has just begun", func() bool { return len(w.view.Shard(w.id).Joining) == 0 })
 	for _, m := range w.holders(w.id) {

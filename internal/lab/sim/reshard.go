@@ -67,7 +67,7 @@ func (w *world) copiesSlowly(problem string) bool {
 }
 
 // keepsPace returns a test of whether, since this call, no copy has begun again and the scans have brought at least
-// four full pulls a second. A table has only so many rows, so a copy cannot pass that test for ever.
+// four full pulls a second.
 func (w *world) keepsPace() func() bool {
 	r, since := w.resharding, w.now
 	scanned, begunAgain := r.scanned, r.begunAgain

@@ -20,6 +20,8 @@ func (w *world) settle(when string) bool {
 	}
 	// While clients write, a single look may meet the mark of a write under way, which would hide a slow copy.
 	var onlyCopyingAt time.Duration
+	// A copy that sends the same rows again and again would keep its pace for ever.
+	lastChance := w.now + 4*settleTimeout
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
 		problem := w.problem(reports)
@@ -41,7 +43,7 @@ func (w *world) settle(when string) bool {
 		if w.copiesSlowly(problem) {
 			onlyCopyingAt = w.now
 		}
-		if w.now > deadline && w.now-onlyCopyingAt < time.Second && earnedMoreTime() {
+		if w.now > deadline && w.now < lastChance && w.now-onlyCopyingAt < time.Second && earnedMoreTime() {
 			deadline, earnedMoreTime = deadline+settleTimeout, w.keepsPace()
 		}
 		if w.now > deadline {

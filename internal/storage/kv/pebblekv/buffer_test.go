@@ -107,7 +107,8 @@ func TestAFlushIsKeptWholeOrNotAtAll(t *testing.T) {
 	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		crashes.Lock()
 		defer crashes.Unlock()
-		if n := len(crashes.disks); crashes.watching && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
+		if crashes.watching && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
+			n := len(crashes.disks)
 			how := vfs.CrashCloneCfg{UnsyncedDataPercent: n % 2 * 50, RNG: rand.New(rand.NewPCG(uint64(n), 0))}
 			crashes.disks = append(crashes.disks, disk.CrashClone(how))
 		}

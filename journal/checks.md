@@ -861,3 +861,6 @@ while three other machines died, and 9 s after a power cut. With three machines 
 Three earlier runs, on a machine with a load of 300 to 900, had passed three, four and three events.
 
 **The race tests under a load of 300 to 570** (485d6cf6) failed eleven times: nine by refusals for overload, lag or missed progress, and two by bugs that were then fixed. At 2ef21af4, under a load of 120 to 240, all passed.
+
+**All checks at f22cf018,** on an idle machine, failed twice. One test of the engine had a race on its own list. And a quiet table was never merged, in 8 of 30 repeats:
+each node's readiness probe counted as a shard's load, which came to one a second, and the test's low limit asks for none. Probes no longer count.

@@ -1,12 +1,32 @@
 # The new data path as a whole
 
 **The goal** is 150,000 operations a second within the limits on 32 cores, at 80 µs of server CPU each, and then 200,000. **It is not met.**
-The limits hold to about 100,000 on a quiet machine, against about 50,000 for 07279f2b, and no rate has been run for ten minutes.
+The limits hold to about 100,000 on a quiet machine, where 07279f2b already misses them at 50,000, and no rate has been run for ten minutes.
 The parts are in [loops](loops.md), [commit-timing](commit-timing.md), [index-path](index-path.md) and [asynchronous-client](asynchronous-client.md).
 
 All runs had the full layout and data, 64 clients, and no wrong answer. Waits are p99s in ms.
 
     ledgerline bench sweep --nodes 3 --generator-cpus 11 --rates ... --duration 10s --warmup 2s
+
+## In turn with 07279f2b and PostgreSQL, on a quiet machine (f22cf018)
+
+Three runs of 6 s each. The first two groups had the asynchronous generator on 11 CPUs, and the last two the blocking one on 8.
+
+| | Offered | Slower lookup | Slowest write | Nodes, µs | Generator, µs | Runs that held |
+|---|--:|--:|--:|--:|--:|--:|
+| Three nodes | 30,000 | 0.87–0.97 | 8.6–10 | 254–268 | 117–124 | 3 |
+| | 100,000 | 1.5–2.0 | 19–23 | 112–118 | 58–62 | 3 |
+| | 130,000 | 2.4–2.5 | 29–32 | 95–99 | 53–56 | 0 |
+| | 150,000 | 2.6–4.4 | refused, 42, 36 | 90–99 | 50–54 | 0 |
+| 07279f2b, nine nodes | 30,000 | 1.3–4.4 | 13–21 | 247–292 | | 3 |
+| | 50,000 | 1.8–4.4 | 32–49 | 178–199 | | 0 |
+| | 80,000 | 3.0–6.2 | 59–106 | 130–152 | | 0 |
+| Three nodes, `--blocking` | 12,000 | 1.0–1.6 | 6.1–7.5 | 429–459 | 156–167 | 3 |
+| | 30,000 | 1.2 | 7.4–7.5 | 253–261 | 113–117 | 3 |
+| PostgreSQL 15 | 12,000 | 1.1–1.3 | 3.5–4.0 | 278–295 | | 3 |
+| | 30,000 | 1.5–2.0 | 5.3, 6.0, 90 | 247–258 | | 2 |
+
+Nine nodes get only 18 of the 21 CPUs, and three get all. Under its own generator 07279f2b held 50,000 with writes at about 21 ms, so this one costs it something, which we did not trace.
 
 ## One run on a quiet machine (95c70941)
 

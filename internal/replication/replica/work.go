@@ -17,14 +17,20 @@ type load struct {
 	last  *uint32
 }
 
-// countLoad leaves out routine requests, so that an idle shard has no load.
 func (r *replica) countLoad(req *wire.Request) {
 	if r.term == nil {
 		return
 	}
-	if r.term.noteActivity(); req.Priority() != wire.Routine {
+	if r.term.noteActivity(); isLoad(req) {
 		r.term.load.count++
 	}
+}
+
+// isLoad leaves out routine requests, and the empty read by which each node probes its readiness every second.
+// An idle shard then has no load.
+func isLoad(req *wire.Request) bool {
+	read := req.GetRead()
+	return req.Priority() != wire.Routine && (read == nil || read.SizeVT() > 0)
 }
 
 // low reports whether neither the last window nor the present one has a load that the catalog need hear more of.

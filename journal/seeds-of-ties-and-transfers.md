@@ -86,5 +86,5 @@ Both tests were wrong, but the new `settle` was looser than the old: its extensi
 It is still looser in that one advancing copy earns time for a stalled one, and for any problem that is reported after it.
 The test of an abandoned give-up now also demands commits after the operator has acted. It still excuses a standoff when most disks may be old, where none being current would be the strict rule.
 
-**With that demand, seed 56 fails again:** shard 6 commits nothing after the operator's give-up. That is not traced. The operator acts on one shard only, and the demand is of all.
+**With that demand, seed 56 fails again:** shard 6 commits nothing after the operator's give-up. Its reports show the same standoff of two histories as shard 2 had. The test's operator acts only on shard 2, and has yet to be taught to end every such standoff.
 Replay it with `-run TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved -first 56`.

@@ -143,12 +143,15 @@ func checkoutCommand() *cobra.Command {
 }
 
 func backfillCommand() *cobra.Command {
-	var cancelAfter time.Duration
+	var builds bench.Builds
 	s := newScenario("backfill", "Build an index, idle and under the mix")
 	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) {
-		return c.Backfill(ctx, cancelAfter)
+		return c.Backfill(ctx, builds)
 	})
-	cmd.Flags().DurationVar(&cancelAfter, "cancel-after", time.Hour, "cancel the build under the mix if it takes longer, and report on that part")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return builds.Check() }
+	cmd.Flags().StringSliceVar(&builds.Runs, "runs", bench.BuildRuns, "which runs to make")
+	cmd.Flags().StringVar(&builds.Index, "index", "status", "which index of the orders to build: status, buyer or unique")
+	cmd.Flags().DurationVar(&builds.CancelAfter, "cancel-after", time.Hour, "cancel the build under the mix if it takes longer, and report on that part")
 	return cmd
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,68 +14,132 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 const (
 	forever = time.Duration(math.MaxInt64)
 	// trickle is so few operations a second that they should cost a build next to nothing.
 	trickle = 400
+	// wantedRows is how many rows a build should take in a second.
+	wantedRows = 500_000
 )
 
-// Backfill builds by_status with nothing else to do, then three such indexes at once, then one under a trickle, and
-// then one under half of the capacity. A build under traffic is cancelled if it takes longer than cancelAfter.
-func (c *Cluster) Backfill(ctx context.Context, cancelAfter time.Duration) (*report.Result, error) {
-	index := c.Layout.StatusIndex()
+// Builds says which builds the scenario Backfill makes.
+type Builds struct {
+	// Index is one of BuildableIndexes, and Runs are some of BuildRuns.
+	Index string
+	Runs  []string
+	// A build under traffic is cancelled if it takes longer than this.
+	CancelAfter time.Duration
+}
+
+var (
+	// BuildRuns are a build with nothing else to do, three such at once, one under a trickle of requests,
+	// and one under half of the capacity.
+	BuildRuns = []string{"idle", "three", "trickle", "load"}
+	// BuildableIndexes have two hot values, many random ones, and unique random ones.
+	BuildableIndexes = []string{"status", "buyer", "unique"}
+)
+
+// Check refuses an unknown index or run.
+func (b Builds) Check() error {
+	unknown := func(run string) bool { return !slices.Contains(BuildRuns, run) }
+	if !slices.Contains(BuildableIndexes, b.Index) || len(b.Runs) == 0 || slices.ContainsFunc(b.Runs, unknown) {
+		return fmt.Errorf("--index is one of %v, and --runs are some of %v", BuildableIndexes, BuildRuns)
+	}
+	return nil
+}
+
+func (b Builds) index(layout quillmart.Layout) *api.CreateIndex {
+	switch b.Index {
+	case "buyer":
+		return layout.BuyerIndex(0)
+	case "unique":
+		return layout.ReceiptIndex()
+	}
+	return layout.StatusIndex()
+}
+
+// Backfill builds an index of the orders in each of some runs.
+func (c *Cluster) Backfill(ctx context.Context, b Builds) (*report.Result, error) {
+	index := b.index(c.Layout)
 	if err := c.alone(ctx); err != nil {
 		return nil, err
 	}
-	idle, idleCPU, err := c.buildIdle(ctx, 1)
-	if err != nil {
-		return nil, err
+	var figures report.Result
+	var runs []*report.Result
+	var idle float64
+	for _, name := range BuildRuns {
+		if !slices.Contains(b.Runs, name) {
+			continue
+		}
+		if err := c.shop.Drop(ctx, index.Name); err != nil {
+			return nil, err
+		}
+		c.awaitCompactions(ctx)
+		var rows, cpu float64
+		var before, during *report.Result
+		var err error
+		switch name {
+		case "idle":
+			idle, cpu, err = c.buildIdle(ctx, index, 1)
+			figures.AtLeast("idle_rows_per_s", idle, wantedRows)
+			figures.Note("idle_cpu_us_per_row", cpu)
+		case "three":
+			if rows, cpu, err = c.buildIdle(ctx, index, 3); idle > 0 {
+				figures.AtMost("three_at_once_time_ratio", ratio(idle, rows), 2)
+			}
+			figures.Note("three_at_once_cpu_us_per_row", cpu)
+		case "trickle":
+			if rows, during, err = c.buildUnder(ctx, index, name, trickle, b.CancelAfter); idle > 0 {
+				figures.AtLeast("trickle_percent_of_idle", 100*ratio(rows, idle), 80)
+			}
+			runs = append(runs, during)
+		case "load":
+			before, during, err = c.buildUnderLoad(ctx, index, b.CancelAfter, &figures)
+			runs = append(runs, before, during)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	three, threeCPU, err := c.buildIdle(ctx, 3)
-	if err != nil {
-		return nil, err
+	result := &report.Result{Scenario: "backfill"}
+	if len(runs) > 0 {
+		result = gather(runs[len(runs)-1], runs)
 	}
-	c.awaitCompactions(ctx)
-	light, trickling, err := c.buildUnder(ctx, "trickle", trickle, cancelAfter)
-	if err := cmp.Or(err, c.shop.Drop(ctx, index.Name)); err != nil {
-		return nil, err
-	}
+	result.Figures = append(result.Figures, figures.Figures...)
+	return result, nil
+}
 
-	c.awaitCompactions(ctx)
+// buildUnderLoad runs half of the capacity, first alone and then beside a build.
+func (c *Cluster) buildUnderLoad(
+	ctx context.Context, index *api.CreateIndex, cancelAfter time.Duration, figures *report.Result,
+) (before, during *report.Result, _ error) {
 	rate, err := c.share(ctx, 0.5)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	before, err := c.measure(ctx, c.even("backfill", "before", rate, c.Duration))
-	if err != nil {
-		return nil, err
+	if before, err = c.measure(ctx, c.even("backfill", "before", rate, c.Duration)); err != nil {
+		return nil, nil, err
 	}
-	busy, during, err := c.buildUnder(ctx, "building", rate, cancelAfter)
+	rows, during, err := c.buildUnder(ctx, index, "building", rate, cancelAfter)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if status, err := c.client.IndexStatus(ctx, index.Name); status.GetIndex().GetState() == api.Index_READY {
-		c.byStatus = true
+		c.byStatus = index.Name.Index == quillmart.ByStatus
 	} else if err := cmp.Or(err, c.shop.Drop(ctx, index.Name)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-
-	result := gather(during, []*report.Result{trickling, before, during})
-	result.AtLeast("idle_rows_per_s", idle, 300_000)
-	result.Note("idle_cpu_us_per_row", idleCPU)
-	result.AtMost("three_at_once_time_ratio", ratio(idle, three), 2)
-	result.Note("three_at_once_cpu_us_per_row", threeCPU)
-	result.AtLeast("trickle_percent_of_idle", 100*ratio(light, idle), 80)
-	result.AtLeast("under_load_rows_per_s", busy, 200_000)
-	result.Note("lookup_p99_before_ms", lookupP99(before.Series))
-	result.Note("lookup_p99_building_ms", lookupP99(during.Series))
-	result.AtMost("lookup_p99_ratio", ratio(lookupP99(during.Series), lookupP99(before.Series)), 1.5)
-	result.AtMost("other_index_visible_ms", during.MaxVisible, report.VisibleLimit)
-	result.Note("memory_growth_mib", float64((during.PeakRSS-before.PeakRSS)>>20))
-	result.Note("disk_growth_mib", float64((during.PeakDisk-before.PeakDisk)>>20))
-	return result, nil
+	figures.AtLeast("under_load_rows_per_s", rows, wantedRows)
+	figures.Note("lookup_p99_before_ms", lookupP99(before.Series))
+	figures.Note("lookup_p99_building_ms", lookupP99(during.Series))
+	figures.AtMost("lookup_p99_ratio", ratio(lookupP99(during.Series), lookupP99(before.Series)), 1.5)
+	figures.AtMost("other_index_visible_ms", during.MaxVisible, report.VisibleLimit)
+	figures.Note("memory_growth_mib", float64((during.PeakRSS-before.PeakRSS)>>20))
+	figures.Note("disk_growth_mib", float64((during.PeakDisk-before.PeakDisk)>>20))
+	return before, during, nil
 }
 
 // alone readies a scenario that makes and drops by_status itself.
@@ -84,15 +150,14 @@ func (c *Cluster) alone(ctx context.Context) error {
 	return c.shop.Drop(ctx, c.Layout.StatusIndex().Name)
 }
 
-// buildIdle builds some copies of by_status at once, and drops them. It returns the
+// buildIdle builds some copies of an index at once, and drops them. It returns the
 // table's rows per second until the last is ready, and the servers' microseconds of CPU for each row.
-func (c *Cluster) buildIdle(ctx context.Context, copies int) (rows, cpu float64, err error) {
-	c.awaitCompactions(ctx)
+func (c *Cluster) buildIdle(ctx context.Context, of *api.CreateIndex, copies int) (rows, cpu float64, err error) {
 	var group errgroup.Group
 	var names []*api.IndexName
 	began, cpuBefore := time.Now(), c.serverCPU()
 	for i := range copies {
-		index := c.Layout.StatusIndex()
+		index := of.CloneVT()
 		index.Name.Index += strconv.Itoa(i)
 		names = append(names, index.Name)
 		group.Go(func() error {
@@ -115,12 +180,14 @@ func (c *Cluster) serverCPU() float64 {
 	return c.Meter.Read().CPU
 }
 
-// buildUnder builds by_status under the mix, and returns its rows per second.
-func (c *Cluster) buildUnder(ctx context.Context, name string, rate float64, cancelAfter time.Duration) (rows float64, run *report.Result, err error) {
+// buildUnder builds an index under the mix, and returns its rows per second.
+func (c *Cluster) buildUnder(
+	ctx context.Context, index *api.CreateIndex, name string, rate float64, cancelAfter time.Duration,
+) (rows float64, run *report.Result, err error) {
 	t := c.even("backfill", name, rate, cancelAfter+time.Minute)
 	t.untilDone = true
 	t.during = func(ctx context.Context, _ time.Time) (err error) {
-		rows, err = c.build(ctx, c.Layout.StatusIndex(), cancelAfter)
+		rows, err = c.build(ctx, index, cancelAfter)
 		return err
 	}
 	run, err = c.measure(ctx, t)

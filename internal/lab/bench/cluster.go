@@ -42,6 +42,8 @@ type ClusterOptions struct {
 	DynamoDB  bool             `json:"dynamodb,omitempty"`
 	Blocking  bool             `json:"blocking,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
+	// RestoreLoad loads the data as a restore does.
+	RestoreLoad bool `json:"restore_load,omitempty"`
 	// MemoryCap, unless 0, is a node's memory with its page cache.
 	MemoryCap int64  `json:"memory_cap,omitempty"`
 	Cgroup    string `json:"cgroup,omitempty"`
@@ -76,6 +78,9 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	// without it. It is off since sharing took a login's p99 from 3.2-3.7 ms to 6.2-7.9, at 12,000. Turn it on if the nodes' loads are
 	// uneven, or other work shares the machine. See journal/wake-ups.md.
 	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them share their CPUs (default: each has its own, if that makes two or more)")
+	// --restore-load loads several times as fast. It is off since it leaves the nodes' caches cold and no request ids
+	// behind, unlike a shop that has been running. Turn it on for tens of millions of rows. See journal/bulk-speed.md.
+	f.BoolVar(&o.RestoreLoad, "restore-load", o.RestoreLoad, "load new tables as a restore does, and not by writes")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
 	f.Uint32Var(&l.OrderShards, "order-shards", l.OrderShards, "shards of the table orders")
@@ -252,7 +257,7 @@ func (c *Cluster) hangUp() {
 func (c *Cluster) prepare(ctx context.Context) error {
 	c.shop = quillmart.Shop{Cluster: c.client}
 	if !c.Loaded {
-		if err := c.shop.Create(ctx, c.Layout); err != nil {
+		if err := c.create(ctx); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,8 @@ type Runner struct {
 	ownCPUs []int
 
 	generator *traffic.Generator
+	// restored says that the store has just been given all the data, in some way of its own.
+	restored bool
 	// byStatus says that the audit is to cover that index.
 	byStatus bool
 }
@@ -83,6 +85,10 @@ func (r *Runner) load(ctx context.Context) error {
 	if r.Loaded {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()
 		return r.generator.Resume(ctx)
+	}
+	if r.restored {
+		r.generator.NoteLoaded()
+		return nil
 	}
 	logged := began
 	return r.generator.Load(ctx, func(done, total int64) {

@@ -60,6 +60,21 @@ func (l Layout) BuyerIndex(number int) *api.CreateIndex {
 	return l.ordersBy(fmt.Sprint("by_buyer", number), "buyer_id", l.StatusShards)
 }
 
+// ReceiptIndex defines a unique index of the orders, whose values come in no order.
+func (l Layout) ReceiptIndex() *api.CreateIndex {
+	return &api.CreateIndex{
+		Name: &api.IndexName{Table: Orders, Index: "by_receipt"},
+		Definition: &api.IndexDefinition{
+			Partition: []string{"buyer_id", "created_at"}, Unique: true, Shards: l.StatusShards,
+		},
+	}
+}
+
+func (l Layout) tables() (accounts, orders *api.CreateTable) {
+	return &api.CreateTable{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
+		&api.CreateTable{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards}
+}
+
 func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 	return &api.CreateIndex{
 		Name: &api.IndexName{Table: Orders, Index: name},
@@ -73,10 +88,8 @@ func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 // Create makes both tables and the indexes by email and by merchant, unless
 // they exist, and returns once they are ready.
 func (s Shop) Create(ctx context.Context, l Layout) error {
-	for _, table := range []*api.CreateTable{
-		{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
-		{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards},
-	} {
+	accounts, orders := l.tables()
+	for _, table := range []*api.CreateTable{accounts, orders} {
 		if err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}); err != nil {
 			return fmt.Errorf("creating table %s: %w", table.Name, err)
 		}

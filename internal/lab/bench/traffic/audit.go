@@ -22,10 +22,15 @@ const (
 
 // Load writes this part's records.
 func (g *Generator) Load(ctx context.Context, progress func(done, total int64)) error {
+	g.NoteLoaded()
+	return quillmart.Load(ctx, g.Store, g.Data, g.Part, progress)
+}
+
+// NoteLoaded takes the store to have this part's records as they are first written.
+func (g *Generator) NoteLoaded() {
 	for id := g.Part.After(0); id <= g.Data.Orders; id += g.Part.Count {
 		g.Oracle.HasOrder(g.Data.Order(id))
 	}
-	return quillmart.Load(ctx, g.Store, g.Data, g.Part, progress)
 }
 
 // Resume learns this part's records from a store that earlier runs have loaded and changed.

@@ -1,0 +1,87 @@
+package quillmart
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+const (
+	// So many blocks of records are loaded at once.
+	restorers = 16
+	// A block has about so many bytes for each shard, and at most so many in all.
+	blockBytesPerShard, maxBlockBytes = 100 << 10, 32 << 20
+	// A record has about so many bytes besides its filler.
+	fieldBytes = 140
+)
+
+// Loader takes the records of a table that is being restored.
+type Loader interface {
+	Catalog(context.Context) (*api.Delta, error)
+	Load(context.Context, *api.LoadRequest) (left [][]byte, _ error)
+}
+
+// Restore does what Create and Load do, in the way that a backup is restored: it loads each table in large
+// batches, and then builds its index. The tables must not be in use yet.
+func (s Shop) Restore(ctx context.Context, loader Loader, l Layout, data *Data) error {
+	r := restorer{Shop: s, loader: loader, data: data}
+	accounts, orders := l.tables()
+	account := func(id int64) record.Doc { return data.Account(id).Doc() }
+	if err := r.restore(ctx, accounts, l.EmailIndex(), data.Accounts, account); err != nil {
+		return fmt.Errorf("loading %s: %w", Accounts, err)
+	}
+	order := func(id int64) record.Doc { return data.Order(id).Doc() }
+	if err := r.restore(ctx, orders, l.MerchantIndex(), data.Orders, order); err != nil {
+		return fmt.Errorf("loading %s: %w", Orders, err)
+	}
+	return nil
+}
+
+type restorer struct {
+	Shop
+	loader Loader
+	data   *Data
+}
+
+func (r restorer) restore(
+	ctx context.Context, table *api.CreateTable, index *api.CreateIndex, rows int64, doc func(id int64) record.Doc,
+) error {
+	from := fmt.Sprint("the seed ", r.data.Seed)
+	table.Origin, index.RestoredFrom = &api.Origin{From: from}, from
+	if err := r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}); err != nil {
+		return err
+	}
+	catalog, err := r.loader.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	made := new(topology.View).Apply(catalog).TableNamed(table.Name)
+	block := max(min(int64(table.Shards)*blockBytesPerShard, maxBlockBytes)/int64(r.data.RecordBytes+fieldBytes), 1)
+	group, loading := errgroup.WithContext(ctx)
+	group.SetLimit(restorers)
+	for first := int64(1); first <= rows && loading.Err() == nil; first += block {
+		group.Go(func() error {
+			req := &api.LoadRequest{Table: made.GetId()}
+			for id := first; id <= min(first+block-1, rows); id++ {
+				req.Records = append(req.Records, doc(id))
+			}
+			return Persist(loading, func() (err error) {
+				req.Records, err = r.loader.Load(loading, req)
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := r.Build(ctx, index); err != nil {
+		return err
+	}
+	finish := &api.FinishRestore{Table: table.Name, From: from, MinShards: table.Shards, CreatedShards: table.Shards}
+	return r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
+}

@@ -3,10 +3,12 @@ package base
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -41,6 +43,7 @@ const (
 type chunk struct {
 	table      *api.Table
 	deliveries []*delivery
+	packed     bool // The cluster's data format has packed parts.
 	lsn        api.LSN // when the first slice was read
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
@@ -57,15 +60,23 @@ type chunk struct {
 type delivery struct {
 	build    *build
 	progress *wire.Scan
-	parts    map[api.ShardID][]chunkEntry
+	// gathered has each destination's entries while the chunk is being read, and parts has them afterwards.
+	gathered map[api.ShardID]*wire.ChunkBuilder
+	parts    map[api.ShardID]chunkPart
 	size     int
-	buffer   []byte // has room for further entries
+	scratch []byte // has the entry of one record
 
 	failed bool
 	nextAt time.Duration // when its destinations want more
 }
 
-type chunkEntry struct{ key, encoded []byte }
+type chunkPart struct {
+	*wire.Chunk
+	entries int
+}
+
+// chunkBuilders are empty. One belongs to a delivery from its first entry until the parts have been made.
+var chunkBuilders = sync.Pool{New: func() any { return new(wire.ChunkBuilder) }}
 
 func (c *chunk) include(b *build) {
 	progress := b.scan.CloneVT()
@@ -75,7 +86,8 @@ func (c *chunk) include(b *build) {
 	if wrapped(progress) && (c.limit == nil || bytes.Compare(progress.Origin, c.limit) < 0) {
 		c.limit = progress.Origin
 	}
-	c.deliveries = append(c.deliveries, &delivery{build: b, progress: progress, parts: map[api.ShardID][]chunkEntry{}})
+	d := &delivery{build: b, progress: progress, gathered: map[api.ShardID]*wire.ChunkBuilder{}}
+	c.deliveries = append(c.deliveries, d)
 }
 
 func (l *leader) readChunk(c *chunk, done func()) {
@@ -113,39 +125,50 @@ func (c *chunk) readSlice(space kv.Reader) {
 		c.full = c.full || c.size >= c.bytes
 		return true
 	})
-	c.cursor = next
+	if c.cursor = next; c.full || c.atEnd {
+		for _, d := range c.deliveries {
+			d.makeParts(c)
+		}
+	}
 }
 
 // add takes a record's entry, if it has one, and reports whether its part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
-	e, ok, unindexable := d.build.entry(stored.Record, key)
+	d.scratch = d.scratch[:0]
+	e, ok, unindexable := d.build.schema.EntryIn(&d.scratch, stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
 	}
 	if !ok {
 		return false
 	}
-	const headerBytes, bufferBytes = 16, 8 << 10
-	if need := headerBytes + len(e.Key) + len(e.Fields); cap(d.buffer) < need {
-		d.buffer = make([]byte, 0, max(need, bufferBytes))
-	}
-	encoded := wire.AppendChunkEntry(d.buffer, &wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
-	d.buffer, d.size = encoded[len(encoded):], d.size+len(encoded)
-	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
-	part := append(d.parts[to], chunkEntry{e.Key, encoded})
-	d.parts[to] = part
-	return len(part) == maxPartEntries
+	return d.gather(e, stored)
 }
 
-// part sorts the entries, which spares each of three replicas the work.
-func (d *delivery) part(to api.ShardID) [][]byte {
-	entries := d.parts[to]
-	slices.SortFunc(entries, func(a, b chunkEntry) int { return bytes.Compare(a.key, b.key) })
-	encoded := make([][]byte, len(entries))
-	for i, e := range entries {
-		encoded[i] = e.encoded
+// gather copies an entry, and reports whether its part has no room for another.
+func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
+	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
+	part := d.gathered[to]
+	if part == nil {
+		part = chunkBuilders.Get().(*wire.ChunkBuilder)
+		d.gathered[to] = part
 	}
-	return encoded
+	before := part.Bytes()
+	part.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
+	d.size += part.Bytes() - before
+	return part.Len() >= maxPartEntries
+}
+
+// makeParts sorts and packs the entries. That is the last step of reading them, and so is done off the lane too.
+func (d *delivery) makeParts(c *chunk) {
+	d.parts = make(map[api.ShardID]chunkPart, len(d.gathered))
+	for to, gathered := range d.gathered {
+		part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
+		part.Lsn, d.parts[to] = c.lsn, part
+		gathered.Reset()
+		chunkBuilders.Put(gathered)
+	}
+	d.gathered = nil
 }
 
 // deliverChunk calls done once each build has either logged its progress or failed.
@@ -172,7 +195,7 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		}
 		l.propose(&wire.BaseCommand{Scanned: progress}, func(any) { done() })
 	}
-	l.sendParts(d, func(to api.ShardID) *wire.Chunk { return &wire.Chunk{Entries: d.part(to), Lsn: c.lsn} }, done, func() {
+	l.sendParts(d, func(to api.ShardID) chunkPart { return d.parts[to] }, done, func() {
 		failpoint.Hit("chunk-delivered")
 		if !progress.Done || len(progress.Unindexable) > 0 {
 			logProgress()
@@ -180,8 +203,8 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
 		lsn, latest := l.state.Lsn, l.latestCaptured()
-		l.sendParts(d, func(api.ShardID) *wire.Chunk {
-			return &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}
+		l.sendParts(d, func(api.ShardID) chunkPart {
+			return chunkPart{Chunk: &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}}
 		}, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()
@@ -191,7 +214,7 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 
 // sendParts calls delivered once every destination has logged its part.
 // Otherwise it calls failed, and the build's scan starts again from its logged cursor.
-func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) *wire.Chunk, failed, delivered func()) {
+func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, failed, delivered func()) {
 	// Each chunk starts at another destination, or all sources would call on the same ones together.
 	ranges := d.build.Ranges
 	first := l.term.Rand().IntN(len(ranges))
@@ -205,17 +228,17 @@ func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) *wire.Chunk
 	send = func() {
 		for ; len(unsent) > 0 && float64(entries) < entriesInFlight*l.term.Spare() && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
-			if !part.Done && len(part.Entries) == 0 {
+			if part.Chunk == nil {
 				continue
 			}
 			receipt := &d.progress.Receipts[topology.Locate(ranges, unsent[0].Start)]
 			part.Receipt = *receipt
 			part.ReadAt = readAt
 			waiting++
-			entries += len(part.Entries)
-			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
+			entries += part.entries
+			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part.Chunk}}, chunkTimeout, func(reply *wire.Reply) {
 				waiting--
-				entries -= len(part.Entries)
+				entries -= part.entries
 				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
 				d.failed = d.failed || reply.Error != nil
 				d.nextAt = max(d.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)

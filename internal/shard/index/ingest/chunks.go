@@ -65,7 +65,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 		req.Fail(shard.Overloaded(in.term.Rand(), "the index has yet to log the chunks that it has been sent"))
 		return
 	}
-	size := chunk.SizeVT()
+	size := chunk.UnpackedSize()
 	in.pace.bytes += size
 	in.pace.begin(in.term.Now())
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,7 +17,9 @@ import (
 // so only the few keys that were written at a later version need the look.
 
 const (
-	maxRecentWrites = 64
+	// A shard remembers so many writes of all its sources together, and at least the lesser number for each. The fewer
+	// sources a table has, the more each of them changes while one of its chunks is on its way.
+	minRecentWrites, allRecentWrites = 64, 16 << 10
 	// Up to this many tombstones are deleted one by one, which spares the engine a range delete.
 	maxPointDeletes = 256
 )
@@ -26,7 +29,8 @@ const (
 // Invariant: every write whose version is above forgotten is in the list.
 type recentWrites struct {
 	forgotten api.LSN
-	writes    []recentWrite
+	writes    []recentWrite // in the order of their versions
+	limit     int
 }
 
 type recentWrite struct {
@@ -46,11 +50,9 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 	m.noteChunkAhead(source, chunk.ReadAt)
 	recent := m.recentWritesOf(source)
 	overtaken := recent.overtaking(chunk)
-	var put wire.Mutation
-	for _, e := range chunk.Entries {
-		wire.ReadChunkEntry(&put, e)
+	for put := range chunk.Puts {
 		recent.forgotten = max(recent.forgotten, put.Version)
-		m.mutate(source, &put, overtaken(put.Key))
+		m.mutate(source, put, overtaken(put.Key))
 	}
 	if chunk.Done {
 		m.saved.ScanEnds[source] = chunk.Lsn + 1
@@ -66,35 +68,44 @@ func (m *Machine) applyChunk(source int, chunk *wire.Chunk) {
 // recentWritesOf must be called before each of the source's writes.
 func (m *Machine) recentWritesOf(source int) *recentWrites {
 	if m.recent[source] == nil {
-		m.recent[source] = &recentWrites{forgotten: m.saved.Newest[source]}
+		limit := max(minRecentWrites, allRecentWrites/len(m.saved.Newest))
+		m.recent[source] = &recentWrites{forgotten: m.saved.Newest[source], limit: limit}
 	}
 	r := m.recent[source]
 	if invariant.On {
 		newest := m.saved.Newest[source]
-		listed := slices.ContainsFunc(r.writes, func(w recentWrite) bool { return w.version == newest })
+		_, listed := r.find(newest)
 		invariant.Check(listed || newest <= r.forgotten, "the newest write of a backfill is either listed or counted as forgotten")
 	}
 	return r
 }
 
 func (r *recentWrites) noteChange(change *wire.Mutation) {
-	if len(r.writes) == maxRecentWrites {
-		r.forgotten = max(r.forgotten, r.writes[0].version)
-		r.writes = slices.Delete(r.writes, 0, 1)
+	if len(r.writes) == r.limit {
+		r.forgotten = max(r.forgotten, r.writes[r.limit/2-1].version)
+		r.writes = slices.Delete(r.writes, 0, r.limit/2)
 	}
 	r.writes = append(r.writes, recentWrite{change.Version, schema.Hash(change.Key)})
 }
 
+// find returns the place of the first write that has some version or a later one.
+func (r *recentWrites) find(version api.LSN) (at int, found bool) {
+	return slices.BinarySearchFunc(r.writes, version, func(w recentWrite, version api.LSN) int {
+		return cmp.Compare(w.version, version)
+	})
+}
+
 // overtaking returns a test for which of a chunk's keys may have something newer.
 func (r *recentWrites) overtaking(chunk *wire.Chunk) (overtaken func(key []byte) bool) {
-	var later []uint64
-	for _, w := range r.writes {
-		if w.version > chunk.Lsn {
-			later = append(later, w.keyHash)
-		}
+	from, _ := r.find(chunk.Lsn + 1)
+	if unknown := r.forgotten > chunk.Lsn; unknown || from == len(r.writes) {
+		return func([]byte) bool { return unknown }
 	}
-	unknown := r.forgotten > chunk.Lsn
-	return func(key []byte) bool { return unknown || later != nil && slices.Contains(later, schema.Hash(key)) }
+	later := make(map[uint64]bool, len(r.writes)-from)
+	for _, w := range r.writes[from:] {
+		later[w.keyHash] = true
+	}
+	return func(key []byte) bool { return later[schema.Hash(key)] }
 }
 
 func (m *Machine) dropTombstones(source int) {

@@ -29,8 +29,9 @@ func (c *Client) StartQuery(req *api.QueryRequest, timeout time.Duration, callba
 }
 
 // Loop is an event loop for the clients that name it in [Config.Loop]. One goroutine calls [Loop.Turn] again and again,
-// and all callbacks run there, one at a time. Their connections are read only in those turns, so blocking calls from
-// other goroutines work as long as the loop turns, and must never be made by the goroutine that turns it.
+// and all callbacks run there, one at a time. Their connections are read, and their calls are timed, only in those
+// turns. So blocking calls from other goroutines work as long as the loop turns, and must never be made by the
+// goroutine that turns it.
 type Loop dispatch.Loop
 
 // NewLoop returns a loop, which must be closed.

@@ -18,17 +18,17 @@ const maxStarted = 1 << 16
 // StartWrite is Write without waiting. A timeout of 0 is the default one. The callback is called once,
 // and never from within StartWrite. Until then the request must not change.
 func (d *Dispatcher) StartWrite(req *api.WriteRequest, timeout time.Duration, callback func(*api.WriteReply, error)) error {
-	id, now := req.RequestId, time.Now()
-	if len(id) == 0 {
-		id = drawID(d.TimeForIDs())
-	}
 	if err := d.admit(); err != nil && req.Retry {
 		return err.InDoubt()
 	} else if err != nil {
 		return err
 	}
-	k := d.newCall()
-	k.request.Write = withID(req, id)
+	k, id, now := d.newCall(), req.RequestId, time.Now()
+	if len(id) == 0 {
+		k.id = drawID(d.TimeForIDs())
+		id = k.id[:]
+	}
+	k.setWrite(req, id)
 	k.begin(writeLocator(req), now, timeout, func(reply *api.NativeReply, err error) {
 		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
 			go callAside(d, d.Write, req, now, timeout, callback)

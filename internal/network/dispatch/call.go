@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
@@ -73,8 +74,12 @@ type call struct {
 	unattended atomic.Bool
 
 	// While a router has the call, these are under its stripe's lock.
-	routed     router.Call
-	request    api.NativeRequest
+	routed  router.Call
+	request api.NativeRequest
+	// write is the memory of request.Write, and id that of an id which the call drew. Every try is
+	// serialized or copied as it is sent, so nothing points to either once the call has ended.
+	write      api.WriteRequest
+	id         schema.RequestID
 	reply      *api.NativeReply
 	err        *api.Error
 	done       bool
@@ -173,10 +178,15 @@ func (k *call) await(ctx context.Context, done bool) *api.Error {
 			done = k.relocate(ctx)
 			continue
 		}
+		interrupted := deadline.Interrupted(ctx) // The router ends the call at its deadline.
+		if interrupted == nil {
+			done = k.take(<-k.events)
+			continue
+		}
 		select {
 		case e := <-k.events:
 			done = k.take(e)
-		case <-deadline.Interrupted(ctx): // The router ends the call at its deadline.
+		case <-interrupted:
 			done = k.giveUp(ctx)
 		}
 	}
@@ -210,7 +220,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 		k.unattended.Store(true)
 	}
 	if !expired && !k.stripe.closed {
-		k.routed.Timeout = k.deadline.Sub(k.owner.timer.epoch) - now
+		k.routed.Timeout = k.deadline.Sub(epoch) - now
 	}
 	// Without any time, the router sends nothing, and words the error as a retry's must be.
 	k.stripe.router.Start(&k.routed, now)

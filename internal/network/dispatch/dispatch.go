@@ -16,6 +16,7 @@
 //	stripe.go            a router, with its lock
 //	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
+//	reply.go             decoding what comes back on it
 //	lanes.go             further connections, to a node's other lanes
 //	local.go             the way to the process's own node
 //	relays.go            which shard to ask for a value that is much read
@@ -97,7 +98,7 @@ func New(config Config) *Dispatcher {
 	} else {
 		d.stripes = make([]stripe, 1) // One goroutine makes nearly all the calls, and more routers would only miss its cache.
 	}
-	d.timer.init(d.tick)
+	d.timer.init(d)
 	d.catalog.view.Store(&topology.View{})
 	for i := range d.stripes {
 		d.stripes[i].init(d)
@@ -111,7 +112,7 @@ func (d *Dispatcher) Close() {
 		d.stripes[i].close()
 	}
 	d.crew.Stop()
-	d.timer.timer.Stop()
+	d.timer.stop()
 }
 
 // Deadline returns when a call that begins now must end.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,6 @@ type link struct {
 	// main is nil unless this is a side link, and side is then 0: see lanes.go.
 	main *link
 	side uint64
-	lanes
 
 	suspect atomic.Bool
 	// behind says that at the last check the node had seemed silent, but its answers lay unread.
@@ -72,6 +70,9 @@ type link struct {
 	// unheard says that something has been sent since the node last spoke, be it only a try that is now withdrawn.
 	// So a connection that a partition has swallowed is always ended, and is not found in TCP's back-off once it is needed again.
 	unheard bool
+
+	// This is large, and comes last so that the fields which every call uses share their cache lines.
+	lanes
 }
 
 // connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
@@ -265,11 +266,10 @@ func (l *link) receive(conn *framed.Conn) error {
 		if err != nil {
 			return err
 		}
-		reply := &api.NativeReply{}
-		if err := reply.UnmarshalVTUnsafe(message); err != nil {
+		reply, err := decodeReply(message)
+		if err != nil {
 			return err
 		}
-		clipRecords(reply)
 		now := l.owner.timer.now()
 		l.mu.Lock()
 		l.quietSince, l.pinged, l.unheard = now, false, false
@@ -285,29 +285,6 @@ func (l *link) receive(conn *framed.Conn) error {
 		}
 		if k != nil {
 			k.replied(event{node: l.node, id: reply.Id, reply: reply})
-		}
-	}
-}
-
-// clipRecords keeps an append to one record from running into what follows it.
-func clipRecords(reply *api.NativeReply) {
-	switch {
-	case reply.Write != nil:
-		reply.Write.Record = slices.Clip(reply.Write.Record)
-	case reply.Get != nil:
-		reply.Get.Record = slices.Clip(reply.Get.Record)
-	}
-	for _, result := range reply.Transact.GetResults() {
-		result.Record, result.Old = slices.Clip(result.Record), slices.Clip(result.Old)
-	}
-	for _, result := range reply.TransactGet.GetResults() {
-		if result.Reply != nil {
-			result.Reply.Record = slices.Clip(result.Reply.Record)
-		}
-	}
-	for _, records := range [...][][]byte{reply.Query.GetRecords(), reply.Scan.GetRecords()} {
-		for i := range records {
-			records[i] = slices.Clip(records[i])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/network/router"
 )
 
 // Loop lets one goroutine of the application read some dispatchers' connections, and run their callbacks.
@@ -14,11 +15,15 @@ type Loop struct {
 	poller *poller.Poller
 	// running is the last queue, kept for its memory.
 	running []ended
+	// members are the dispatchers whose timers it fires.
+	members registry[*timer, *Dispatcher]
 
 	mu sync.Mutex
 	// queue is bounded by the dispatchers' maxStarted.
 	queue  []ended
 	asleep bool
+	// tickAt is when the first of those timers is due, or router.Never.
+	tickAt time.Duration
 }
 
 // NewLoop returns a loop that has no connections yet.
@@ -27,7 +32,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{poller: p}, nil
+	return &Loop{poller: p, tickAt: router.Never}, nil
 }
 
 // Close must follow that of the loop's dispatchers, and its last turn.
@@ -35,34 +40,75 @@ func (l *Loop) Close() { l.poller.Close() }
 
 // Turn waits until something has come, for some time at most. It then reads the replies, and runs the callbacks that are due.
 func (l *Loop) Turn(wait time.Duration) {
-	if wait > 0 && l.setAsleep(true) {
-		l.poller.Await(wait)
-		l.setAsleep(false)
+	if wait > 0 {
+		l.sleep(wait)
 	}
 	l.poller.Poll()
+	now := time.Since(epoch)
 	l.mu.Lock()
 	l.running, l.queue = l.queue, l.running[:0]
+	tick := now >= l.tickAt
+	if tick {
+		l.tickAt = router.Never
+	}
 	l.mu.Unlock()
 	for _, e := range l.running {
 		e.run()
 	}
 	clear(l.running)
+	if tick {
+		l.tick(now)
+	}
 }
 
-// setAsleep returns the new state. A loop that has callbacks to run does not fall asleep.
-func (l *Loop) setAsleep(asleep bool) bool {
+// sleep returns at once if there are callbacks to run, and at the latest when a timer is due.
+func (l *Loop) sleep(wait time.Duration) {
+	l.mu.Lock()
+	wait = min(wait, l.tickAt-time.Since(epoch))
+	asleep := wait > 0 && len(l.queue) == 0
+	l.asleep = asleep
+	l.mu.Unlock()
+	if !asleep {
+		return
+	}
+	l.poller.Await(wait)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.asleep = asleep && len(l.queue) == 0
-	return l.asleep
+	l.asleep = false
+}
+
+// wake is called under the lock.
+func (l *Loop) wake() {
+	if l.asleep {
+		l.asleep = false
+		l.poller.Interrupt()
+	}
 }
 
 func (l *Loop) post(e ended) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, e)
-	if l.asleep {
-		l.asleep = false
-		l.poller.Interrupt()
+	l.wake()
+}
+
+// tickBy says that a member's timer is due at some time.
+func (l *Loop) tickBy(at time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at < l.tickAt {
+		l.tickAt = at
+		l.wake()
+	}
+}
+
+// tick fires the timers that are due.
+func (l *Loop) tick(now time.Duration) {
+	for t, d := range l.members.all() {
+		if at := time.Duration(t.at.Load()); at <= now {
+			d.tick()
+		} else {
+			l.tickBy(at)
+		}
 	}
 }

@@ -26,13 +26,13 @@ func withRequestID[Reply any](d *Dispatcher, given []byte, send func(id []byte) 
 	}
 	// INVALID means that no try has taken effect, or can. So the write may have another id.
 	return idtime.Draw(d.TimeForIDs(), func(drawn time.Time) (Reply, error) {
-		reply, err := send(drawID(drawn))
+		reply, err := send(drawID(drawn).Bytes())
 		d.heedClock(err)
 		return reply, err
 	})
 }
 
-func drawID(at time.Time) []byte { return schema.NewRequestID(at, rand.Uint64()).Bytes() }
+func drawID(at time.Time) schema.RequestID { return schema.NewRequestID(at, rand.Uint64()) }
 
 // heedClock reports whether a write was refused for the time in its id. Later ids then go by the time that the shard named.
 func (d *Dispatcher) heedClock(err error) (refused bool) {
@@ -45,7 +45,7 @@ func (d *Dispatcher) heedClock(err error) (refused bool) {
 
 func (d *Dispatcher) write(ctx context.Context, req *api.WriteRequest, id []byte) (*api.WriteReply, error) {
 	k := d.newCall()
-	k.request.Write = withID(req, id)
+	k.setWrite(req, id)
 	reply, err := k.do(ctx, writeLocator(req))
 	return reply.GetWrite(), err
 }
@@ -65,9 +65,10 @@ func writeLocator(req *api.WriteRequest) locator {
 	}
 }
 
-// withID returns a shallow copy of a write. A call sets Retry, so it needs a request of its own.
-func withID(req *api.WriteRequest, id []byte) *api.WriteRequest {
-	return &api.WriteRequest{
+// setWrite gives the call a shallow copy of a write. A call sets Retry, so it needs a request of its own.
+func (k *call) setWrite(req *api.WriteRequest, id []byte) {
+	k.request.Write = &k.write
+	k.write = api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
 		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,

@@ -25,7 +25,9 @@ func TestTheCopyOfAWriteHasEveryField(t *testing.T) {
 			v.Set(reflect.ValueOf(1).Convert(field.Type))
 		}
 	}
-	own, fields := withID(req, req.RequestId).ProtoReflect(), req.ProtoReflect().Descriptor().Fields()
+	var k call
+	k.setWrite(req, req.RequestId)
+	own, fields := k.request.Write.ProtoReflect(), req.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); !own.Has(field) || !own.Get(field).Equal(req.ProtoReflect().Get(field)) {
 			t.Errorf("the copy lacks %s", field.Name())

@@ -12,8 +12,8 @@ import (
 // which the node would be silent, and hardly any call lasts until then. A timer for each would wake a thread for
 // nothing, about as often as calls are made. This one is set for the earliest of them all, and then finds out what is left.
 type timer struct {
-	// epoch is where the dispatcher's times count from. It is a whole second, so that all of a process's have the same beat.
-	epoch time.Time
+	// loop, unless nil, fires it in a turn. The ticks then wake no thread, and find the links in that core's cache.
+	loop *Loop
 	// at is when it fires, or router.Never. It is changed under the lock.
 	at atomic.Int64
 
@@ -23,14 +23,25 @@ type timer struct {
 	watched []*link
 }
 
-func (t *timer) init(tick func()) {
-	now := time.Now()
-	t.epoch = now.Add(-time.Duration(now.Nanosecond()))
+// epoch is where all dispatchers' times count from, so that they have the same beat.
+var epoch = time.Now()
+
+func (t *timer) init(d *Dispatcher) {
 	t.at.Store(int64(router.Never))
-	t.timer = time.AfterFunc(router.Never, tick)
+	t.timer = time.AfterFunc(router.Never, d.tick)
+	if t.loop = d.config.Loop; t.loop != nil {
+		t.loop.members.change(func(members map[*timer]*Dispatcher) { members[t] = d })
+	}
 }
 
-func (t *timer) now() time.Duration { return time.Since(t.epoch) }
+func (t *timer) stop() {
+	t.timer.Stop()
+	if t.loop != nil {
+		t.loop.members.retain(func(other *timer) bool { return other != t })
+	}
+}
+
+func (*timer) now() time.Duration { return time.Since(epoch) }
 
 // fireBy must follow the change that makes something due then.
 func (t *timer) fireBy(at time.Duration) {
@@ -39,8 +50,13 @@ func (t *timer) fireBy(at time.Duration) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if at < time.Duration(t.at.Load()) {
-		t.at.Store(int64(at))
+	if at >= time.Duration(t.at.Load()) {
+		return
+	}
+	t.at.Store(int64(at))
+	if t.loop != nil {
+		t.loop.tickBy(at)
+	} else {
 		t.timer.Reset(at - t.now())
 	}
 }

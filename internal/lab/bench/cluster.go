@@ -54,7 +54,9 @@ type ClusterOptions struct {
 }
 
 // ClusterDefaults returns the cluster of docs/workloads.md.
-func ClusterDefaults() ClusterOptions { return ClusterOptions{Nodes: 9, Layout: quillmart.FullLayout} }
+func ClusterDefaults() ClusterOptions {
+	return ClusterOptions{Nodes: defaultNodes, Layout: quillmart.FullLayout}
+}
 
 // Bind makes flags of the options. Their present values are the defaults.
 func (o *ClusterOptions) Bind(f *pflag.FlagSet) {

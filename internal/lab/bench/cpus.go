@@ -8,8 +8,22 @@ import (
 )
 
 // A thread that wakes on a server's CPU waits there for the server's turn. That wait would be part of
-// every figure, and no application has it. So for a comparison of waits the generator can have CPUs of its own.
-// That is not the default, since five of them fall behind at about 70,000 operations a second.
+// every figure, and no application has it. So the generator has CPUs of its own, if the machine has enough.
+
+const (
+	// A cluster on one machine has as few nodes as three replicas need, since more would only divide the same CPUs.
+	defaultNodes = 3
+	// With fewer CPUs than this, the generator and the nodes would not have two each.
+	minDividedCPUs = 8
+)
+
+// defaultGeneratorCPUs is about a quarter of the CPUs, and leaves a number that the nodes can divide evenly.
+func defaultGeneratorCPUs(all int) int {
+	if all < minDividedCPUs {
+		return 0
+	}
+	return all - all*3/4/defaultNodes*defaultNodes
+}
 
 // DivideCPUs sets the generator's CPUs aside, and returns the rest, to which servers that are
 // started on this machine must be kept. It returns none if they may use any. It precedes DialFloor and Prepare.

@@ -28,7 +28,11 @@ func (c *Cluster) makeLoops() error {
 	if c.local == nil {
 		cpus = affinity.Usable()
 	}
-	if c.Blocking = c.Blocking || c.HTTP || c.DynamoDB || len(cpus) < 2; c.Blocking {
+	if c.Blocking = c.Blocking || c.HTTP || c.DynamoDB; c.Blocking {
+		return nil
+	}
+	if c.Blocking = len(cpus) < 2; c.Blocking {
+		c.logf("the generator has fewer than two CPUs of its own, so it makes blocking calls, as with --blocking")
 		return nil
 	}
 	for _, cpu := range cpus[1:min(len(cpus), 1+c.Clients)] {

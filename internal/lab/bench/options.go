@@ -10,6 +10,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 // Options are the settings that do not depend on the store. Bind explains each.
@@ -43,6 +44,7 @@ func Defaults() Options {
 	return Options{
 		Size: quillmart.OneMachine, Mix: traffic.Quillmart, Part: quillmart.Whole, Clients: 64,
 		Duration: 30 * time.Second, Warmup: 3 * time.Second, Timeout: 5 * time.Second, MaxInFlight: 30_000, Audit: true,
+		GeneratorCPUs: defaultGeneratorCPUs(len(affinity.Usable())),
 	}
 }
 
@@ -58,9 +60,6 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
 	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
 	f.IntVar(&o.Clients, "clients", o.Clients, "this generator's clients, each with its own connections and caches")
-	// --generator-cpus: with five CPUs of its own a login's p99 was 1.2 to 1.3 ms, against 1.6 to 2.3, at 12,000 operations a second. It
-	// is off since five have little to spare at 50,000. Turn it on to compare waits at low rates. See journal/cpu-per-operation.md and
-	// journal/client-cost.md.
 	f.IntVar(&o.GeneratorCPUs, "generator-cpus", o.GeneratorCPUs, "if the servers are started here: so many CPUs are for the generator and the floor's echo alone; with 0 they use any")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "the seed of the data and the traffic (default: a new one)")
 

@@ -3,7 +3,6 @@ package oracle
 import (
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
@@ -36,7 +35,7 @@ func (e *entry) free() bool { return e.opened != never && e.closing == never && 
 // book holds this part's orders of one merchant. Entries leave at the front,
 // where half of the closes fall, so its length follows the open orders.
 type book struct {
-	sync.Mutex
+	briefLock
 	entries []entry // by id
 	oldest  int     // entries before this one are closed or unsure
 	// What left the front was closed by this time, or else is in unsure.

@@ -89,7 +89,12 @@ func (s *Second) merge(other Second) {
 
 // Recorder builds a Series. It is safe for concurrent use, with a lock for each
 // kind and second. Times count from the start, and it ignores those outside its length.
-type Recorder struct{ seconds []row }
+type Recorder struct {
+	seconds []row
+
+	mu    sync.Mutex
+	forks []*Recorder
+}
 
 type row struct {
 	answered atomic.Int64
@@ -103,7 +108,35 @@ type cell struct {
 }
 
 // NewRecorder returns a recorder for so many seconds.
-func NewRecorder(seconds int) *Recorder { return &Recorder{make([]row, seconds)} }
+func NewRecorder(seconds int) *Recorder { return &Recorder{seconds: make([]row, seconds)} }
+
+// Fork returns a recorder whose waits count as this one's. Threads that each have a fork share no lock.
+func (r *Recorder) Fork() *Recorder {
+	fork := NewRecorder(len(r.seconds))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.forks = append(r.forks, fork)
+	return fork
+}
+
+// collect moves what the forks have of a second to this recorder.
+func (r *Recorder) collect(i int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, fork := range r.forks {
+		r.seconds[i].answered.Add(fork.seconds[i].answered.Swap(0))
+		for kind := range kinds {
+			from, to := &fork.seconds[i].cells[kind], &r.seconds[i].cells[kind]
+			from.Lock()
+			taken := from.live
+			from.live = tally{}
+			from.Unlock()
+			to.Lock()
+			to.live.join(taken)
+			to.Unlock()
+		}
+	}
+}
 
 func (r *Recorder) covers(at time.Duration) bool {
 	return at >= 0 && int(at/time.Second) < len(r.seconds)
@@ -122,8 +155,18 @@ func (r *Recorder) Record(kind Kind, from, to time.Duration, failed bool) {
 	}
 }
 
+// join takes over another tally, which must not be used again.
+func (t *tally) join(other tally) {
+	if t.errors += other.errors; t.histogram == nil {
+		t.histogram = other.histogram
+	} else if other.histogram != nil {
+		t.histogram.Merge(other.histogram)
+	}
+}
+
 // Pack returns a second, and shrinks the memory that it takes. Waits may still be added to it.
 func (r *Recorder) Pack(i int) Second {
+	r.collect(i)
 	second := Second{Answered: r.seconds[i].answered.Load(), Waits: map[string]Waits{}}
 	for kind := range kinds {
 		c := &r.seconds[i].cells[kind]

@@ -42,14 +42,14 @@ func (w *worker) signUp(j job) {
 	w.claim(j, func(email string) error { return w.signUpAs(w.ctx, w.client, email, j.due) })
 }
 
-func (r *run) signUpAs(ctx context.Context, c client, email string, due oracle.Time) error {
-	account := r.Data.Account(r.Oracle.NewID(r.now()))
+func (d *dispatcher) signUpAs(ctx context.Context, c client, email string, due oracle.Time) error {
+	account := d.Data.Account(d.Oracle.NewID(d.now()))
 	account.Email = email
 	err := c.SignUp(ctx, account)
 	if err == nil {
-		r.Oracle.SignedUp()
+		d.Oracle.SignedUp()
 	}
-	r.finishClaim(report.Signup, due, err)
+	d.finishClaim(report.Signup, due, err)
 	return err
 }
 
@@ -92,9 +92,9 @@ func (w *worker) claim(j job, write func(email string) error) (email string, own
 }
 
 // finishClaim counts "duplicate" as an answer.
-func (r *run) finishClaim(kind report.Kind, due oracle.Time, err error) {
+func (d *dispatcher) finishClaim(kind report.Kind, due oracle.Time, err error) {
 	if quillmart.Code(err) == api.Error_DUPLICATE {
 		err = nil
 	}
-	r.finish(kind, due, r.now(), err)
+	d.finish(kind, due, d.now(), err)
 }

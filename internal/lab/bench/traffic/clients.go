@@ -18,7 +18,7 @@ type client struct {
 func (w *worker) drawClient() client {
 	first, step := 0, 1
 	if len(w.Loops) > 0 {
-		first, step = w.dispatcher, len(w.Loops)
+		first, step = w.index, len(w.Loops)
 	}
 	number := first + step*w.rng.IntN((len(w.Clients)-first+step-1)/step)
 	return client{w.Clients[number], number}

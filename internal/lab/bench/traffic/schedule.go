@@ -106,6 +106,7 @@ type job struct {
 	races bool
 }
 
+// run is what the dispatchers share.
 type run struct {
 	*Generator
 	Plan
@@ -127,6 +128,7 @@ type dispatcher struct {
 	index, count int
 	rng          *rand.Rand
 	jobs         chan job
+	recorder     *report.Recorder
 	// Of the workers, so many wait for a job.
 	workers, idle atomic.Int64
 	// loop is nil if the clients block. Otherwise most jobs are done by tasks.
@@ -157,7 +159,7 @@ func (g *Generator) Run(ctx context.Context, plan Plan) Errors {
 	}
 	for i := range count {
 		d := &dispatcher{
-			run: r, index: i, count: count, jobs: make(chan job),
+			run: r, index: i, count: count, jobs: make(chan job), recorder: plan.Recorder.Fork(),
 			rng: rand.New(rand.NewPCG(g.Data.Seed, uint64(i)<<48|g.runs<<32|uint64(g.Part.Index))),
 		}
 		if len(g.Loops) > 0 {
@@ -272,7 +274,7 @@ func (d *dispatcher) dispatch(j job) {
 }
 
 func (d *dispatcher) newWorker(ctx context.Context) *worker {
-	return &worker{run: d.run, ctx: ctx, dispatcher: d.index, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
+	return &worker{dispatcher: d, ctx: ctx, rng: rand.New(rand.NewPCG(d.rng.Uint64(), 0))}
 }
 
 // employ lets a worker go once many are idle. The thousands that a stall leaves behind
@@ -287,6 +289,6 @@ func (d *dispatcher) employ(w *worker, j job) {
 	}
 }
 
-func (r *run) record(kind report.Kind, from, to oracle.Time, failed bool) {
-	r.Recorder.Record(kind, from.Sub(r.start), to.Sub(r.start), failed)
+func (d *dispatcher) record(kind report.Kind, from, to oracle.Time, failed bool) {
+	d.recorder.Record(kind, from.Sub(d.start), to.Sub(d.start), failed)
 }

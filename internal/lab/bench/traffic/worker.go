@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 )
 
 const (
@@ -35,11 +36,10 @@ var (
 )
 
 type worker struct {
-	*run
+	*dispatcher
 	rng *rand.Rand
 	// ctx never ends. It has the worker's task, if it is one.
-	ctx        context.Context
-	dispatcher int
+	ctx context.Context
 	// client makes all the calls of the job in hand.
 	client client
 }
@@ -79,23 +79,23 @@ func (w *worker) do(j job) {
 func (w *worker) merchant() int64 { return w.drawMerchant(w.rng) }
 
 // finish records an operation.
-func (r *run) finish(kind report.Kind, due, now oracle.Time, err error) {
-	r.record(kind, due, now, err != nil)
+func (d *dispatcher) finish(kind report.Kind, due, now oracle.Time, err error) {
+	d.record(kind, due, now, err != nil)
 	if err == nil {
 		return
 	}
 	code := quillmart.Code(err)
 	if code == api.Error_OVERLOADED {
-		r.record(report.Refusal, due, now, false)
+		d.record(report.Refusal, due, now, false)
 	}
 	name := code.Name()
 	if errors.Is(err, errNoWorker) || errors.Is(err, errNothingLeft) {
 		name = "not_sent"
 	}
-	r.failures.Lock()
-	defer r.failures.Unlock()
-	if r.failures.Counts[name]++; r.failures.Counts[name] == 1 {
-		r.failures.Examples[name] = kind.String() + ": " + err.Error()
+	d.failures.Lock()
+	defer d.failures.Unlock()
+	if d.failures.Counts[name]++; d.failures.Counts[name] == 1 {
+		d.failures.Examples[name] = kind.String() + ": " + err.Error()
 	}
 }
 
@@ -119,10 +119,9 @@ func (g *Generator) list(ctx context.Context, store Store, l oracle.Listing, id 
 func (w *worker) lookUp(kind report.Kind, due oracle.Time, l oracle.Listing) {
 	ctx, apart := w.ctx, report.ListApart
 	if kind == report.TokenList {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, tokenTimeout)
-		defer cancel()
-		apart = report.TokenListApart
+		limited := deadline.After(ctx, tokenTimeout)
+		defer limited.Cancel()
+		ctx, apart = limited, report.TokenListApart
 	}
 	_, now, err := w.list(ctx, w.client.Store, l, 0)
 	w.finish(kind, due, now, err)

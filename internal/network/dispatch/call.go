@@ -220,7 +220,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 		k.unattended.Store(true)
 	}
 	if !expired && !k.stripe.closed {
-		k.routed.Timeout = k.deadline.Sub(epoch) - now
+		k.routed.Timeout = k.deadline.Sub(k.owner.timer.epoch) - now
 	}
 	// Without any time, the router sends nothing, and words the error as a retry's must be.
 	k.stripe.router.Start(&k.routed, now)

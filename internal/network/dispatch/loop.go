@@ -13,6 +13,8 @@ import (
 // which wakes the caller, and on a virtual machine those wake-ups cost more than all the rest.
 type Loop struct {
 	poller *poller.Poller
+	// epoch is that of its members' timers.
+	epoch time.Time
 	// running is the last queue, kept for its memory.
 	running []ended
 	// members are the dispatchers whose timers it fires.
@@ -32,7 +34,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{poller: p, tickAt: router.Never}, nil
+	return &Loop{poller: p, epoch: newEpoch(), tickAt: router.Never}, nil
 }
 
 // Close must follow that of the loop's dispatchers, and its last turn.
@@ -44,7 +46,7 @@ func (l *Loop) Turn(wait time.Duration) {
 		l.sleep(wait)
 	}
 	l.poller.Poll()
-	now := time.Since(epoch)
+	now := time.Since(l.epoch)
 	l.mu.Lock()
 	l.running, l.queue = l.queue, l.running[:0]
 	tick := now >= l.tickAt
@@ -64,7 +66,7 @@ func (l *Loop) Turn(wait time.Duration) {
 // sleep returns at once if there are callbacks to run, and at the latest when a timer is due.
 func (l *Loop) sleep(wait time.Duration) {
 	l.mu.Lock()
-	wait = min(wait, l.tickAt-time.Since(epoch))
+	wait = min(wait, l.tickAt-time.Since(l.epoch))
 	asleep := wait > 0 && len(l.queue) == 0
 	l.asleep = asleep
 	l.mu.Unlock()

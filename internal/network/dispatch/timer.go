@@ -12,6 +12,8 @@ import (
 // which the node would be silent, and hardly any call lasts until then. A timer for each would wake a thread for
 // nothing, about as often as calls are made. This one is set for the earliest of them all, and then finds out what is left.
 type timer struct {
+	// epoch is where the dispatcher's times count from.
+	epoch time.Time
 	// loop, unless nil, fires it in a turn. The ticks then wake no thread, and find the links in that core's cache.
 	loop *Loop
 	// at is when it fires, or router.Never. It is changed under the lock.
@@ -23,13 +25,18 @@ type timer struct {
 	watched []*link
 }
 
-// epoch is where all dispatchers' times count from, so that they have the same beat.
-var epoch = time.Now()
+// newEpoch returns a whole second, so that all of a process's dispatchers have the same beat.
+func newEpoch() time.Time {
+	now := time.Now()
+	return now.Add(-time.Duration(now.Nanosecond()))
+}
 
 func (t *timer) init(d *Dispatcher) {
+	t.epoch = newEpoch()
 	t.at.Store(int64(router.Never))
 	t.timer = time.AfterFunc(router.Never, d.tick)
 	if t.loop = d.config.Loop; t.loop != nil {
+		t.epoch = t.loop.epoch
 		t.loop.members.change(func(members map[*timer]*Dispatcher) { members[t] = d })
 	}
 }
@@ -41,7 +48,7 @@ func (t *timer) stop() {
 	}
 }
 
-func (*timer) now() time.Duration { return time.Since(epoch) }
+func (t *timer) now() time.Duration { return time.Since(t.epoch) }
 
 // fireBy must follow the change that makes something due then.
 func (t *timer) fireBy(at time.Duration) {

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +59,53 @@ func TestAChangeIsDrawnAgainOnlyIfNoCopyOfItWasSent(t *testing.T) {
 			_, err := api.NewAdminClient(conn).Alter(t.Context(), &api.AlterRequest{RequestId: test.id, Change: &api.AlterRequest_DropTable{DropTable: "t"}})
 			if wantCode(t, err, test.want); host.changes != test.changes {
 				t.Errorf("the change was sent %d times", host.changes)
+			}
+		})
+	}
+}
+
+// slowCatalog answers a change with one error after another, and then with success.
+type slowCatalog struct {
+	heldHost
+	errs []*api.Error
+	ids  []uint64
+}
+
+func (h *slowCatalog) CallFor(
+	_ shardrpc.Parent, _ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply),
+) {
+	reply := &wire.Reply{Result: &wire.Reply_Catalog{Catalog: &wire.CatalogReply{Alter: &api.AlterReply{}}}}
+	if change := req.GetCatalog().GetAlter(); change != nil {
+		if len(h.ids) < len(h.errs) {
+			reply = &wire.Reply{Error: h.errs[len(h.ids)]}
+		}
+		h.ids = append(h.ids, change.RequestId)
+	}
+	done(reply)
+}
+
+func TestADropIsAwaitedForAsLongAsItsCallerHasTime(t *testing.T) {
+	underWay := &api.Error{Code: api.Error_UNAVAILABLE, Logged: true, Message: "it waits for shard 7"}
+	busy := api.Errorf(api.Error_OVERLOADED, "busy")
+	for name, test := range map[string]struct {
+		errs  []*api.Error
+		want  api.Error_Code
+		tries int
+	}{
+		"it ends":           {[]*api.Error{underWay, underWay}, api.Error_UNSPECIFIED, 3},
+		"a later try fails": {[]*api.Error{underWay, busy}, api.Error_OUTCOME_UNKNOWN, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, conn := startServer(t)
+			host := &slowCatalog{errs: test.errs}
+			s.Attach(Backend{Host: host})
+			drop := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: "t"}}
+			_, err := api.NewAdminClient(conn).Alter(t.Context(), drop)
+			if wantCode(t, err, test.want); err != nil && !strings.Contains(err.Error(), underWay.Message) {
+				t.Errorf("the error does not say what the drop waits for: %v", err)
+			}
+			if len(host.ids) != test.tries || len(slices.Compact(host.ids)) != 1 {
+				t.Errorf("it was sent under the ids %v", host.ids)
 			}
 		})
 	}

@@ -14,6 +14,22 @@ func pack(r *Recorder) (s Series) {
 	return s
 }
 
+func TestForksCountAsTheirRecorder(t *testing.T) {
+	plain, forked := NewRecorder(1), NewRecorder(1)
+	forks := []*Recorder{forked, forked.Fork(), forked.Fork()}
+	for i := range 3000 {
+		for _, r := range []*Recorder{plain, forks[i%len(forks)]} {
+			r.Record(Kind(i%2), 0, time.Duration(i*i)*20, i%500 == 0)
+		}
+		if i == 1000 {
+			forked.Pack(0) // Waits may still be added afterwards.
+		}
+	}
+	if got, want := forked.Pack(0), plain.Pack(0); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestErrorsAreSlowerThanAnyAnswer(t *testing.T) {
 	r := NewRecorder(1)
 	for i := range 100 {

@@ -24,6 +24,10 @@ type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
+	// standing has, by record, the attempts whose changes here have left their marks standing.
+	standing map[string][]*wire.Attempt
+	// resolved is a base shard's watermark, as its commits have raised it.
+	resolved *wire.Attempt
 	// carrying holds the keys of the entries that a write has given their records.
 	carrying map[string]bool
 	// hidden is a base shard's. For each change that nobody has been shown yet, it has what notes its removal.
@@ -39,7 +43,7 @@ type grant struct {
 	until   time.Duration
 }
 
-// mark names the term of the index shard, and the attempt at the source.
+// mark names the record, the term of the index shard, and the attempt at the source.
 type mark struct {
 	key               string
 	term, attemptTerm api.Term
@@ -52,6 +56,8 @@ type removal struct {
 	source api.ShardID
 	lsn    api.LSN
 	at     time.Duration
+	// inherited has the earlier attempts whose marks would do as well.
+	inherited []*wire.Attempt
 }
 
 func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
@@ -59,7 +65,7 @@ func markOf(key []byte, term api.Term, attempt *wire.Attempt) mark {
 }
 
 func (l watchedLeader) noteMark(intent *wire.Intent) {
-	if m := markOf(intent.Key, l.term, intent.Attempt); l.truth.marks[m] == 0 {
+	if m := markOf(intent.Key[intent.RecordAt:], l.term, intent.Attempt); l.truth.marks[m] == 0 {
 		l.truth.marks[m] = l.process.now
 	}
 }
@@ -93,6 +99,7 @@ func (w *watched) checkCarried(feed *wire.Feed) {
 // noteCommit is called as the first replica applies it.
 func (w *watched) noteCommit(c *wire.Commit) {
 	c = c.CloneVT()
+	defer w.noteStanding(c)
 	for _, e := range c.Mutations {
 		t := w.process.truths[e.Shard]
 		if t == nil || !e.ChangesEntry() {
@@ -106,8 +113,12 @@ func (w *watched) noteCommit(c *wire.Commit) {
 		}
 		repair := e.RecordVersion != 0
 		if e.Op == wire.Mutation_DELETE || t.carrying[string(e.Key)] && !repair {
+			key := e.Key[e.RecordAt:]
+			ended := func(a *wire.Attempt) bool { return a.Term != c.Attempt.Term || a.Before(w.truth.resolved) }
+			inherited := slices.DeleteFunc(slices.Clone(t.standing[string(key)]), ended)
 			remove := func() {
-				t.removals = append(t.removals, removal{markOf(e.Key, t.term, c.Attempt), w.id, e.Version, w.process.now})
+				own := markOf(key, t.term, c.Attempt)
+				t.removals = append(t.removals, removal{own, w.id, e.Version, w.process.now, inherited})
 			}
 			if e.Invalidates {
 				w.truth.hidden[e.Version] = remove
@@ -116,6 +127,24 @@ func (w *watched) noteCommit(c *wire.Commit) {
 			}
 		}
 		t.carrying[string(e.Key)] = e.Op == wire.Mutation_PUT && (e.Carries || len(e.Fields) > 0) && w.process.definitionOf(e.Shard).GetUnique()
+	}
+}
+
+// noteStanding follows which marks a commit leaves standing, and which it ends.
+func (w *watched) noteStanding(c *wire.Commit) {
+	if resolved := (&wire.Attempt{Term: c.Attempt.GetTerm(), Sequence: c.Resolved}); w.truth.resolved.Before(resolved) {
+		w.truth.resolved = resolved
+	}
+	for _, e := range c.Mutations {
+		switch t, key := w.process.truths[e.Shard], string(e.Key[e.RecordAt:]); {
+		case t == nil:
+		case !e.MarkStands:
+			delete(t.standing, key)
+		case t.standing == nil:
+			t.standing = map[string][]*wire.Attempt{key: {c.Attempt}}
+		default:
+			t.standing[key] = append(t.standing[key], c.Attempt)
+		}
 	}
 }
 
@@ -162,7 +191,7 @@ func (w *watched) noteDefinition(command []byte) {
 		}
 		for _, r := range x.Ranges {
 			if t := w.process.truths[r.Shard]; t != nil {
-				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now})
+				t.removals = append(t.removals, removal{mark{term: t.term}, w.id, math.MaxUint64, w.process.now, nil})
 			}
 		}
 	}
@@ -181,7 +210,9 @@ func (w *world) definitionOf(id api.ShardID) *api.IndexDefinition {
 // check excuses the leases of a deposed leader, which can confirm no page. A child is bound by the leases of its ancestors.
 func (l *leases) check(id api.ShardID, truths map[api.ShardID]*truth) error {
 	for _, r := range l.removals {
-		if at := l.marks[r.mark]; at != 0 && at <= r.at {
+		inTime := func(m mark) bool { return l.marks[m] != 0 && l.marks[m] <= r.at }
+		stands := func(a *wire.Attempt) bool { return inTime(markOf([]byte(r.key), r.term, a)) }
+		if inTime(r.mark) || slices.ContainsFunc(r.inherited, stands) {
 			continue
 		}
 		for _, g := range l.granted {

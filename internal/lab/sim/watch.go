@@ -343,7 +343,7 @@ func (l watchedLeader) Serve(req *shard.Request) {
 	if req.CallerChecks {
 		l.process.stats.CallerChecked++
 	}
-	if intent := req.GetIntent(); intent != nil {
+	if intent := req.GetIntent(); intent.GetMark() {
 		l.noteMark(intent)
 	} else if mark := new(wire.Intent); req.GetFeed().Invalidation(mark) {
 		l.noteMark(mark)

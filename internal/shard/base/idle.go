@@ -22,7 +22,7 @@ func (l *leader) Idle() bool {
 			return false
 		}
 	}
-	if len(l.unacknowledged)+len(l.wakes.refused) > 0 || l.wakes.logEnd != l.state.LogEnd {
+	if len(l.unacknowledged)+len(l.wakes.refused) > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
 		return false
 	}
 	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls) + len(l.scanners)

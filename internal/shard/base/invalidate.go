@@ -33,9 +33,9 @@ type hidden struct {
 	revealed func()
 }
 
-// preferInvalidation puts an attempt's mark after its commit, if it may be.
+// preferInvalidation puts an attempt's mark after its commit, if it may be, unless that is standing already.
 func (l *leader) preferInvalidation(w *write) {
-	if len(w.leaves) != 1 {
+	if len(w.leaves) != 1 || w.standing.covers(w.leaves[0].feed) {
 		return
 	}
 	leave := w.leaves[0].mutation

@@ -28,6 +28,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
+	standing     standingMarks
 	txns         transactions
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
@@ -180,6 +181,7 @@ func (l *leader) Tick() {
 	l.giveTurns()
 	l.sweep()
 	l.logRevealed(now)
+	l.endAbandonedMarks()
 	l.callForOverdue(now)
 	l.logLapses(now)
 	l.wakeIndexShards(now)

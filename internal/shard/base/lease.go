@@ -137,6 +137,12 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 	}
 	w.intend(leave)
 	holder := f.holder
+	if w.standing.covers(f) {
+		failpoint.Hit("mark-inherited")
+		w.noteRemoval(f, holder)
+		done()
+		return
+	}
 	l.callWithMark(f, l.intentFor(leave, w, true), func(reply *wire.Reply) {
 		if reply.Error != nil {
 			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })

@@ -34,6 +34,7 @@
 //	evaluate.go  its conditions, and its new record
 //	intents.go   its claims and marks
 //	pipeline.go  working a write out on the proposed ones before it
+//	standing.go  sharing leave marks among those
 //	slots.go     using a write's memory again
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged

@@ -163,6 +163,9 @@ func (g *Guard) Waits() bool { return g.line != nil && !g.holds }
 // Before returns the guard that is just ahead in the line, or nil.
 func (g *Guard) Before() *Guard { return g.before }
 
+// Behind returns the guard that is next in the line, or nil.
+func (g *Guard) Behind() *Guard { return g.behind }
+
 // Waiters returns how many guards wait in this one's line, and the one of them that has waited longest.
 func (g *Guard) Waiters() (count int, longest *Guard) { return g.line.waiters, g.line.next }
 

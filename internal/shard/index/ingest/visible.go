@@ -21,9 +21,10 @@ import (
 
 // Successor returns what a change that is not yet logged makes of a marked entry, if that is known to be the record now.
 // It is if the source's lease holds and the entry's mark is that change's own, for any later write would have raised it.
+// That is not so of a mark which the change has left standing.
 // The change may be hidden, so a barrier must follow, as it does a page.
 func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
-	mark := in.marks.In(e.Key)
+	mark := in.marks.In(e.RecordKey())
 	if mark == nil {
 		return e, false
 	}
@@ -35,7 +36,7 @@ func (in *Ingester) Successor(e state.Entry) (_ state.Entry, known bool) {
 		}
 		left--
 		for _, change := range b.feed.Mutations {
-			if change.Attempt.EqualVT(mark.Attempt) && bytes.Equal(change.Key, e.Key) {
+			if change.Attempt.EqualVT(mark.Attempt) && bytes.Equal(change.Key, e.Key) && !change.MarkStands {
 				e.Fields, e.Version = change.Fields, change.Version
 				return e, len(e.Fields) > 0 && change.RecordVersion == 0 && s.proven.leased(freshness.Now(in.term))
 			}

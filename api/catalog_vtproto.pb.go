@@ -474,6 +474,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.IncludeAll = m.IncludeAll
 	r.Local = m.Local
 	r.Normalized = m.Normalized
+	r.Each = m.Each
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1638,6 +1639,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 		return false
 	}
 	if this.Normalized != that.Normalized {
+		return false
+	}
+	if this.Each != that.Each {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3403,6 +3407,15 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Each) > 0 {
+		i -= len(m.Each)
+		copy(dAtA[i:], m.Each)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Each)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.Normalized {
 		i--
 		if m.Normalized {
@@ -4925,6 +4938,10 @@ func (m *IndexDefinition) SizeVT() (n int) {
 	}
 	if m.Normalized {
 		n += 3
+	}
+	l = len(m.Each)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8806,6 +8823,42 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Normalized = bool(v != 0)
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Each", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Each = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

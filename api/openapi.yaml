@@ -495,6 +495,7 @@ components:
           where: {type: [object, "null"], maxProperties: 8}
           include: {type: [array, "null"], maxItems: 64, uniqueItems: true, items: *field}
           include_all: *flag
+          each: {type: [string, "null"], description: "A partition field whose list or set gives an entry for each element."}
           types: *types
           local: *flag
           # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It is off since most

@@ -24,6 +24,9 @@ func (t Table) Index(name string) Index { return Index{table: t, name: name} }
 type IndexSpec struct {
 	// Partition names the fields that every query gives a value for.
 	Partition []string
+	// Each, unless empty, is the one of them that holds a list or a set. A record then has an entry for each distinct
+	// element, and a query matches one element.
+	Each string
 	// Sort names the fields that order the rows of one value.
 	Sort []string
 	// Where, unless nil, admits only the records with these fields' values.
@@ -76,7 +79,7 @@ func (spec IndexSpec) definition() (*api.IndexDefinition, error) {
 	where, err := document(spec.Where)
 	return &api.IndexDefinition{
 		Partition: spec.Partition, Sort: spec.Sort, Where: where, Include: spec.Include, IncludeAll: spec.IncludeAll, Types: spec.Types,
-		Unique: spec.Unique, Local: spec.Local, CaseInsensitive: spec.CaseInsensitive,
+		Each: spec.Each, Unique: spec.Unique, Local: spec.Local, CaseInsensitive: spec.CaseInsensitive,
 		NoSpreading: spec.NoSpreading, CheckOnRead: spec.CheckOnRead, Shards: uint32(spec.Shards),
 	}, err
 }

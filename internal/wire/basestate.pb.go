@@ -839,9 +839,11 @@ func (x *Stored) GetUndoBytes() uint32 {
 // Width is the spread that a record's entry was written under, where that is
 // not the one frozen in the build.
 type Width struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
-	Width         uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
+	Width uint32                 `protobuf:"varint,2,opt,name=width,proto3" json:"width,omitempty"`
+	// Which of the record's entries this is about, in an index that has one for each element of a list.
+	Value         []byte `protobuf:"bytes,275,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +890,13 @@ func (x *Width) GetWidth() uint32 {
 		return x.Width
 	}
 	return 0
+}
+
+func (x *Width) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
 }
 
 // IdempotencyRecord is the result of a write, as it is kept under a request id.
@@ -2674,10 +2683,11 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\fresent_bytes\x18\x05 \x01(\rR\vresentBytes\x12*\n" +
 	"\x11undo_before_epoch\x18\x06 \x01(\x04R\x0fundoBeforeEpoch\x12\x1d\n" +
 	"\n" +
-	"undo_bytes\x18\a \x01(\rR\tundoBytes\"@\n" +
+	"undo_bytes\x18\a \x01(\rR\tundoBytes\"W\n" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
-	"\x05width\x18\x02 \x01(\rR\x05width\"\x80\x02\n" +
+	"\x05width\x18\x02 \x01(\rR\x05width\x12\x15\n" +
+	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x80\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +

@@ -290,6 +290,11 @@ func (m *Width) CloneVT() *Width {
 	r := new(Width)
 	r.Build = m.Build
 	r.Width = m.Width
+	if rhs := m.Value; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Value = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1321,6 +1326,9 @@ func (this *Width) EqualVT(that *Width) bool {
 		return false
 	}
 	if this.Width != that.Width {
+		return false
+	}
+	if string(this.Value) != string(that.Value) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3118,6 +3126,15 @@ func (m *Width) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Value) > 0 {
+		i -= len(m.Value)
+		copy(dAtA[i:], m.Value)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Value)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.Width != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Width))
@@ -5132,6 +5149,10 @@ func (m *Width) SizeVT() (n int) {
 	}
 	if m.Width != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Width))
+	}
+	l = len(m.Value)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7843,6 +7864,37 @@ func (m *Width) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Value", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Value = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -233,6 +233,8 @@ type Expected struct {
 	Version api.LSN `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent if it should have none.
 	Entry *Digest `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The entries after the first, in an index that has one for each element of a list.
+	FurtherEntries []*Digest `protobuf:"bytes,275,rep,name=further_entries,json=furtherEntries,proto3" json:"further_entries,omitempty"`
 	// Why it has none, if it should have one.
 	Unindexable   string `protobuf:"bytes,4,opt,name=unindexable,proto3" json:"unindexable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -286,6 +288,13 @@ func (x *Expected) GetVersion() api.LSN {
 func (x *Expected) GetEntry() *Digest {
 	if x != nil {
 		return x.Entry
+	}
+	return nil
+}
+
+func (x *Expected) GetFurtherEntries() []*Digest {
+	if x != nil {
+		return x.FurtherEntries
 	}
 	return nil
 }
@@ -494,11 +503,12 @@ const file_internal_wire_verify_proto_rawDesc = "" +
 	"\vExpectReply\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.ledgerline.wire.ExpectedR\arecords\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"\x90\x01\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\xd3\x01\n" +
 	"\bExpected\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12-\n" +
-	"\x05entry\x18\x03 \x01(\v2\x17.ledgerline.wire.DigestR\x05entry\x12 \n" +
+	"\x05entry\x18\x03 \x01(\v2\x17.ledgerline.wire.DigestR\x05entry\x12A\n" +
+	"\x0ffurther_entries\x18\x93\x02 \x03(\v2\x17.ledgerline.wire.DigestR\x0efurtherEntries\x12 \n" +
 	"\vunindexable\x18\x04 \x01(\tR\vunindexable\"q\n" +
 	"\aInspect\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x12\n" +
@@ -537,13 +547,14 @@ var file_internal_wire_verify_proto_goTypes = []any{
 var file_internal_wire_verify_proto_depIdxs = []int32{
 	3, // 0: ledgerline.wire.ExpectReply.records:type_name -> ledgerline.wire.Expected
 	0, // 1: ledgerline.wire.Expected.entry:type_name -> ledgerline.wire.Digest
-	0, // 2: ledgerline.wire.InspectReply.entries:type_name -> ledgerline.wire.Digest
-	0, // 3: ledgerline.wire.Repair.entry:type_name -> ledgerline.wire.Digest
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0, // 2: ledgerline.wire.Expected.further_entries:type_name -> ledgerline.wire.Digest
+	0, // 3: ledgerline.wire.InspectReply.entries:type_name -> ledgerline.wire.Digest
+	0, // 4: ledgerline.wire.Repair.entry:type_name -> ledgerline.wire.Digest
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_verify_proto_init() }

@@ -120,6 +120,13 @@ func (m *Expected) CloneVT() *Expected {
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
 	}
+	if rhs := m.FurtherEntries; rhs != nil {
+		tmpContainer := make([]*Digest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FurtherEntries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -327,6 +334,23 @@ func (this *Expected) EqualVT(that *Expected) bool {
 	}
 	if this.Unindexable != that.Unindexable {
 		return false
+	}
+	if len(this.FurtherEntries) != len(that.FurtherEntries) {
+		return false
+	}
+	for i, vx := range this.FurtherEntries {
+		vy := that.FurtherEntries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Digest{}
+			}
+			if q == nil {
+				q = &Digest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -632,6 +656,20 @@ func (m *Expected) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FurtherEntries) > 0 {
+		for iNdEx := len(m.FurtherEntries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FurtherEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x11
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.Unindexable) > 0 {
 		i -= len(m.Unindexable)
 		copy(dAtA[i:], m.Unindexable)
@@ -915,6 +953,12 @@ func (m *Expected) SizeVT() (n int) {
 	l = len(m.Unindexable)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.FurtherEntries) > 0 {
+		for _, e := range m.FurtherEntries {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1549,6 +1593,40 @@ func (m *Expected) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Unindexable = stringValue
+			iNdEx = postIndex
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FurtherEntries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FurtherEntries = append(m.FurtherEntries, &Digest{})
+			if err := m.FurtherEntries[len(m.FurtherEntries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -101,6 +101,7 @@ func NamedIndexes(table *api.Table) (named []*api.Index) {
 // Definition is what an index is created from.
 type Definition struct {
 	Partition       []string   `json:"partition"`
+	Each            string     `json:"each,omitzero"`
 	Sort            []string   `json:"sort"`
 	Where           record.Doc `json:"where"`
 	Include         []string   `json:"include"`
@@ -161,7 +162,7 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 		Definition: Definition{
 			Partition: def.GetPartition(), Sort: def.GetSort(), Where: def.GetWhere(), Include: def.GetInclude(),
 			IncludeAll: def.GetIncludeAll(), Types: newTypes(def.GetTypes()), Local: def.GetLocal(),
-			Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
+			Each: def.GetEach(), Unique: def.GetUnique(), CaseInsensitive: def.GetCaseInsensitive(),
 			NoSpreading: def.GetNoSpreading(), CheckOnRead: def.GetCheckOnRead(), Shards: new(def.GetShards()),
 		},
 		Normalized: def.GetNormalized(),

@@ -192,10 +192,11 @@ func (t table) indexes(yield func(*api.Index) bool) {
 	}
 }
 
-// index returns nil for one that is being dropped.
+// index returns nil for one that is being dropped. So it does for one over the elements of a list,
+// whose keys DynamoDB's protocol cannot express.
 func (t table) index(name string) *api.Index {
 	x := cmp.Or(topology.LocalIndexNamed(t.Table, name), topology.IndexNamed(t.Table, name))
-	if topology.Dropping(x) {
+	if topology.Dropping(x) || x.GetDefinition().GetEach() != "" {
 		return nil
 	}
 	return x

@@ -225,7 +225,9 @@ func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec) 
 
 // globalIndexes has those that are being dropped too, but not the builds that have been replaced.
 func (t table) globalIndexes() []*api.Index {
-	return slices.DeleteFunc(slices.Clone(t.Indexes), func(x *api.Index) bool { return topology.IndexNamed(t.Table, x.Name) != x })
+	return slices.DeleteFunc(slices.Clone(t.Indexes), func(x *api.Index) bool {
+		return topology.IndexNamed(t.Table, x.Name) != x || x.Definition.GetEach() != ""
+	})
 }
 
 // describeContinuousBackups is there for tools that always ask.

@@ -60,22 +60,20 @@ func (c *checker) compare(x *index, scan *history.Op) {
 		}
 	}
 	for _, stored := range scan.Rows {
-		e, ok := x.entry(stored.Record)
-		if !ok {
-			continue
+		for _, variant := range x.held(stored.Record) {
+			at := place{x.value(variant), x.table.life(stored.Record)}
+			if !finished[at.value] {
+				c.violate(Audit, scan, "the audit did not read all of %s in %s", variant.Project(x.Partition...), x.Name)
+				return
+			}
+			if rows[at] == nil && x.table.due(stored.Record) <= c.ops[len(c.ops)-1].Done {
+				continue // It may have expired since the scan.
+			}
+			if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
+				c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.timeline(at.life, scan.Sent, never))
+			}
+			delete(rows, at)
 		}
-		at := place{e.value, x.table.life(stored.Record)}
-		if !finished[e.value] {
-			c.violate(Audit, scan, "the audit did not read all of %s in %s", stored.Record.Project(x.Partition...), x.Name)
-			return
-		}
-		if rows[at] == nil && x.table.due(stored.Record) <= c.ops[len(c.ops)-1].Done {
-			continue // It may have expired since the scan.
-		}
-		if row := rows[at]; !maps.Equal(row.Project(x.shown...), stored.Record.Project(x.shown...)) {
-			c.violate(Audit, scan, "the table has %s, and in %s it is %s%s", stored.Record, x.Name, row, c.timeline(at.life, scan.Sent, never))
-		}
-		delete(rows, at)
 	}
 	for _, row := range slices.SortedFunc(maps.Values(rows), func(a, b history.Record) int { return strings.Compare(a.String(), b.String()) }) {
 		c.violate(Audit, scan, "%s has %s, and the table does not", x.Name, row)

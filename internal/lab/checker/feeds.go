@@ -118,18 +118,19 @@ func (c *checker) checkReplay(f *history.Feed, t *table, byLife map[*life][]hist
 func (c *checker) checkCuts(f *history.Feed, x *index) {
 	changes := slices.SortedStableFunc(slices.Values(f.Changes), func(a, b history.Change) int { return cmp.Compare(a.TimeUs, b.TimeUs) })
 	owners := map[string]int{}
+	isShared := func(r history.Record) bool { return owners[x.value(r)] > 1 }
 	for at, first := 0, 0; at < len(changes); at++ {
-		if old := changes[at].Old; old != nil && x.selects(old) {
+		for _, old := range x.held(changes[at].Old) {
 			owners[x.value(old)]--
 		}
-		if record := changes[at].Record; record != nil && x.selects(record) {
+		for _, record := range x.held(changes[at].Record) {
 			owners[x.value(record)]++
 		}
 		if at+1 < len(changes) && changes[at+1].TimeUs == changes[at].TimeUs {
 			continue
 		}
 		for _, change := range changes[first : at+1] {
-			if change.Record != nil && x.selects(change.Record) && owners[x.value(change.Record)] > 1 {
+			if slices.ContainsFunc(x.held(change.Record), isShared) {
 				c.violateFeed(f, change, "gives a value of %s two owners at commit time %d, of which one is %v", x.Name, change.TimeUs, change.Record)
 			}
 		}

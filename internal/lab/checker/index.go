@@ -74,12 +74,14 @@ func (x *index) selects(r history.Record) bool {
 	return !slices.ContainsFunc(x.indexed, func(path string) bool { return r.Get(path) == nil })
 }
 
-// entry returns false for a record that the index does not hold.
-func (x *index) entry(r history.Record) (entry, bool) {
-	if !x.selects(r) || x.isUnindexable(r) {
-		return entry{}, false
+// entry returns false for a record that the index does not hold under a value.
+func (x *index) entry(r history.Record, value string) (entry, bool) {
+	for _, variant := range x.held(r) {
+		if x.value(variant) == value {
+			return entry{value, encode(r, x.order)}, true
+		}
 	}
-	return entry{x.value(r), encode(r, x.order)}, true
+	return entry{}, false
 }
 
 // value is the same for records with the same partition fields.
@@ -97,8 +99,8 @@ func (x *index) value(r history.Record) string {
 
 // match returns a record's entry if a search asks for it, whatever the page.
 func (x *index) match(s *history.Search, r history.Record) (entry, bool) {
-	e, ok := x.entry(r)
-	return e, ok && e.value == x.value(s.Match) && x.within(s.Lower, e, 1) && x.within(s.Upper, e, -1) && passes(s.Filter, r)
+	e, ok := x.entry(r, x.value(s.Match))
+	return e, ok && x.within(s.Lower, e, 1) && x.within(s.Upper, e, -1) && passes(s.Filter, r)
 }
 
 func (x *index) within(b *history.Bound, e entry, side int) bool {

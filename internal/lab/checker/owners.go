@@ -59,8 +59,8 @@ func (us *uniques) of(x *index, r history.Record) *unique {
 }
 
 func (u *unique) heldBy(r history.Record) bool {
-	e, ok := u.index.entry(r)
-	return ok && e.value == u.value
+	_, ok := u.index.entry(r, u.value)
+	return ok
 }
 
 func (c *checker) checkOwners() {
@@ -93,8 +93,8 @@ func (c *checker) checkOwners() {
 func findHolders(us *uniques, x *index) {
 	for _, l := range x.table.lives {
 		l.may(dawn, never, func(r history.Record) bool {
-			if _, ok := x.entry(r); ok {
-				if u := us.of(x, r); !slices.Contains(u.holders, l) {
+			for _, variant := range x.held(r) {
+				if u := us.of(x, variant); !slices.Contains(u.holders, l) {
 					u.holders = append(u.holders, l)
 				}
 			}
@@ -131,8 +131,10 @@ func (c *checker) addDuplicate(us *uniques, t *table, l *life, w *history.Op) {
 		}
 		for _, x := range c.indexes {
 			exists := x.table == t && x.created <= w.Done && w.Sent <= x.gone
-			if _, ok := x.entry(record); ok && x.Unique && exists && !slices.Contains(wanted, us.of(x, record)) {
-				wanted = append(wanted, us.of(x, record))
+			for _, variant := range x.held(record) {
+				if x.Unique && exists && !slices.Contains(wanted, us.of(x, variant)) {
+					wanted = append(wanted, us.of(x, variant))
+				}
 			}
 		}
 		return false

@@ -78,15 +78,21 @@ func (c *checker) checkPages(x *index) {
 func findStays(x *index) map[string][]*stay {
 	stays := map[string][]*stay{}
 	for _, l := range x.table.lives {
-		var current *stay
+		var current []*stay
 		for _, s := range l.states {
-			e, ok := x.entry(s.Record)
-			if current != nil && (!ok || e != current.entry) {
-				current.until, current = s.from, nil
-			}
-			if ok && current == nil {
-				current = &stay{e, l, s.sure, never}
-				stays[e.value] = append(stays[e.value], current)
+			current = slices.DeleteFunc(current, func(c *stay) bool {
+				if e, _ := x.entry(s.Record, c.value); e == c.entry {
+					return false
+				}
+				c.until = s.from
+				return true
+			})
+			for _, variant := range x.held(s.Record) {
+				e := entry{x.value(variant), encode(s.Record, x.order)}
+				if !slices.ContainsFunc(current, func(c *stay) bool { return c.entry == e }) {
+					begun := &stay{e, l, s.sure, never}
+					current, stays[e.value] = append(current, begun), append(stays[e.value], begun)
+				}
 			}
 		}
 	}
@@ -203,7 +209,7 @@ func (p *page) checkComplete(stays []*stay) {
 		if s.from > since || s.until < p.Done || p.rows[s.life] != nil || !p.covers(s.position) {
 			continue
 		}
-		stood := func(r history.Record) bool { e, ok := p.x.entry(r); return ok && e == s.entry }
+		stood := func(r history.Record) bool { e, ok := p.x.entry(r, s.value); return ok && e == s.entry }
 		matches := func(r history.Record) bool { _, ok := p.x.match(p.Search, r); return ok }
 		if s.life.must(p.Sent, p.Done, matches) && s.life.must(since, p.Done, stood) {
 			p.c.violate(promise, p.Op, "the page lacks %s, which has had its place in it since before %s%s",

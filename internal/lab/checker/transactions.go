@@ -113,6 +113,8 @@ type ownerChange struct {
 // wantedTwice reports whether another part of a write's transaction sets the same unique value.
 func (c *checker) wantedTwice(w *history.Op, u *unique) bool {
 	return slices.ContainsFunc(c.parts[w.Transaction], func(other *history.Op) bool {
-		return other.RequestID != w.RequestID && other.Table == w.Table && u.index.value(other.Fields) == u.value
+		hasIt := func(variant history.Record) bool { return u.index.value(variant) == u.value }
+		return other.RequestID != w.RequestID && other.Table == w.Table &&
+			slices.ContainsFunc(u.index.variants(other.Fields), hasIt)
 	})
 }

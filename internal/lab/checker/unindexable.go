@@ -22,6 +22,17 @@ func (x *index) unindexable(r history.Record) (surely, maybe bool) {
 	if !x.selects(r) {
 		return false, false
 	}
+	if x.hasBadList(r) {
+		return true, true
+	}
+	for _, variant := range x.variants(r) {
+		is, mayBe := x.makesNoKey(variant)
+		surely, maybe = surely || is, maybe || mayBe
+	}
+	return surely, maybe
+}
+
+func (x *index) makesNoKey(r history.Record) (surely, maybe bool) {
 	if slices.ContainsFunc(x.indexed, func(path string) bool { return isCompound(r.Get(path)) }) {
 		return true, true
 	}

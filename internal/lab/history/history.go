@@ -53,6 +53,7 @@ type Index struct {
 	Table           string   `json:"table"`
 	Name            string   `json:"name"`
 	Partition       []string `json:"partition"`
+	Each            string   `json:"each,omitempty"`
 	Sort            []string `json:"sort,omitempty"`
 	Where           Record   `json:"where,omitempty"`
 	Include         []string `json:"include,omitempty"`

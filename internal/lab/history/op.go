@@ -228,7 +228,7 @@ func Drop(call Call, table, index string, err error) *Op {
 // Definition describes an index by its definition in the API.
 func Definition(table, name string, def *api.IndexDefinition) Index {
 	return Index{
-		Table: table, Name: name, Partition: def.Partition, Sort: def.Sort, Where: Decode(def.Where),
+		Table: table, Name: name, Partition: def.Partition, Each: def.Each, Sort: def.Sort, Where: Decode(def.Where),
 		Include: def.Include, Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
 	}
 }

@@ -46,6 +46,17 @@ func NewSet(members ...any) Set { return Set(NewList(members...)) }
 // Members returns a copy of the set's members.
 func (s Set) Members() []any { return List(s).Items() }
 
+// Elements returns the items of a list or the members of a set. Any other value is its own only element.
+func Elements(v any) []any {
+	switch v := v.(type) {
+	case List:
+		return v.Items()
+	case Set:
+		return v.Members()
+	}
+	return []any{v}
+}
+
 // mapOrSet tells a set by its shape, since the store keeps one as a map that holds the list of its members.
 func mapOrSet(fields Record) any {
 	if list, ok := fields[setName].(List); ok && len(fields) == 1 {

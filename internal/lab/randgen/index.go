@@ -36,6 +36,9 @@ func (t *Table) Definition(rng *rand.Rand) *api.IndexDefinition {
 	}
 	def.Where = where.Encode()
 	def.Include = shuffled(rng, slices.Concat(paths, t.Key, []string{"p", "p.q", "stamp", "absent"}))[:rng.IntN(4)]
+	if t.Rich && chance(rng, 40) {
+		overElements(rng, def)
+	}
 	return def
 }
 
@@ -43,7 +46,11 @@ func (t *Table) Definition(rng *rand.Rand) *api.IndexDefinition {
 func (t *Table) Query(rng *rand.Rand, x *api.CreateIndex, like record) *api.QueryRequest {
 	def := x.Definition
 	near := func(path string, percent int) any {
-		if v := like.Get(path); isScalar(v) && chance(rng, percent) {
+		v := like.Get(path)
+		if path == def.Each {
+			v = oneOf(rng, elementsAt(like, path)...)
+		}
+		if isScalar(v) && chance(rng, percent) {
 			return respell(rng, v, def.CaseInsensitive)
 		}
 		return t.value(rng, path)
@@ -84,13 +91,18 @@ func (t *Table) Query(rng *rand.Rand, x *api.CreateIndex, like record) *api.Quer
 func (t *Table) Audit(rng *rand.Rand, x *api.CreateIndex, rows []history.Row) (queries []*api.QueryRequest) {
 	matches := map[string]bool{}
 	for _, row := range append(slices.Clone(rows), history.Row{}) {
-		match := record{}
-		for _, path := range x.Definition.Partition {
-			if match[path] = row.Record.Get(path); !isScalar(match[path]) {
-				match[path] = t.value(rng, path)
+		for _, element := range elementsAt(row.Record, x.Definition.Each) {
+			match := record{}
+			for _, path := range x.Definition.Partition {
+				if match[path] = row.Record.Get(path); path == x.Definition.Each {
+					match[path] = element
+				}
+				if !isScalar(match[path]) {
+					match[path] = t.value(rng, path)
+				}
 			}
+			matches[string(match.Encode())] = true
 		}
-		matches[string(match.Encode())] = true
 	}
 	for _, match := range slices.Sorted(maps.Keys(matches)) {
 		queries = append(queries, &api.QueryRequest{Table: t.Name, Index: x.Name.Index, Match: []byte(match), Limit: 5})

@@ -11,8 +11,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
-// A rich table has a partition, and is created with local indexes and a unique one. Most let their
-// records expire. Its writes have conditions and actions, and its queries whole trees for filters.
+// A rich table has a partition, and is created with local indexes, a unique one, and two over lists. Most let
+// their records expire. Its writes have conditions and actions, and its queries whole trees for filters.
 
 const expires = "until"
 
@@ -52,6 +52,9 @@ func NewRichTable(rng *rand.Rand, name string) *Table {
 	// The field with the most values lets the most records in.
 	most := slices.MaxFunc(paths, func(a, b string) int { return len(t.pools[a]) - len(t.pools[b]) })
 	add("unique", &api.IndexDefinition{Unique: true, Partition: []string{most}, Shards: 1 + rng.Uint32N(2)})
+	byLabel, byAlias := t.addLists(rng)
+	add("labels", byLabel)
+	add("aliases", byAlias)
 	return t
 }
 

@@ -114,6 +114,9 @@ func (t *Table) fields(rng *rand.Rand) record {
 			r[outer] = oneOf(rng, v, oneOf(rng, compounds...))
 		}
 	}
+	if t.Rich {
+		t.drawLists(rng, r)
+	}
 	return r
 }
 
@@ -140,6 +143,9 @@ func (t *Table) Write(rng *rand.Rand, key record, stamp any) *api.WriteRequest {
 		req.Op, req.Key, req.IfAbsent = api.WriteRequest_PUT, nil, chance(rng, 10)
 	case n < 88:
 		names := shuffled(rng, append([]string{"p"}, paths...))
+		if t.Rich {
+			names = slices.Insert(names, rng.IntN(len(names)), aliases)
+		}
 		req.Op, req.Remove = api.WriteRequest_UPDATE, names[:oneOf(rng, 0, 0, 1)]
 		fields = fields.Pick(names[1:4]...)
 	default:
@@ -161,6 +167,9 @@ func (t *Table) Mend(rng *rand.Rand, key record, stamp any) *api.WriteRequest {
 		return t.Delete(key)
 	}
 	remove := slices.Concat([]string{"p"}, slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return strings.Contains(path, ".") }))
+	if t.Rich {
+		remove = append(remove, aliases, tags)
+	}
 	return &api.WriteRequest{
 		Table: t.Name, Op: api.WriteRequest_UPDATE, Key: key.Encode(), Fields: record{"stamp": stamp}.Encode(), Remove: remove, ReturnRecord: true,
 	}

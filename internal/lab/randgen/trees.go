@@ -9,7 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 )
 
-// Each of these fields mostly holds one kind, so that most actions on it succeed. No index has them.
+// Each of these fields mostly holds one kind, so that most actions on it succeed.
 const counter, tags, log = "p.count", "tags", "log"
 
 var (

@@ -56,7 +56,7 @@ func (c *client) verify(t *api.Table, x *api.Index) error {
 			}
 			records := slices.DeleteFunc(reply.GetExpect().Records, func(e *wire.Expected) bool { return e.Entry == nil })
 			for _, record := range records {
-				want.add(record.Entry)
+				want.add(record.Entries()...)
 			}
 			if len(records) > 0 {
 				if err := c.verifyRecord(x, r.Shard, oneOf(c.schedule, records...)); err != nil {

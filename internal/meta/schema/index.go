@@ -24,6 +24,7 @@ type Index struct {
 	nested  bool  // some path has a dot
 	indexed []int // the partition fields, then the sort fields
 	where   []whereTerm
+	each    int // the field whose elements have the entries, or -1
 	// identity ties a cursor to this order of this table, in whichever build.
 	identity uint64
 	// recordKey names the fields that follow the indexed ones in an entry's key. It is empty for the table's own order.
@@ -37,7 +38,7 @@ type whereTerm struct {
 	at    int
 }
 
-// Entry is what an index holds for one record.
+// Entry is what an index holds for one record, or for one element of its list.
 type Entry struct {
 	// Key is the value (the partition fields), then from SortAt the sort
 	// fields, then from RecordAt the record's key. In a unique index SortAt
@@ -66,6 +67,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	for _, name := range def.Include {
 		x.position(name)
 	}
+	x.each = slices.Index(x.names, def.Each)
 	x.heads = headsOf(x.names)
 	x.nested = slices.ContainsFunc(x.names, isNested)
 	return x
@@ -78,21 +80,33 @@ func (x *Index) position(name string) int {
 	return slices.Index(x.names, name)
 }
 
-// Entry returns a record's entry, which shares no memory with the record. There
-// is none if an indexed field is absent or null, or the where is unmet. It is an
-// error if the record should have one, but its fields cannot make a key, or if
-// one of those fields is ambiguous. Such a record is unindexable.
+// Entry is Entries for an index without `each`, in which a record has at most one. It shares no memory with the record.
 func (x *Index) Entry(doc record.Doc, recordKey []byte) (Entry, bool, error) {
 	var memory []byte
-	e, ok, err := x.EntryIn(&memory, doc, recordKey)
-	if ok && x.Carries(doc) {
-		e.Fields = slices.Clone(doc)
+	entries, err := x.AppendEntries(make([]Entry, 0, 1), &memory, doc, recordKey)
+	if len(entries) == 0 {
+		return Entry{}, false, err
 	}
-	return e, ok, err
+	if x.Carries(doc) {
+		entries[0].Fields = slices.Clone(doc)
+	}
+	return entries[0], true, nil
 }
 
-// EntryIn is Entry, but appends the entry's bytes to a buffer. If the entry carries the record, it points to that.
-func (x *Index) EntryIn(buffer *[]byte, doc record.Doc, recordKey []byte) (_ Entry, _ bool, err error) {
+// Entries returns a record's entries, in the order of their keys. No two have the same value, and all have the same
+// Fields, which may point into the record. There are none if the record is empty, an indexed field is absent or null,
+// or the where is unmet. It is an error if the record should have entries, but its fields cannot make their keys, or
+// if one of those fields is ambiguous. Such a record is unindexable, and has no entry at all.
+func (x *Index) Entries(doc record.Doc, recordKey []byte) ([]Entry, error) {
+	var memory []byte
+	return x.AppendEntries(nil, &memory, doc, recordKey)
+}
+
+// AppendEntries is Entries for a caller that has an empty list to put them in, and a buffer to append their bytes to.
+func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, key []byte) (_ []Entry, err error) {
+	if len(doc) == 0 {
+		return entries, nil
+	}
 	defer contain.Panic(contain.As(&err))
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	whole, large := doc, len(doc) > MaxCarriedBytes
@@ -117,51 +131,78 @@ func (x *Index) EntryIn(buffer *[]byte, doc record.Doc, recordKey []byte) (_ Ent
 	}
 	if x.nested {
 		if err := x.findNested(doc, values); err != nil {
-			return Entry{}, false, err
+			return entries, err
 		}
 	}
 	if !x.covers(values) || !x.fitsTypes(doc) {
-		return Entry{}, false, nil
+		return entries, nil
 	}
 
-	key, sortAt, err := x.appendIndexed(make([]byte, 0, scratchBytes), values)
+	// Most entries show some top-level fields, which follow the keys in the buffer.
+	var fields record.Doc
+	var flat []record.Value
+	switch {
+	case x.Carries(whole):
+		fields = whole
+	case x.def.Unique:
+	case x.nested:
+		fields = project(doc, x.names)
+	default:
+		flat = values
+	}
+	flatBytes := x.flatSize(flat)
+	if x.each < 0 {
+		entries, err = x.appendKeyed(entries, buffer, values, key, flatBytes)
+	} else {
+		entries, err = x.appendElements(entries, buffer, doc, values, key, len(fields)+flatBytes)
+	}
 	if err != nil {
-		return Entry{}, false, err
+		return entries[:0], err
 	}
-	keySize := len(key) + len(recordKey)
-	if keySize > x.maxKeyBytes {
-		return Entry{}, false, invalid("the indexed fields %q are too large: with the key, their size may be at most %d bytes",
-			slices.Concat(x.def.Partition, x.def.Sort), x.maxKeyBytes)
+	if flat != nil {
+		fields = x.appendFlat(buffer, flat)
 	}
-	carries := x.Carries(whole)
-	if x.def.Unique || x.nested || carries {
-		values = nil
+	for i := range entries {
+		entries[i].Fields = fields
 	}
-	size := keySize
+	return entries, nil
+}
+
+// appendKeyed adds an entry that has only its key so far. It leaves room for so many more bytes in the buffer.
+func (x *Index) appendKeyed(entries []Entry, buffer *[]byte, values []record.Value, recordKey []byte, room int,
+) ([]Entry, error) {
+	indexed, sortAt, err := x.appendIndexed(make([]byte, 0, scratchBytes), values)
+	if err != nil {
+		return entries, err
+	}
+	start, size := len(*buffer), len(indexed)+len(recordKey)
+	if size > x.maxKeyBytes {
+		const text = "the indexed fields %q are too large: with the key, their size may be at most %d bytes"
+		return entries, invalid(text, slices.Concat(x.def.Partition, x.def.Sort), x.maxKeyBytes)
+	}
+	*buffer = append(append(slices.Grow(*buffer, size+room), indexed...), recordKey...)
+	return append(entries, Entry{Key: slices.Clip((*buffer)[start:]), SortAt: sortAt, RecordAt: len(indexed)}), nil
+}
+
+func (x *Index) flatSize(values []record.Value) (size int) {
 	for i, v := range values {
 		if v != nil {
 			size += record.FieldSize(x.names[i], v)
 		}
 	}
-	start := len(*buffer)
-	memory := append(append(slices.Grow(*buffer, size), key...), recordKey...)
+	return size
+}
+
+// appendFlat appends a document of the values that are present to a buffer, and returns that document.
+func (x *Index) appendFlat(buffer *[]byte, values []record.Value) record.Doc {
+	memory, start := record.Doc(*buffer), len(*buffer)
 	for i, v := range values {
 		if v != nil {
-			memory = record.Doc(memory).With(x.names[i], v)
+			memory = memory.With(x.names[i], v)
 		}
 	}
 	*buffer = memory
-	e := Entry{Key: slices.Clip(memory[start:][:keySize]), SortAt: sortAt, RecordAt: len(key)}
-	switch {
-	case carries:
-		e.Fields = whole
-	case x.def.Unique:
-	case x.nested:
-		e.Fields = project(doc, x.names)
-	default:
-		e.Fields = slices.Clip(memory[start+keySize:])
-	}
-	return e, true, nil
+	return slices.Clip(memory[start:])
 }
 
 // Carries reports whether a record's entry, if it has one, holds all of the record.

@@ -54,7 +54,10 @@ func (x *Index) ScanPlan(s *api.ScanRequest) (*Plan, error) {
 }
 
 // PartitionHash returns the hash by which an entry falls into a scan's segment.
-func (x *Index) PartitionHash(key []byte) uint64 { return Hash(keys.Prefix(key, len(x.def.Partition))) }
+func (x *Index) PartitionHash(key []byte) uint64 { return Hash(x.ValueOf(key)) }
+
+// ValueOf returns the part of an entry's key that is its value.
+func (x *Index) ValueOf(key []byte) []byte { return keys.Prefix(key, len(x.def.Partition)) }
 
 // Spans reports whether an entry lies in a scan's span. In a query every one does.
 func (p *Plan) Spans(key []byte) bool { return p.span == nil || p.inSpan(key) }
@@ -77,11 +80,18 @@ func (p *Plan) Empty() bool { return bytes.Equal(p.Lo, p.Hi) }
 func (x *Index) RecordKey(key []byte) []byte { return key[len(keys.Prefix(key, len(x.indexed))):] }
 
 // KeyOf checks a document that has a row's key and indexed fields and no others, and returns the key of its entry.
-func (x *Index) KeyOf(row record.Doc) ([]byte, error) {
+func (x *Index) KeyOf(row record.Doc) ([]byte, error) { return x.keyUnder(nil, row) }
+
+// keyUnder is KeyOf for a row of a known value. Such a row may have its whole list, since the value names the element.
+func (x *Index) keyUnder(value []byte, row record.Doc) ([]byte, error) {
 	paths := slices.Concat(x.def.Partition, x.def.Sort, x.recordKey)
 	row, err := flatten(row, slices.Compact(slices.Sorted(slices.Values(paths))))
 	var key []byte
 	for i := 0; i < len(paths) && err == nil; i++ {
+		if v, _ := row.Get(paths[i]); value != nil && paths[i] == x.def.Each && v.Kind() >= record.KindList {
+			key = append(key, keys.Prefix(value[len(keys.Prefix(value, i)):], 1)...)
+			continue
+		}
 		key, err = appendFields(key, paths[i:i+1], row, x.textRule(i))
 	}
 	if len(key) > x.maxKeyBytes {
@@ -94,7 +104,7 @@ func (p *Plan) setAfter(row record.Doc) error {
 	if len(row) == 0 {
 		return nil
 	}
-	key, err := p.index.KeyOf(row)
+	key, err := p.index.keyUnder(p.Value, row)
 	switch {
 	case err != nil:
 		return err

@@ -176,7 +176,7 @@ func (x *Index) CheckTypes(old, now record.Doc) error {
 		if v == nil {
 			continue
 		}
-		if err := checkType(t, v); err != nil {
+		if err := x.checkTypeOf(t, v); err != nil {
 			if was, _ := valueAt(old, t.Field); !bytes.Equal(was, v) {
 				return within("indexed", err)
 			}

@@ -133,8 +133,13 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		c.Capture.Change.Transaction = requestID.Bytes()
 	}
 	// A record that is read, logged whole and also returned counts once.
-	return nil, max(w.oldBytes, c.SizeVT(), len(w.returned)+len(w.returnedOld)), true
+	size = max(w.oldBytes, c.SizeVT(), len(w.returned)+len(w.returnedOld))
+	return nil, max(size, len(c.Mutations)*leastMutationBytes), true
 }
+
+// leastMutationBytes is what a mutation counts for in a transaction's size, however small it is. All of a branch's
+// mutations make one change, and the change log cannot number more pieces of one than lastPiece.
+const leastMutationBytes = schema.MaxTransactionBytes/lastPiece + 1
 
 // readPart returns the outcome of a part of a transactional get.
 func (b *branch) readPart(key []byte) *wire.TxnOutcome {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -116,15 +117,20 @@ func (c *chunk) readSlice(space kv.Reader) {
 	c.cursor = next
 }
 
-// add takes a record's entry, if it has one, and reports whether its part has no room for another.
+// add takes a record's entries, and reports whether some part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
-	e, ok, unindexable := d.build.entry(stored.Record, key)
+	var memory []byte
+	entries, unindexable := d.build.schema.AppendEntries(make([]schema.Entry, 0, 1), &memory, stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
 	}
-	if !ok {
-		return false
+	for _, e := range entries {
+		full = d.addEntry(e, stored) || full
 	}
+	return full
+}
+
+func (d *delivery) addEntry(e schema.Entry, stored *wire.Stored) (full bool) {
 	const headerBytes, bufferBytes = 16, 8 << 10
 	if need := headerBytes + len(e.Key) + len(e.Fields); cap(d.buffer) < need {
 		d.buffer = make([]byte, 0, max(need, bufferBytes))
@@ -134,7 +140,7 @@ func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full 
 	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
 	part := append(d.parts[to], chunkEntry{e.Key, encoded})
 	d.parts[to] = part
-	return len(part) == maxPartEntries
+	return len(part) >= maxPartEntries
 }
 
 // part sorts the entries, which spares each of three replicas the work.

@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -45,8 +46,12 @@ func (l *leader) addAllMutations(w *write, old *wire.Stored) *api.Error {
 			if size > maxEntriesBytes {
 				return entriesTooLarge()
 			}
-		} else if at := slices.IndexFunc(old.Widths, func(w *wire.Width) bool { return w.Build == b.Build }); at >= 0 {
-			c.Widths = append(c.Widths, old.Widths[at])
+			continue
+		}
+		for _, width := range old.Widths {
+			if width.Build == b.Build {
+				c.Widths = append(c.Widths, width)
+			}
 		}
 	}
 	return nil
@@ -61,44 +66,54 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	// No write makes a record unindexable, so a scan meets every one that stays so. One from
 	// before the build has no entry. It may be mended or deleted, and an index that
 	// promises nothing yet is no reason to refuse its other writes.
-	before, had, oldErr := w.entry(b, old.Record)
-	after, has, err := w.entry(b, c.Record)
+	arena := (*[]byte)(&w.slot.arena)
+	before, oldErr := b.schema.AppendEntries(make([]schema.Entry, 0, 1), arena, old.Record, w.key)
+	after, err := b.schema.AppendEntries(make([]schema.Entry, 0, 1), arena, c.Record, w.key)
 	if err != nil && (oldErr == nil || b.State == api.Index_READY) {
 		return shard.AsError(err)
 	}
-
-	stays := had && has && bytes.Equal(before.Key, after.Key)
-	// An entry that carries its record is outdated by any write, if only in its version.
-	carried := b.Definition.Unique && len(before.Fields) > 0
-	mark := func(m *wire.Mutation) {
-		if b.usesMarks() {
-			w.leaves = append(w.leaves, leaving{m, l.feedOf(b, m.Shard)})
+	for _, e := range before {
+		if !bytes.Equal(e.Key, entryUnder(after, valueOf(e)).Key) {
+			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
+			c.Mutations = append(c.Mutations, leave)
+			l.needMark(w, b, leave)
 		}
 	}
+	// The entries are in the order of their values, and so the claims will be.
+	for _, e := range after {
+		l.addPut(w, b, old, entryUnder(before, valueOf(e)), e)
+	}
+	return nil
+}
 
-	var width uint32
-	if had {
-		width = b.widthOf(old, valueOf(before))
+// entryUnder returns the one of a record's entries that has a value. If there is none, the result has no key.
+func entryUnder(entries []schema.Entry, value []byte) schema.Entry {
+	at, found := sort.Find(len(entries), func(i int) int { return bytes.Compare(value, valueOf(entries[i])) })
+	if !found {
+		return schema.Entry{}
 	}
-	if had && !stays {
-		leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, before, width)
-		c.Mutations = append(c.Mutations, leave)
-		mark(leave)
-	}
-	if !has {
-		return nil
-	}
+	return entries[at]
+}
 
+// addPut puts one of the new record's entries, unless the old record's entry under that value is just the same.
+func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after schema.Entry) {
+	c, value := w.commit, valueOf(after)
 	// An entry stays in its bucket for as long as its value does.
-	value := valueOf(after)
-	if !had || !bytes.Equal(valueOf(before), value) {
+	var width uint32
+	if before.Key != nil {
+		width = b.widthOf(old, value)
+	} else {
 		width = l.chooseWidth(c, b, after)
 	}
 	if width != b.frozenWidth(value) {
-		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width})
+		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width, Value: bytes.Clone(b.widthName(value))})
 	}
+
+	stays := bytes.Equal(before.Key, after.Key)
+	// An entry that carries its record is outdated by any write, if only in its version.
+	carried := b.Definition.Unique && len(before.Fields) > 0
 	if stays && !carried && bytes.Equal(before.Fields, after.Fields) {
-		return nil
+		return
 	}
 	put := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_PUT, after, width)
 	if b.Definition.Unique && len(put.Fields) > 0 {
@@ -109,12 +124,18 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 		l.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.
 	}
 	if stays && carried {
-		mark(put)
+		l.needMark(w, b, put)
 	} else if !stays && b.Definition.Unique {
 		put.Claimed = true
 		w.claims = append(w.claims, put)
 	}
-	return nil
+}
+
+// needMark notes that a mutation outdates an entry which its index shard may be trusting.
+func (l *leader) needMark(w *write, b *build, m *wire.Mutation) {
+	if b.usesMarks() {
+		w.leaves = append(w.leaves, leaving{m, l.feedOf(b, m.Shard)})
+	}
 }
 
 // carry gives a mutation its record, as it is about to be sent. The logs leave that out, which would double what they hold.
@@ -129,21 +150,6 @@ func carry(e *wire.Mutation, read func(key []byte) *wire.Stored) {
 	}
 }
 
-func (b *build) entry(doc, key []byte) (schema.Entry, bool, error) {
-	if len(doc) == 0 {
-		return schema.Entry{}, false, nil
-	}
-	return b.schema.Entry(doc, key)
-}
-
-// entry returns the entry of a record with the write's key. It points into the write's arena, and into the record.
-func (w *write) entry(b *build, doc []byte) (schema.Entry, bool, error) {
-	if len(doc) == 0 {
-		return schema.Entry{}, false, nil
-	}
-	return b.schema.EntryIn((*[]byte)(&w.slot.arena), doc, w.key)
-}
-
 func valueOf(e schema.Entry) []byte { return e.Key[:e.SortAt] }
 
 func (b *build) frozenWidth(value []byte) uint32 { return max(b.frozen[string(value)], 1) }
@@ -151,24 +157,32 @@ func (b *build) frozenWidth(value []byte) uint32 { return max(b.frozen[string(va
 // widthOf returns the spread that a record's entry was written under.
 func (b *build) widthOf(stored *wire.Stored, value []byte) uint32 {
 	for _, w := range stored.Widths {
-		if w.Build == b.Build {
+		if w.Build == b.Build && bytes.Equal(w.Value, b.widthName(value)) {
 			return w.Width
 		}
 	}
 	return b.frozenWidth(value)
 }
 
-// putFor returns the mutation that puts a stored record's entry where it belongs, or nil if it has none.
-// The error says why the record is unindexable.
-func (b *build) putFor(key []byte, stored *wire.Stored) (*wire.Mutation, *api.Error) {
-	entry, ok, err := b.entry(stored.Record, key)
-	switch {
-	case err != nil:
-		return nil, shard.AsError(err)
-	case !ok:
-		return nil, nil
+// widthName returns what tells a stored width from the record's others in this build. Most builds need nothing.
+func (b *build) widthName(value []byte) []byte {
+	if b.Definition.Each == "" {
+		return nil
 	}
-	return b.mutation(wire.Mutation_PUT, entry, b.widthOf(stored, valueOf(entry))), nil
+	return value
+}
+
+// putsFor returns the mutations that put a stored record's entries where they belong.
+// The error says why the record is unindexable.
+func (b *build) putsFor(key []byte, stored *wire.Stored) (puts []*wire.Mutation, _ *api.Error) {
+	entries, err := b.schema.Entries(bytes.Clone(stored.Record), key)
+	if err != nil {
+		return nil, shard.AsError(err)
+	}
+	for _, e := range entries {
+		puts = append(puts, b.mutation(wire.Mutation_PUT, e, b.widthOf(stored, valueOf(e))))
+	}
+	return puts, nil
 }
 
 // shardFor routes an entry to its bucket.

@@ -136,9 +136,13 @@ func (r *reconciliation) allowsLease(b *build) bool {
 func (l *leader) withheld(key, doc []byte) *api.Error {
 	r := l.reconciling
 	for _, b := range r.unique {
-		if e, has, _ := b.entry(doc, key); has && !r.agreed[b.shardFor(e, 1)] {
-			return api.Errorf(api.Error_UNAVAILABLE, "the machines of shard %d have rebooted, and it waits for shard %d of unique index %q "+
-				"to confirm that the two still agree: see `ledgerline status`", l.id, b.shardFor(e, 1), b.Name)
+		entries, _ := b.schema.Entries(doc, key)
+		for _, e := range entries {
+			if at := b.shardFor(e, 1); !r.agreed[at] {
+				const text = "the machines of shard %d have rebooted, and it waits for shard %d of unique index %q " +
+					"to confirm that the two still agree: see `ledgerline status`"
+				return api.Errorf(api.Error_UNAVAILABLE, text, l.id, at, b.Name)
+			}
 		}
 	}
 	return nil

@@ -30,7 +30,7 @@ func (l *leader) rescanIfMended(now time.Duration) {
 func (l *leader) isUnindexable(b *build, listed *api.Unindexable) bool {
 	key, err := schema.ExactKey(l.table, listed.Key)
 	if err == nil {
-		_, _, err = b.entry(l.read(key).Record, key)
+		_, err = b.schema.Entries(l.read(key).Record, key)
 	}
 	return err != nil
 }

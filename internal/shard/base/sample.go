@@ -35,7 +35,9 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 			}
 			var stored wire.Stored
 			l.recordReader().decode(&stored, key[1:], value)
-			if entry, ok, _ := x.Entry(stored.Record, key[1:]); ok {
+			entries, _ := x.Entries(stored.Record, key[1:])
+			for _, entry := range entries {
+				read += len(entry.Key)
 				counts[string(valueOf(entry))]++
 				reply.Entries++
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// expectRows is how many records one answer covers. They are read without a break, at one LSN.
+// expectRows is how many records or entries one answer covers. They are read without a break, at one LSN.
 const expectRows = 512
 
 // expect says which entries some records should have.
@@ -18,22 +18,24 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 		req.Fail(err)
 		return
 	}
-	reply, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0
+	reply, rows, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0, 0
 	add := func(key []byte, stored *wire.Stored) {
-		e, unindexable := b.putFor(key, stored)
+		puts, unindexable := b.putsFor(key, stored)
 		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
-		if e != nil {
-			expected.Entry = &wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: b.schema.Digest(e.Fields, stored.Version)}
+		for _, e := range puts {
+			fields := b.schema.Digest(e.Fields, stored.Version)
+			expected.Add(&wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: fields})
 		}
 		reply.Records = append(reply.Records, expected)
-		size += len(stored.Record)
+		size += max(len(stored.Record), expected.SizeVT())
+		rows += max(len(puts), 1)
 	}
 	for _, key := range ask.Keys {
 		add(key, l.read(key))
 	}
 	if len(ask.Keys) == 0 {
 		l.scanRecords(ask.From, func(key []byte, stored *wire.Stored) bool {
-			if len(reply.Records) == expectRows || size > maxReplyBytes {
+			if rows >= expectRows || size > maxReplyBytes {
 				reply.Next = bytes.Clone(key)
 				return false
 			}
@@ -63,8 +65,14 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 		return err
 	}
 	entry := w.repair.Entry
-	mutation, _ := b.putFor(w.key, now) // An unindexable record keeps no entry.
-	if mutation.GetShard() != entry.Shard || !bytes.Equal(mutation.Key, entry.Key) {
+	puts, _ := b.putsFor(w.key, now) // An unindexable record keeps no entry.
+	var mutation *wire.Mutation
+	for _, put := range puts {
+		if put.Shard == entry.Shard && bytes.Equal(put.Key, entry.Key) {
+			mutation = put
+		}
+	}
+	if mutation == nil {
 		mutation = &wire.Mutation{Op: wire.Mutation_DELETE, Shard: entry.Shard, Key: entry.Key, RecordAt: entry.RecordAt}
 	} else if b.Definition.Unique {
 		// While the entry was missing, another record may have taken the value.

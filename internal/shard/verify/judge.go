@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -30,6 +31,9 @@ func (s *step) readRecords(ctx context.Context, source api.ShardID, entries []*w
 	for _, e := range entries {
 		ask.Keys = append(ask.Keys, recordKey(e))
 	}
+	// A record may have hundreds of entries, and each answer about it lists them all.
+	slices.SortFunc(ask.Keys, bytes.Compare)
+	ask.Keys = slices.CompactFunc(ask.Keys, bytes.Equal)
 	reply, err := s.expect(ctx, source, ask)
 	if err != nil {
 		return reading{}, err
@@ -41,8 +45,10 @@ func (r reading) version(e *wire.Digest) api.LSN { return r.records[string(recor
 
 // expected returns the entry that should be in e's place, or nil.
 func (r reading) expected(e *wire.Digest) *wire.Digest {
-	if want := r.records[string(recordKey(e))].Entry; want.GetShard() == e.Shard && bytes.Equal(want.Key, e.Key) {
-		return want
+	for _, want := range r.records[string(recordKey(e))].Entries() {
+		if want.Shard == e.Shard && bytes.Equal(want.Key, e.Key) {
+			return want
+		}
 	}
 	return nil
 }

@@ -110,9 +110,7 @@ func (s *step) checkRecords(ctx context.Context, source api.ShardID, span *api.H
 	s.reply.Checked, s.reply.Cursor = uint32(len(read.Records)), read.Next
 	var entries []*wire.Digest
 	for _, record := range read.Records {
-		if record.Entry != nil {
-			entries = append(entries, record.Entry)
-		}
+		entries = append(entries, record.Entries()...)
 		// No lag explains this, so it needs no second look.
 		if record.Unindexable != "" {
 			key := keys.Document(s.table.Key, record.Key)

@@ -127,6 +127,7 @@ class IndexCalls(SourceCalls):
         self,
         partition: Sequence[str],
         *,
+        each: str | None = None,
         sort: Sequence[str] = (),
         where: Fields | None = None,
         include: Sequence[str] = (),
@@ -142,11 +143,15 @@ class IndexCalls(SourceCalls):
         types: Sequence[Fields] | None = None,
         shards: int | None = None,
     ) -> Steps[None]:
-        """Starts the build, and returns at once."""
+        """Starts the build, and returns at once.
+
+        Each names a partition field that holds a list or a set. A record then has an entry for each distinct element.
+        """
         return self._client._alter(
             "PUT",
             self._path,
             partition=partition,
+            each=each,
             sort=sort,
             where=where,
             include=include,

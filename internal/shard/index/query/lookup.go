@@ -163,7 +163,7 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
 	s.readRecords(req, p, read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
-		now, indexed := s.entryOf(doc, version, h.RecordKey())
+		now, indexed := s.entryOf(doc, version, h.Entry)
 		if indexed && bytes.Equal(now.Key, h.Key) {
 			s.replyIfAccepted(req, p, doc, version)
 		} else {

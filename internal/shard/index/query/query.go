@@ -314,11 +314,10 @@ func (s *Server) readAt(req *shard.Request, p plan, to api.ShardID, read *wire.R
 	})
 }
 
-// entryOf returns the entry that a record, as just read, should have. Version 0 says that the record is absent.
-func (s *Server) entryOf(doc []byte, version api.LSN, recordKey []byte) (schema.Entry, bool) {
+// entryOf returns what has become of an entry, given its record as just read. Version 0 says that the record is absent.
+func (s *Server) entryOf(doc []byte, version api.LSN, was state.Entry) (schema.Entry, bool) {
 	if version == 0 {
 		return schema.Entry{}, false
 	}
-	e, ok, _ := s.state.Schema.Entry(doc, recordKey)
-	return e, ok
+	return s.state.Schema.Current(doc, was.Key, was.RecordAt)
 }

@@ -64,7 +64,7 @@ type delivery struct {
 	gathered map[api.ShardID]*wire.ChunkBuilder
 	parts    map[api.ShardID]chunkPart
 	size     int
-	scratch []byte // has the entry of one record
+	scratch []byte // has the entries of one record
 
 	failed bool
 	nextAt time.Duration // when its destinations want more
@@ -132,17 +132,17 @@ func (c *chunk) readSlice(space kv.Reader) {
 	}
 }
 
-// add takes a record's entry, if it has one, and reports whether its part has no room for another.
+// add takes a record's entries, and reports whether some part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
 	d.scratch = d.scratch[:0]
-	e, ok, unindexable := d.build.schema.EntryIn(&d.scratch, stored.Record, key)
+	entries, unindexable := d.build.schema.AppendEntries(make([]schema.Entry, 0, 1), &d.scratch, stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
 	}
-	if !ok {
-		return false
+	for _, e := range entries {
+		full = d.gather(e, stored) || full
 	}
-	return d.gather(e, stored)
+	return full
 }
 
 // gather copies an entry, and reports whether its part has no room for another.

@@ -27,7 +27,9 @@ import (
 
 const (
 	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.
-	sliceRows     = 512
+	sliceRows = 512
+	// Sorting and packing so many entries takes about as long.
+	sliceEntries  = 4 * sliceRows
 	maxChunkBytes = 1 << 20 // for all its builds together
 	// One large record can have such an entry in every build. Those that come after so many bytes are left to a later chunk.
 	cutChunkBytes = maxChunkBytes * 3 / 2
@@ -43,7 +45,7 @@ const (
 type chunk struct {
 	table      *api.Table
 	deliveries []*delivery
-	packed     bool // The cluster's data format has packed parts.
+	packed     bool    // The cluster's data format has packed parts.
 	lsn        api.LSN // when the first slice was read
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
@@ -54,6 +56,7 @@ type chunk struct {
 	size  int // of the entries that have been made
 	full  bool
 	atEnd bool // of the shard, or at the limit
+	ready bool // Its parts have been made.
 }
 
 // delivery is one build's share of a chunk.
@@ -64,7 +67,7 @@ type delivery struct {
 	gathered map[api.ShardID]*wire.ChunkBuilder
 	parts    map[api.ShardID]chunkPart
 	size     int
-	scratch []byte // has the entries of one record
+	scratch  []byte // has the entries of one record
 
 	failed bool
 	nextAt time.Duration // when its destinations want more
@@ -87,17 +90,46 @@ func (c *chunk) include(b *build) {
 		c.limit = progress.Origin
 	}
 	d := &delivery{build: b, progress: progress, gathered: map[api.ShardID]*wire.ChunkBuilder{}}
-	c.deliveries = append(c.deliveries, d)
+	d.parts, c.deliveries = map[api.ShardID]chunkPart{}, append(c.deliveries, d)
 }
 
 func (l *leader) readChunk(c *chunk, done func()) {
-	l.term.ReadAside(c.readSlice, func() {
-		if c.full || c.atEnd {
+	l.term.ReadAside(c.workSlice, func() {
+		if c.ready {
 			done()
 		} else {
 			l.readChunk(c, done)
 		}
 	})
+}
+
+// workSlice reads some records. Once the chunk has them all, it sorts and packs some of the parts.
+func (c *chunk) workSlice(space kv.Reader) {
+	if !c.full && !c.atEnd {
+		c.readSlice(space)
+	}
+	c.ready = (c.full || c.atEnd) && c.makeParts()
+}
+
+// makeParts reports whether every part has been made.
+func (c *chunk) makeParts() (all bool) {
+	entries := 0
+	for _, d := range c.deliveries {
+		for _, r := range d.build.Ranges {
+			gathered := d.gathered[r.Shard]
+			if gathered == nil {
+				continue
+			} else if entries >= sliceEntries {
+				return false
+			}
+			part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
+			part.Lsn, d.parts[r.Shard], entries = c.lsn, part, entries+part.entries
+			delete(d.gathered, r.Shard)
+			gathered.Reset()
+			chunkBuilders.Put(gathered)
+		}
+	}
+	return true
 }
 
 func (c *chunk) readSlice(space kv.Reader) {
@@ -125,11 +157,7 @@ func (c *chunk) readSlice(space kv.Reader) {
 		c.full = c.full || c.size >= c.bytes
 		return true
 	})
-	if c.cursor = next; c.full || c.atEnd {
-		for _, d := range c.deliveries {
-			d.makeParts(c)
-		}
-	}
+	c.cursor = next
 }
 
 // add takes a record's entries, and reports whether some part has no room for another.
@@ -157,18 +185,6 @@ func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
 	part.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
 	d.size += part.Bytes() - before
 	return part.Len() >= maxPartEntries
-}
-
-// makeParts sorts and packs the entries. That is the last step of reading them, and so is done off the lane too.
-func (d *delivery) makeParts(c *chunk) {
-	d.parts = make(map[api.ShardID]chunkPart, len(d.gathered))
-	for to, gathered := range d.gathered {
-		part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
-		part.Lsn, d.parts[to] = c.lsn, part
-		gathered.Reset()
-		chunkBuilders.Put(gathered)
-	}
-	d.gathered = nil
 }
 
 // deliverChunk calls done once each build has either logged its progress or failed.

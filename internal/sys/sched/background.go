@@ -27,6 +27,9 @@ const (
 // pacer gives background work the time that clients leave over.
 type pacer struct {
 	background, steady, builds jobs
+	allowance                  allowance
+	// strained says that the storage engine is close to having writes refused.
+	strained bool
 
 	open float64 // clients' requests, on average
 	// rate is how many of them come in a second, on average. So many have arrived since it was last counted.
@@ -76,12 +79,22 @@ func (l *Lane) CountClients(open int) {
 		l.rate += (float64(l.arrived)/(now-l.countedAt).Seconds() - l.rate) * countWeight
 		l.arrived, l.countedAt = 0, now
 	}
+	l.adjustAllowance()
 	l.startBackground()
 	l.startBuilds()
 }
 
 // leftOver returns how much the lane has for background work. At 1 it runs a job all the time.
-func (l *Lane) leftOver() float64 { return max(idleJobs/max(l.open, 1), leastShare) }
+func (l *Lane) leftOver() float64 {
+	if l.strained {
+		return leastShare
+	}
+	return max(idleJobs/max(l.open, 1), leastShare)
+}
+
+// SetStrained says whether the storage engine is close to having writes refused. Bulk work then slows to a trickle,
+// so that it is never the reason for that.
+func (l *Lane) SetStrained(strained bool) { l.strained = strained }
 
 // jobsAtOnce returns how many jobs of one kind may be under way.
 func (l *Lane) jobsAtOnce() int {

@@ -2,16 +2,59 @@ package sched
 
 import "time"
 
-// Somebody waits for a build, so it gets more than other background work. A lane that serves many requests has many of
-// them open even while each is quick, and then still has room. So a build also goes by how long they take, which by
-// Little's law is their number over their rate. It slows them down itself, and so finds a pace that they can bear.
+// Somebody waits for a build or an import, so it gets more than other background work. A lane that serves many requests
+// has many of them open even while each is quick, and then still has room. How much room cannot be worked out, since a
+// build also takes other nodes' lanes, the processors beside the lanes, and the disks. So the lane finds it by trial: it
+// gives builds a little more at each tick for as long as its clients are not held up, and less once they are.
+//
+// It has two signs of that. One is how long requests take on average, which by Little's law is their number over their
+// rate. That is mostly the time of writes, and so shows a busy follower or disk. The other is how long work waits for
+// the lane, which is what lookups feel, and which leads to refusals at several times the limit that is set here.
 // journal/backfill.md has the measurements.
 
-// A build runs all the time while requests take no longer than this on average, and at twice that for a quarter of it.
-const easyWait = 2500 * time.Microsecond
+const (
+	// Requests may take this long on average, or so many times as long as they do without a build if that is more.
+	easyWait, easySlowdown = 3 * time.Millisecond, 1.5
+	// Work may wait this long for the lane, on average.
+	easyDelay = 600 * time.Microsecond
+	// At each tick the allowance changes by this part of how far the worse sign is from its limit.
+	allowanceGain = 0.15
+	// A sign counts as at most so many times its limit, since one stall of the machine says little about a build.
+	maxStrain = 2.5
+	// A build begins with at most this allowance. It is taken to have ended once it has not asked for so long.
+	firstAllowance, buildsEndAfter = 0.25, 2 * maxRest
+	// Each tick has this weight in the wait of requests without a build.
+	calmWeight = 0.02
+)
 
-// Build runs a job of an index's build when the lane can spare the time. While background work is held it still runs
-// one now and then, so that a build ends under any load. The job must call finish once.
+// allowance is the part of a lane's time that its clients have been found to bear builds for.
+type allowance struct {
+	share float64
+	// calmWait is how many seconds requests take on average while builds take next to nothing.
+	calmWait float64
+	// Some build is at work on the lane until then.
+	usedUntil time.Duration
+}
+
+// adjustAllowance is called at each tick, once the clients have been counted.
+func (l *Lane) adjustAllowance() {
+	a, wait := &l.allowance, l.open/max(l.rate, 1)
+	used := l.Now() < a.usedUntil
+	if (!used || a.share == leastShare) && !l.background.held {
+		a.calmWait += (wait - a.calmWait) * calmWeight
+	}
+	strain := max(wait/max(easyWait.Seconds(), easySlowdown*a.calmWait), float64(l.Delay())/float64(easyDelay))
+	if l.background.held || l.strained {
+		strain = maxStrain
+	}
+	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), leastShare), 1)
+	if !used {
+		a.share = min(a.share, firstAllowance)
+	}
+}
+
+// Build runs a job of an index's build, or of a bulk write, when the lane can spare the time. While background work is
+// held it still runs one now and then, so that a build ends under any load. The job must call finish once.
 func (l *Lane) Build(job func(finish func())) {
 	l.builds.waiting = append(l.builds.waiting, job)
 	l.After(0, l.startBuilds)
@@ -19,12 +62,12 @@ func (l *Lane) Build(job func(finish func())) {
 
 func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare) }
 
-// Spare returns how much the lane has for builds. At 1 it runs a job all the time, and beyond that a job may have more
-// under way.
+// Spare returns how much the lane has for builds, and notes that one is at work. At 1 the lane runs a job all the time,
+// and beyond that a job may have more under way.
 func (l *Lane) Spare() float64 {
-	if l.background.held {
+	l.allowance.usedUntil = l.Now() + buildsEndAfter
+	if l.background.held || l.strained {
 		return leastShare
 	}
-	ease := min(easyWait.Seconds()*l.rate/max(l.open, 1), 1)
-	return max(l.leftOver(), ease*ease)
+	return max(l.leftOver(), l.allowance.share)
 }

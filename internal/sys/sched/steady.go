@@ -7,8 +7,8 @@ package sched
 // These are the parts of the time in which a lane has such a job under way. A job's time
 // includes its waits for other nodes, so on a busy cluster it takes far less of the CPU than that.
 const (
-	// steadyShare is for a lane that has clients.
-	steadyShare = 1.0 / 8
+	// SteadyShare is for a lane that has clients.
+	SteadyShare = 1.0 / 8
 	// OverloadedShare is for one that holds its background work. It is larger, since resharding may end the overload.
 	OverloadedShare = 1.0 / 4
 )
@@ -37,5 +37,5 @@ func (l *Lane) shareForSteady() float64 {
 	case l.background.held:
 		return OverloadedShare
 	}
-	return steadyShare
+	return SteadyShare
 }

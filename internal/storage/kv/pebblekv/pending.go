@@ -42,23 +42,74 @@ func (p *pending) value(w write) []byte { return p.values[w.valueAt:w.valueEnd:w
 // maxInserted is the most fresh writes that are placed one by one, which takes quadratic time.
 const maxInserted = 1000
 
+// minMerged is the fewest fresh writes in rising order that are merged with the others, and not placed one by one.
+const minMerged = 32
+
 // settle moves the fresh writes to their places.
 func (p *pending) settle() {
-	if len(p.fresh) > maxInserted {
-		p.writes = append(p.writes, p.fresh...)
-		slices.SortFunc(p.writes, func(a, b write) int {
-			return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.keyAt, a.keyAt))
-		})
-		p.writes, p.fresh = slices.CompactFunc(p.writes, func(a, b write) bool { return bytes.Equal(p.key(a), p.key(b)) }), nil
+	rest := p.settleRising(p.fresh)
+	if p.fresh = p.fresh[:0]; len(rest) <= maxInserted {
+		p.insert(rest)
+		return
 	}
-	for _, w := range p.fresh {
+	p.writes = append(p.writes, rest...)
+	slices.SortFunc(p.writes, func(a, b write) int {
+		return cmp.Or(bytes.Compare(p.key(a), p.key(b)), cmp.Compare(b.keyAt, a.keyAt))
+	})
+	p.writes, p.fresh = slices.CompactFunc(p.writes, func(a, b write) bool { return bytes.Equal(p.key(a), p.key(b)) }), nil
+}
+
+func (p *pending) insert(fresh []write) {
+	for _, w := range fresh {
 		if i, found := p.place(p.key(w)); found {
 			p.writes[i] = w
 		} else {
 			p.writes = slices.Insert(p.writes, i, w)
 		}
 	}
-	p.fresh = p.fresh[:0]
+}
+
+// settleRising settles fresh writes for as long as they come in long stretches of rising keys, as those of a build or
+// a restore do. That takes about two comparisons for each. It returns the rest.
+func (p *pending) settleRising(fresh []write) (rest []write) {
+	for len(fresh) >= minMerged {
+		n := 1
+		for n < len(fresh) && bytes.Compare(p.key(fresh[n-1]), p.key(fresh[n])) < 0 {
+			n++
+		}
+		switch {
+		case n >= max(minMerged, len(p.writes)/8):
+			p.merge(fresh[:n])
+		case len(p.writes) < maxInserted/4: // Some changes often come just before such a stretch.
+			p.insert(fresh[:n])
+		default:
+			return fresh
+		}
+		fresh = fresh[n:]
+	}
+	return fresh
+}
+
+// merge goes backwards, into the room behind the settled writes. Each of those that is replaced leaves a gap.
+func (p *pending) merge(rising []write) {
+	old := len(p.writes)
+	p.writes = append(p.writes, rising...)
+	to := len(p.writes)
+	for ; len(rising) > 0; to-- {
+		last, order := rising[len(rising)-1], 1
+		if old > 0 {
+			order = bytes.Compare(p.key(last), p.key(p.writes[old-1]))
+		}
+		if order <= 0 {
+			old--
+		}
+		if order < 0 {
+			p.writes[to-1] = p.writes[old]
+		} else {
+			p.writes[to-1], rising = last, rising[:len(rising)-1]
+		}
+	}
+	p.writes = slices.Delete(p.writes, old, to)
 }
 
 // search returns the place of the first write at or after a key.

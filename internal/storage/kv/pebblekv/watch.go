@@ -29,6 +29,8 @@ const (
 	behindSublevels, overwhelmedSublevels = 3 * l0CompactionThreshold, 8 * l0CompactionThreshold
 	// Likewise between these sizes of the write buffers, so that they do not fill and stop the lanes.
 	behindFlushes, overwhelmedFlushes = maxBufferedFlushes - 0.75, maxBufferedFlushes - 0.25
+	// Bulk work yields beyond these. The writers of tables no longer rest by then: see pace.go.
+	strainedFlushes, strainedSublevels = 1.8, 2 * l0CompactionThreshold
 )
 
 // condition is what Pebble last said of itself. To ask takes its main lock, which may be held for long.
@@ -42,6 +44,11 @@ func (e *Engine) Behind() float64 {
 		share = max(share, float64(e.condition.sublevels.Load()-behindSublevels)/(overwhelmedSublevels-behindSublevels))
 	}
 	return min(max(share, 0), 1)
+}
+
+// Strained reports whether flushes or compactions are so far behind that a little more would have writes refused.
+func (e *Engine) Strained() bool {
+	return e.buffers.flushes() > strainedFlushes || e.condition.sublevels.Load() > strainedSublevels && !e.cfg.Disk.Full()
 }
 
 // watch keeps the condition and the block cache's size current, until the engine is closed.

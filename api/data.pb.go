@@ -1013,6 +1013,61 @@ func (x *BatchWriteReply) GetResults() []*WriteResult {
 	return nil
 }
 
+// BulkWriteRequest has small writes to one shard, which makes them in the time that other clients leave over.
+// It is no transaction, and has no order. Each write has its own request id and its own result, and returns no record.
+type BulkWriteRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Writes []*WriteRequest        `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	// As in WriteRequest, for every one of the writes.
+	Retry         bool `protobuf:"varint,2,opt,name=retry,proto3" json:"retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkWriteRequest) Reset() {
+	*x = BulkWriteRequest{}
+	mi := &file_api_data_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkWriteRequest) ProtoMessage() {}
+
+func (x *BulkWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkWriteRequest.ProtoReflect.Descriptor instead.
+func (*BulkWriteRequest) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BulkWriteRequest) GetWrites() []*WriteRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *BulkWriteRequest) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
 // WriteResult has a reply or an error.
 type WriteResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1081,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_api_data_proto_msgTypes[10]
+	mi := &file_api_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1093,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[10]
+	mi := &file_api_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1106,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{10}
+	return file_api_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResult) GetReply() *WriteReply {
@@ -1093,7 +1148,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1160,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[11]
+	mi := &file_api_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1173,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{11}
+	return file_api_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransactRequest) GetWrites() []*WriteRequest {
@@ -1173,7 +1228,7 @@ type TransactReply struct {
 
 func (x *TransactReply) Reset() {
 	*x = TransactReply{}
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1240,7 @@ func (x *TransactReply) String() string {
 func (*TransactReply) ProtoMessage() {}
 
 func (x *TransactReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[12]
+	mi := &file_api_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1253,7 @@ func (x *TransactReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactReply.ProtoReflect.Descriptor instead.
 func (*TransactReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{12}
+	return file_api_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactReply) GetResults() []*WriteReply {
@@ -1239,7 +1294,7 @@ type TransactGetRequest struct {
 
 func (x *TransactGetRequest) Reset() {
 	*x = TransactGetRequest{}
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1306,7 @@ func (x *TransactGetRequest) String() string {
 func (*TransactGetRequest) ProtoMessage() {}
 
 func (x *TransactGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[13]
+	mi := &file_api_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1319,7 @@ func (x *TransactGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactGetRequest.ProtoReflect.Descriptor instead.
 func (*TransactGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{13}
+	return file_api_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransactGetRequest) GetGets() []*GetRequest {
@@ -1284,7 +1339,7 @@ type TransactGetReply struct {
 
 func (x *TransactGetReply) Reset() {
 	*x = TransactGetReply{}
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1351,7 @@ func (x *TransactGetReply) String() string {
 func (*TransactGetReply) ProtoMessage() {}
 
 func (x *TransactGetReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[14]
+	mi := &file_api_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1364,7 @@ func (x *TransactGetReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactGetReply.ProtoReflect.Descriptor instead.
 func (*TransactGetReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{14}
+	return file_api_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactGetReply) GetResults() []*GetResult {
@@ -1345,7 +1400,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1412,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[15]
+	mi := &file_api_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1425,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{15}
+	return file_api_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -1475,7 +1530,7 @@ type HashSpan struct {
 
 func (x *HashSpan) Reset() {
 	*x = HashSpan{}
-	mi := &file_api_data_proto_msgTypes[16]
+	mi := &file_api_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1542,7 @@ func (x *HashSpan) String() string {
 func (*HashSpan) ProtoMessage() {}
 
 func (x *HashSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[16]
+	mi := &file_api_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1555,7 @@ func (x *HashSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashSpan.ProtoReflect.Descriptor instead.
 func (*HashSpan) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{16}
+	return file_api_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HashSpan) GetFirst() uint64 {
@@ -1537,7 +1592,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1604,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1617,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{17}
+	return file_api_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanReply) GetRecords() [][]byte {
@@ -1648,7 +1703,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1715,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1728,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{18}
+	return file_api_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *QueryRequest) GetTable() string {
@@ -1800,7 +1855,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1867,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1880,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{19}
+	return file_api_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bound) GetFields() []byte {
@@ -1864,7 +1919,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1931,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1944,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{20}
+	return file_api_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryReply) GetRecords() [][]byte {
@@ -1959,7 +2014,7 @@ type NativeHello struct {
 
 func (x *NativeHello) Reset() {
 	*x = NativeHello{}
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2026,7 @@ func (x *NativeHello) String() string {
 func (*NativeHello) ProtoMessage() {}
 
 func (x *NativeHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2039,7 @@ func (x *NativeHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
 func (*NativeHello) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{21}
+	return file_api_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NativeHello) GetCluster() uint64 {
@@ -2035,9 +2090,10 @@ type NativeRequest struct {
 	// reply, and this gets none. A write that is cancelled may or may not take effect.
 	Cancel bool `protobuf:"varint,14,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// From a gateway: the account that the request is charged to.
-	Account uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
-	Changes *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
-	Load    *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	Account   uint64               `protobuf:"varint,15,opt,name=account,proto3" json:"account,omitempty"`
+	Changes   *ShardChangesRequest `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	Load      *LoadRequest         `protobuf:"bytes,51,opt,name=load,proto3" json:"load,omitempty"`
+	BulkWrite *BulkWriteRequest    `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3" json:"bulk_write,omitempty"`
 	// These two go to the shard of any one of their parts. The other parts are found by their tables' names.
 	Transact      *TransactRequest    `protobuf:"bytes,195,opt,name=transact,proto3" json:"transact,omitempty"`
 	TransactGet   *TransactGetRequest `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3" json:"transact_get,omitempty"`
@@ -2047,7 +2103,7 @@ type NativeRequest struct {
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2115,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2128,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{22}
+	return file_api_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -2166,6 +2222,13 @@ func (x *NativeRequest) GetLoad() *LoadRequest {
 	return nil
 }
 
+func (x *NativeRequest) GetBulkWrite() *BulkWriteRequest {
+	if x != nil {
+		return x.BulkWrite
+	}
+	return nil
+}
+
 func (x *NativeRequest) GetTransact() *TransactRequest {
 	if x != nil {
 		return x.Transact
@@ -2191,6 +2254,7 @@ type NativeReply struct {
 	// If a follower has answered: the node that it takes for the leader, if any.
 	Leader      NodeID             `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	Changes     *ShardChangesReply `protobuf:"bytes,50,opt,name=changes,proto3" json:"changes,omitempty"`
+	BulkWrite   *BatchWriteReply   `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3" json:"bulk_write,omitempty"`
 	Transact    *TransactReply     `protobuf:"bytes,195,opt,name=transact,proto3" json:"transact,omitempty"`
 	TransactGet *TransactGetReply  `protobuf:"bytes,196,opt,name=transact_get,json=transactGet,proto3" json:"transact_get,omitempty"`
 	// In the answer to a NativeHello: how many lanes the node has. 0 stands for one.
@@ -2202,7 +2266,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2278,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2291,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{23}
+	return file_api_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -2282,6 +2346,13 @@ func (x *NativeReply) GetLeader() NodeID {
 func (x *NativeReply) GetChanges() *ShardChangesReply {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *NativeReply) GetBulkWrite() *BatchWriteReply {
+	if x != nil {
+		return x.BulkWrite
 	}
 	return nil
 }
@@ -2421,7 +2492,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\x11BatchWriteRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\"G\n" +
 	"\x0fBatchWriteReply\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.ledgerline.v1.WriteResultR\aresults\"|\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.ledgerline.v1.WriteResultR\aresults\"]\n" +
+	"\x10BulkWriteRequest\x123\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x14\n" +
+	"\x05retry\x18\x02 \x01(\bR\x05retry\"|\n" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
@@ -2508,7 +2582,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
 	"\aapi_key\x18\x02 \x01(\tR\x06apiKey\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\bR\agateway\x12\"\n" +
-	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\x98\x05\n" +
+	"\x05shard\x18\x96\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"\xd9\x05\n" +
 	"\rNativeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\x05shard\x18\x02 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1d\n" +
@@ -2524,9 +2598,11 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06cancel\x18\x0e \x01(\bR\x06cancel\x12\x18\n" +
 	"\aaccount\x18\x0f \x01(\x04R\aaccount\x12<\n" +
 	"\achanges\x182 \x01(\v2\".ledgerline.v1.ShardChangesRequestR\achanges\x12.\n" +
-	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\x12;\n" +
+	"\x04load\x183 \x01(\v2\x1a.ledgerline.v1.LoadRequestR\x04load\x12?\n" +
+	"\n" +
+	"bulk_write\x18\xff\x01 \x01(\v2\x1f.ledgerline.v1.BulkWriteRequestR\tbulkWrite\x12;\n" +
 	"\btransact\x18\xc3\x01 \x01(\v2\x1e.ledgerline.v1.TransactRequestR\btransact\x12E\n" +
-	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestR\vtransactGet\"\xfb\x03\n" +
+	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestR\vtransactGet\"\xbb\x04\n" +
 	"\vNativeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12/\n" +
@@ -2536,7 +2612,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05query\x18\x06 \x01(\v2\x19.ledgerline.v1.QueryReplyR\x05query\x12\"\n" +
 	"\x06leader\x18\a \x01(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\x06leader\x12:\n" +
-	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x129\n" +
+	"\achanges\x182 \x01(\v2 .ledgerline.v1.ShardChangesReplyR\achanges\x12>\n" +
+	"\n" +
+	"bulk_write\x18\xff\x01 \x01(\v2\x1e.ledgerline.v1.BatchWriteReplyR\tbulkWrite\x129\n" +
 	"\btransact\x18\xc3\x01 \x01(\v2\x1c.ledgerline.v1.TransactReplyR\btransact\x12C\n" +
 	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyR\vtransactGet\x12\x15\n" +
 	"\x05lanes\x18\x96\x01 \x01(\rR\x05lanes2\xc9\x05\n" +
@@ -2566,7 +2644,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
 	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
@@ -2581,95 +2659,99 @@ var file_api_data_proto_goTypes = []any{
 	(*GetResult)(nil),           // 10: ledgerline.v1.GetResult
 	(*BatchWriteRequest)(nil),   // 11: ledgerline.v1.BatchWriteRequest
 	(*BatchWriteReply)(nil),     // 12: ledgerline.v1.BatchWriteReply
-	(*WriteResult)(nil),         // 13: ledgerline.v1.WriteResult
-	(*TransactRequest)(nil),     // 14: ledgerline.v1.TransactRequest
-	(*TransactReply)(nil),       // 15: ledgerline.v1.TransactReply
-	(*TransactGetRequest)(nil),  // 16: ledgerline.v1.TransactGetRequest
-	(*TransactGetReply)(nil),    // 17: ledgerline.v1.TransactGetReply
-	(*ScanRequest)(nil),         // 18: ledgerline.v1.ScanRequest
-	(*HashSpan)(nil),            // 19: ledgerline.v1.HashSpan
-	(*ScanReply)(nil),           // 20: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),        // 21: ledgerline.v1.QueryRequest
-	(*Bound)(nil),               // 22: ledgerline.v1.Bound
-	(*QueryReply)(nil),          // 23: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),         // 24: ledgerline.v1.NativeHello
-	(*NativeRequest)(nil),       // 25: ledgerline.v1.NativeRequest
-	(*NativeReply)(nil),         // 26: ledgerline.v1.NativeReply
-	nil,                         // 27: ledgerline.v1.TransactReply.TokensEntry
-	(*Condition)(nil),           // 28: ledgerline.v1.Condition
-	(*Action)(nil),              // 29: ledgerline.v1.Action
-	(*ShardChangesRequest)(nil), // 30: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 31: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 32: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 33: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 34: ledgerline.v1.ChangesReply
+	(*BulkWriteRequest)(nil),    // 13: ledgerline.v1.BulkWriteRequest
+	(*WriteResult)(nil),         // 14: ledgerline.v1.WriteResult
+	(*TransactRequest)(nil),     // 15: ledgerline.v1.TransactRequest
+	(*TransactReply)(nil),       // 16: ledgerline.v1.TransactReply
+	(*TransactGetRequest)(nil),  // 17: ledgerline.v1.TransactGetRequest
+	(*TransactGetReply)(nil),    // 18: ledgerline.v1.TransactGetReply
+	(*ScanRequest)(nil),         // 19: ledgerline.v1.ScanRequest
+	(*HashSpan)(nil),            // 20: ledgerline.v1.HashSpan
+	(*ScanReply)(nil),           // 21: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),        // 22: ledgerline.v1.QueryRequest
+	(*Bound)(nil),               // 23: ledgerline.v1.Bound
+	(*QueryReply)(nil),          // 24: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),         // 25: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil),       // 26: ledgerline.v1.NativeRequest
+	(*NativeReply)(nil),         // 27: ledgerline.v1.NativeReply
+	nil,                         // 28: ledgerline.v1.TransactReply.TokensEntry
+	(*Condition)(nil),           // 29: ledgerline.v1.Condition
+	(*Action)(nil),              // 30: ledgerline.v1.Action
+	(*ShardChangesRequest)(nil), // 31: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 32: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 33: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 34: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 35: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
 	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
 	3,  // 2: ledgerline.v1.Error.others:type_name -> ledgerline.v1.Error
 	2,  // 3: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	28, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
-	29, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	29, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	30, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
 	6,  // 6: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 7: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
 	7,  // 8: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
 	3,  // 9: ledgerline.v1.GetResult.error:type_name -> ledgerline.v1.Error
 	4,  // 10: ledgerline.v1.BatchWriteRequest.writes:type_name -> ledgerline.v1.WriteRequest
-	13, // 11: ledgerline.v1.BatchWriteReply.results:type_name -> ledgerline.v1.WriteResult
-	5,  // 12: ledgerline.v1.WriteResult.reply:type_name -> ledgerline.v1.WriteReply
-	3,  // 13: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
-	4,  // 14: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
-	5,  // 15: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
-	27, // 16: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
-	6,  // 17: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
-	10, // 18: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
-	28, // 19: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
-	19, // 20: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	22, // 21: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	22, // 22: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	28, // 23: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 24: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 25: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	18, // 26: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	21, // 27: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	30, // 28: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	31, // 29: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	14, // 30: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	16, // 31: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	3,  // 32: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 33: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 34: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	20, // 35: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	23, // 36: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	32, // 37: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	15, // 38: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	17, // 39: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 40: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 41: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 42: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 43: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	14, // 44: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	16, // 45: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	18, // 46: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	21, // 47: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	33, // 48: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	33, // 49: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 50: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 51: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 52: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 53: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	15, // 54: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	17, // 55: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	20, // 56: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	23, // 57: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	34, // 58: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	34, // 59: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	50, // [50:60] is the sub-list for method output_type
-	40, // [40:50] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	14, // 11: ledgerline.v1.BatchWriteReply.results:type_name -> ledgerline.v1.WriteResult
+	4,  // 12: ledgerline.v1.BulkWriteRequest.writes:type_name -> ledgerline.v1.WriteRequest
+	5,  // 13: ledgerline.v1.WriteResult.reply:type_name -> ledgerline.v1.WriteReply
+	3,  // 14: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
+	4,  // 15: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
+	5,  // 16: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
+	28, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
+	6,  // 18: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
+	10, // 19: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
+	29, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	20, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
+	23, // 22: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	23, // 23: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	29, // 24: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 25: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 26: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	19, // 27: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	22, // 28: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	31, // 29: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	32, // 30: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	13, // 31: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	15, // 32: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	17, // 33: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	3,  // 34: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 35: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 36: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	21, // 37: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	24, // 38: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	33, // 39: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	12, // 40: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	16, // 41: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	18, // 42: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 43: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 44: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 45: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 46: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	15, // 47: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	17, // 48: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	19, // 49: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	22, // 50: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	34, // 51: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	34, // 52: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 53: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 54: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 55: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 56: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 57: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	18, // 58: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	21, // 59: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	24, // 60: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	35, // 61: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	35, // 62: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	53, // [53:63] is the sub-list for method output_type
+	43, // [43:53] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -2682,15 +2764,15 @@ func file_api_data_proto_init() {
 	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,10 +13,12 @@ func (e *Error) OfPart(item int) *Error {
 }
 
 // Writes reports whether a request changes records, and so takes effect once under its request id.
-func (r *NativeRequest) Writes() bool { return r.Write != nil || r.Transact != nil }
+func (r *NativeRequest) Writes() bool { return r.Write != nil || r.Transact != nil || r.BulkWrite != nil }
 
 // IsRetry reports whether a request is a write or a transaction of which an earlier try may have been sent.
-func (r *NativeRequest) IsRetry() bool { return r.Write.GetRetry() || r.Transact.GetRetry() }
+func (r *NativeRequest) IsRetry() bool {
+	return r.Write.GetRetry() || r.Transact.GetRetry() || r.BulkWrite.GetRetry()
+}
 
 // SetRetry sets what IsRetry reports. It does nothing to a request that only reads.
 func (r *NativeRequest) SetRetry(retry bool) {
@@ -24,5 +26,8 @@ func (r *NativeRequest) SetRetry(retry bool) {
 		r.Write.Retry = retry
 	} else if r.Transact != nil {
 		r.Transact.Retry = retry
+	} else if r.BulkWrite != nil && retry {
+		// It is never cleared, so that the caller can tell afterwards whether the writes' refusals leave any doubt.
+		r.BulkWrite.Retry = true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 )
 
 // WriteResult has a write's commit, or its error.
@@ -20,11 +21,45 @@ type GetResult struct {
 }
 
 // WriteAll makes any number of writes, many at once, and returns a result for each. It is no transaction, and has no order.
+// More than 1,000 are made as [Client.BulkWrite] makes them.
 func (t Table) WriteAll(ctx context.Context, writes ...Write) []WriteResult {
+	if len(writes) > api.MaxBatch {
+		return t.writeInBulk(ctx, writes)
+	}
 	return atOnce(writes, func(w Write) WriteResult {
 		commit, err := t.write(ctx, w)
 		return WriteResult{commit, err}
 	})
+}
+
+func (t Table) writeInBulk(ctx context.Context, writes []Write) []WriteResult {
+	var requests []*api.WriteRequest
+	var places []int
+	results := make([]WriteResult, len(writes))
+	for at, w := range writes {
+		req, err := w.request(t.name)
+		if results[at].Err = err; err == nil {
+			requests, places = append(requests, req), append(places, at)
+		}
+	}
+	for i, outcome := range t.client.BulkWrite(ctx, requests, nil) {
+		if result := &results[places[i]]; outcome.Error != nil {
+			result.Err = dispatch.WithCause(ctx, outcome.Error)
+		} else {
+			result.Commit, result.Err = t.committed(outcome.Reply)
+		}
+	}
+	return results
+}
+
+// BulkWrite is [Client.Write] for any number of writes. It is no transaction, and has no order.
+// Small writes that return no record travel to each shard together, which costs far less than a call for each.
+// They get only the time that other clients leave over, so on a busy cluster they are slower than single writes.
+//
+// Once stop is closed no further write is sent, and those that were left have nil results. It may be nil.
+// Unlike the end of the context, that leaves no write in doubt.
+func (c *Client) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult {
+	return c.data.BulkWrite(ctx, writes, stop)
 }
 
 // GetAll reads any number of records, many at once, and returns a result for each key. It is no snapshot.

@@ -189,6 +189,11 @@ func (t Table) write(ctx context.Context, w Write) (Commit, error) {
 	if err != nil {
 		return Commit{}, err
 	}
+	return t.committed(reply)
+}
+
+// committed gives the table's session, if it has one, the token of a write.
+func (t Table) committed(reply *api.WriteReply) (_ Commit, err error) {
 	if t.session != nil {
 		err = t.session.addWritten(reply.Token)
 	}

@@ -639,6 +639,7 @@ type Request struct {
 	//	*Request_Pull
 	//	*Request_Changes
 	//	*Request_Load
+	//	*Request_BulkWrite
 	//	*Request_Transact
 	//	*Request_TransactGet
 	//	*Request_TxnStep
@@ -959,6 +960,15 @@ func (x *Request) GetLoad() *api.LoadRequest {
 	return nil
 }
 
+func (x *Request) GetBulkWrite() *api.BulkWriteRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_BulkWrite); ok {
+			return x.BulkWrite
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTransact() *api.TransactRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Transact); ok {
@@ -1138,6 +1148,10 @@ type Request_Load struct {
 	Load *api.LoadRequest `protobuf:"bytes,72,opt,name=load,proto3,oneof"`
 }
 
+type Request_BulkWrite struct {
+	BulkWrite *api.BulkWriteRequest `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3,oneof"`
+}
+
 type Request_Transact struct {
 	Transact *api.TransactRequest `protobuf:"bytes,195,opt,name=transact,proto3,oneof"`
 }
@@ -1223,6 +1237,8 @@ func (*Request_Pull) isRequest_Op() {}
 func (*Request_Changes) isRequest_Op() {}
 
 func (*Request_Load) isRequest_Op() {}
+
+func (*Request_BulkWrite) isRequest_Op() {}
 
 func (*Request_Transact) isRequest_Op() {}
 
@@ -1320,6 +1336,7 @@ type Reply struct {
 	//	*Reply_Reconcile
 	//	*Reply_Pulled
 	//	*Reply_Changes
+	//	*Reply_BulkWrite
 	//	*Reply_Transact
 	//	*Reply_TransactGet
 	//	*Reply_TxnVote
@@ -1556,6 +1573,15 @@ func (x *Reply) GetChanges() *api.ShardChangesReply {
 	return nil
 }
 
+func (x *Reply) GetBulkWrite() *api.BatchWriteReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_BulkWrite); ok {
+			return x.BulkWrite
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetTransact() *api.TransactReply {
 	if x != nil {
 		if x, ok := x.Result.(*Reply_Transact); ok {
@@ -1669,6 +1695,10 @@ type Reply_Changes struct {
 	Changes *api.ShardChangesReply `protobuf:"bytes,70,opt,name=changes,proto3,oneof"`
 }
 
+type Reply_BulkWrite struct {
+	BulkWrite *api.BatchWriteReply `protobuf:"bytes,255,opt,name=bulk_write,json=bulkWrite,proto3,oneof"`
+}
+
 type Reply_Transact struct {
 	Transact *api.TransactReply `protobuf:"bytes,195,opt,name=transact,proto3,oneof"`
 }
@@ -1720,6 +1750,8 @@ func (*Reply_Reconcile) isReply_Result() {}
 func (*Reply_Pulled) isReply_Result() {}
 
 func (*Reply_Changes) isReply_Result() {}
+
+func (*Reply_BulkWrite) isReply_Result() {}
 
 func (*Reply_Transact) isReply_Result() {}
 
@@ -1787,7 +1819,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xad\x0f\n" +
+	"\x06ANSWER\x10\x03\"\xf0\x0f\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1822,7 +1854,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
 	"\x04pull\x18> \x01(\v2\x15.ledgerline.wire.PullH\x00R\x04pull\x12>\n" +
 	"\achanges\x18F \x01(\v2\".ledgerline.v1.ShardChangesRequestH\x00R\achanges\x120\n" +
-	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04load\x12=\n" +
+	"\x04load\x18H \x01(\v2\x1a.ledgerline.v1.LoadRequestH\x00R\x04load\x12A\n" +
+	"\n" +
+	"bulk_write\x18\xff\x01 \x01(\v2\x1f.ledgerline.v1.BulkWriteRequestH\x00R\tbulkWrite\x12=\n" +
 	"\btransact\x18\xc3\x01 \x01(\v2\x1e.ledgerline.v1.TransactRequestH\x00R\btransact\x12G\n" +
 	"\ftransact_get\x18\xc4\x01 \x01(\v2!.ledgerline.v1.TransactGetRequestH\x00R\vtransactGet\x126\n" +
 	"\btxn_step\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnStepH\x00R\atxnStep\x12H\n" +
@@ -1834,8 +1868,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xdf\n" +
-	"\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa1\v\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1861,7 +1894,9 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x05chunk\x18\x1f \x01(\v2\x1b.ledgerline.wire.ChunkReplyH\x00R\x05chunk\x12?\n" +
 	"\treconcile\x18G \x01(\v2\x1f.ledgerline.wire.ReconcileReplyH\x00R\treconcile\x121\n" +
 	"\x06pulled\x18> \x01(\v2\x17.ledgerline.wire.PulledH\x00R\x06pulled\x12<\n" +
-	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achanges\x12;\n" +
+	"\achanges\x18F \x01(\v2 .ledgerline.v1.ShardChangesReplyH\x00R\achanges\x12@\n" +
+	"\n" +
+	"bulk_write\x18\xff\x01 \x01(\v2\x1e.ledgerline.v1.BatchWriteReplyH\x00R\tbulkWrite\x12;\n" +
 	"\btransact\x18\xc3\x01 \x01(\v2\x1c.ledgerline.v1.TransactReplyH\x00R\btransact\x12E\n" +
 	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyH\x00R\vtransactGet\x126\n" +
 	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
@@ -1926,32 +1961,34 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*Pull)(nil),                     // 39: ledgerline.wire.Pull
 	(*api.ShardChangesRequest)(nil),  // 40: ledgerline.v1.ShardChangesRequest
 	(*api.LoadRequest)(nil),          // 41: ledgerline.v1.LoadRequest
-	(*api.TransactRequest)(nil),      // 42: ledgerline.v1.TransactRequest
-	(*api.TransactGetRequest)(nil),   // 43: ledgerline.v1.TransactGetRequest
-	(*TxnStep)(nil),                  // 44: ledgerline.wire.TxnStep
-	(*TxnResolution)(nil),            // 45: ledgerline.wire.TxnResolution
-	(*TxnID)(nil),                    // 46: ledgerline.wire.TxnID
-	(*Position)(nil),                 // 47: ledgerline.wire.Position
-	(*api.Error)(nil),                // 48: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 49: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 50: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 51: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 52: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 53: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 54: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 55: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 56: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 57: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 58: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 59: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 60: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 61: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 62: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 63: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 64: ledgerline.v1.ShardChangesReply
-	(*api.TransactReply)(nil),        // 65: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 66: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 67: ledgerline.wire.TxnVote
+	(*api.BulkWriteRequest)(nil),     // 42: ledgerline.v1.BulkWriteRequest
+	(*api.TransactRequest)(nil),      // 43: ledgerline.v1.TransactRequest
+	(*api.TransactGetRequest)(nil),   // 44: ledgerline.v1.TransactGetRequest
+	(*TxnStep)(nil),                  // 45: ledgerline.wire.TxnStep
+	(*TxnResolution)(nil),            // 46: ledgerline.wire.TxnResolution
+	(*TxnID)(nil),                    // 47: ledgerline.wire.TxnID
+	(*Position)(nil),                 // 48: ledgerline.wire.Position
+	(*api.Error)(nil),                // 49: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 50: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 51: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 52: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 53: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 54: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 55: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 56: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 57: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 58: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 59: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 60: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 61: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 62: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 63: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 64: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 65: ledgerline.v1.ShardChangesReply
+	(*api.BatchWriteReply)(nil),      // 66: ledgerline.v1.BatchWriteReply
+	(*api.TransactReply)(nil),        // 67: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 68: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 69: ledgerline.wire.TxnVote
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -1996,39 +2033,41 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	39, // 39: ledgerline.wire.Request.pull:type_name -> ledgerline.wire.Pull
 	40, // 40: ledgerline.wire.Request.changes:type_name -> ledgerline.v1.ShardChangesRequest
 	41, // 41: ledgerline.wire.Request.load:type_name -> ledgerline.v1.LoadRequest
-	42, // 42: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
-	43, // 43: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	44, // 44: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
-	45, // 45: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
-	46, // 46: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
-	47, // 47: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
-	22, // 48: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	48, // 49: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	49, // 50: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	50, // 51: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	51, // 52: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	52, // 53: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	53, // 54: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 55: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	54, // 56: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	55, // 57: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	56, // 58: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	57, // 59: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	58, // 60: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	59, // 61: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	60, // 62: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	61, // 63: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	62, // 64: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	63, // 65: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	64, // 66: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	65, // 67: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	66, // 68: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	67, // 69: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	42, // 42: ledgerline.wire.Request.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	43, // 43: ledgerline.wire.Request.transact:type_name -> ledgerline.v1.TransactRequest
+	44, // 44: ledgerline.wire.Request.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	45, // 45: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
+	46, // 46: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
+	47, // 47: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
+	48, // 48: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 49: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	49, // 50: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	50, // 51: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	51, // 52: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	52, // 53: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	53, // 54: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	54, // 55: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 56: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	55, // 57: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	56, // 58: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	57, // 59: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	58, // 60: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	59, // 61: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	60, // 62: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	61, // 63: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	62, // 64: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	63, // 65: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	64, // 66: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	65, // 67: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	66, // 68: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	67, // 69: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	68, // 70: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	69, // 71: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2088,6 +2127,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_Pull)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Load)(nil),
+		(*Request_BulkWrite)(nil),
 		(*Request_Transact)(nil),
 		(*Request_TransactGet)(nil),
 		(*Request_TxnStep)(nil),
@@ -2115,6 +2155,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_Reconcile)(nil),
 		(*Reply_Pulled)(nil),
 		(*Reply_Changes)(nil),
+		(*Reply_BulkWrite)(nil),
 		(*Reply_Transact)(nil),
 		(*Reply_TransactGet)(nil),
 		(*Reply_TxnVote)(nil),

@@ -560,6 +560,21 @@ func (m *Request_Load) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_BulkWrite) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_BulkWrite)(nil)
+	}
+	r := new(Request_BulkWrite)
+	if rhs := m.BulkWrite; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.BulkWriteRequest }); ok {
+			r.BulkWrite = vtpb.CloneVT()
+		} else {
+			r.BulkWrite = proto.Clone(rhs).(*api.BulkWriteRequest)
+		}
+	}
+	return r
+}
+
 func (m *Request_Transact) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Transact)(nil)
@@ -885,6 +900,21 @@ func (m *Reply_Changes) CloneVT() isReply_Result {
 			r.Changes = vtpb.CloneVT()
 		} else {
 			r.Changes = proto.Clone(rhs).(*api.ShardChangesReply)
+		}
+	}
+	return r
+}
+
+func (m *Reply_BulkWrite) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_BulkWrite)(nil)
+	}
+	r := new(Reply_BulkWrite)
+	if rhs := m.BulkWrite; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.BatchWriteReply }); ok {
+			r.BulkWrite = vtpb.CloneVT()
+		} else {
+			r.BulkWrite = proto.Clone(rhs).(*api.BatchWriteReply)
 		}
 	}
 	return r
@@ -2349,6 +2379,37 @@ func (this *Request_TxnInquiry) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_BulkWrite) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_BulkWrite)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.BulkWrite, that.BulkWrite; p != q {
+		if p == nil {
+			p = &api.BulkWriteRequest{}
+		}
+		if q == nil {
+			q = &api.BulkWriteRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.BulkWriteRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -2985,6 +3046,37 @@ func (this *Reply_TxnAborted) EqualVT(thatIface isReply_Result) bool {
 	}
 	if this.TxnAborted != that.TxnAborted {
 		return false
+	}
+	return true
+}
+
+func (this *Reply_BulkWrite) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_BulkWrite)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.BulkWrite, that.BulkWrite; p != q {
+		if p == nil {
+			p = &api.BatchWriteReply{}
+		}
+		if q == nil {
+			q = &api.BatchWriteReply{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*api.BatchWriteReply) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -4404,6 +4496,39 @@ func (m *Request_TxnInquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_BulkWrite) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BulkWrite != nil {
+		if vtmsg, ok := interface{}(m.BulkWrite).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.BulkWrite)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5078,6 +5203,39 @@ func (m *Reply_TxnAborted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xc
 	i--
 	dAtA[i] = 0xb8
+	return len(dAtA) - i, nil
+}
+func (m *Reply_BulkWrite) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BulkWrite != nil {
+		if vtmsg, ok := interface{}(m.BulkWrite).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.BulkWrite)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xfa
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Frame) SizeVT() (n int) {
@@ -5837,6 +5995,24 @@ func (m *Request_TxnInquiry) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_BulkWrite) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BulkWrite != nil {
+		if size, ok := interface{}(m.BulkWrite).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.BulkWrite)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Relay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6196,6 +6372,24 @@ func (m *Reply_TxnAborted) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 3
+	return n
+}
+func (m *Reply_BulkWrite) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BulkWrite != nil {
+		if size, ok := interface{}(m.BulkWrite).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.BulkWrite)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
@@ -8956,6 +9150,63 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_TxnInquiry{TxnInquiry: v}
 			}
 			iNdEx = postIndex
+		case 255:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWrite", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_BulkWrite); ok {
+				if unmarshal, ok := interface{}(oneof.BulkWrite).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.BulkWrite); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.BulkWriteRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_BulkWrite{BulkWrite: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10203,6 +10454,63 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Result = &Reply_TxnAborted{TxnAborted: b}
+		case 255:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkWrite", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_BulkWrite); ok {
+				if unmarshal, ok := interface{}(oneof.BulkWrite).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.BulkWrite); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.BatchWriteReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_BulkWrite{BulkWrite: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

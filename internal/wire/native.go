@@ -24,6 +24,9 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 	if native.Load != nil {
 		req.Op, ops = &Request_Load{Load: native.Load}, ops+1
 	}
+	if native.BulkWrite != nil {
+		req.Op, ops = &Request_BulkWrite{BulkWrite: native.BulkWrite}, ops+1
+	}
 	if native.Transact != nil {
 		req.Op, ops = &Request_Transact{Transact: native.Transact}, ops+1
 	}
@@ -46,5 +49,6 @@ func (r *Reply) Native(id uint64) *api.NativeReply {
 	return &api.NativeReply{
 		Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(),
 		Query: r.GetQuery(), Changes: r.GetChanges(), Transact: r.GetTransact(), TransactGet: r.GetTransactGet(),
+		BulkWrite: r.GetBulkWrite(),
 	}
 }

@@ -33,11 +33,15 @@ func (r *Request) ForClient() bool {
 }
 
 // Writes reports whether a request is a client's write or transaction.
-func (r *Request) Writes() bool { return r.GetWrite() != nil || r.GetTransact() != nil }
+func (r *Request) Writes() bool {
+	return r.GetWrite() != nil || r.GetTransact() != nil || r.GetBulkWrite() != nil
+}
 
 // Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
 // first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.
-func (r *Request) Bulk() bool { return r.GetChanges() != nil || r.GetLoad() != nil }
+func (r *Request) Bulk() bool {
+	return r.GetChanges() != nil || r.GetLoad() != nil || r.GetBulkWrite() != nil
+}
 
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.
 // Its caller may then make the ReadIndex round itself, while the request is on its way.

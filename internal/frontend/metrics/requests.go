@@ -29,10 +29,11 @@ const (
 	// These are bulk work, or wait on purpose, so they are no part of the Traffic.
 	changes
 	load
+	bulkWrite
 	ops
 )
 
-var opNames = [ops]string{"write", "get", "scan", "query", "transact", "transact_get", "changes", "load"}
+var opNames = [ops]string{"write", "get", "scan", "query", "transact", "transact_get", "changes", "load", "bulk_write"}
 
 // Requests times the requests that clients make of this node's shards.
 type Requests struct {
@@ -97,6 +98,8 @@ func (r *Requests) Start(req *wire.Request) Timer {
 		t.op = changes
 	case *wire.Request_Load:
 		t.op = load
+	case *wire.Request_BulkWrite:
+		t.op = bulkWrite
 	}
 	return t
 }

@@ -312,7 +312,7 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	if size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.Error == nil {
+	if size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.BulkWrite == nil && reply.Error == nil {
 		if s.Gateway && size > backlogBytes {
 			own = new(s.Memory.For(account))
 		}

@@ -93,7 +93,7 @@ func (c Caller) CheckNative(view *topology.View, req *api.NativeRequest) *api.Er
 		}
 	case req.Load != nil:
 		needed = api.Grant_ADMIN
-	case req.Write != nil:
+	case req.Write != nil, req.BulkWrite != nil:
 		needed = api.Grant_WRITE
 	}
 	switch table := view.Table(view.Shard(req.Shard).GetTable()); {

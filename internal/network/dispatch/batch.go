@@ -53,7 +53,7 @@ func BatchWrite(
 ) (*api.BatchWriteReply, error) {
 	room := replyRoom{dropped: dropped}
 	window := api.MaxBatch
-	if slices.ContainsFunc(req.Writes, mayReturnRecord) {
+	if slices.ContainsFunc(req.Writes, (*api.WriteRequest).MayReturnRecord) {
 		window = readingWindow
 	}
 	results, err := fanOut(req.Writes, window, func(req *api.WriteRequest) *api.WriteResult {
@@ -71,10 +71,6 @@ func BatchWrite(
 		return &api.WriteResult{Reply: reply, Error: err, Cut: cut}
 	})
 	return &api.BatchWriteReply{Results: results}, err
-}
-
-func mayReturnRecord(w *api.WriteRequest) bool {
-	return w.GetReturnRecord() || w.GetReturnOld() || w.GetReturnOnFailure()
 }
 
 // contained makes one call of a batch. If that panics, it alone fails, with some code.

@@ -68,12 +68,18 @@ func writeLocator(req *api.WriteRequest) locator {
 // setWrite gives the call a shallow copy of a write. A call sets Retry, so it needs a request of its own.
 func (k *call) setWrite(req *api.WriteRequest, id []byte) {
 	k.request.Write = &k.write
-	k.write = api.WriteRequest{
+	copyWrite(&k.write, req, id)
+}
+
+// copyWrite makes one write a shallow copy of another, under some id, and returns it.
+func copyWrite(into, req *api.WriteRequest, id []byte) *api.WriteRequest {
+	*into = api.WriteRequest{
 		Table: req.Table, Op: req.Op, Key: req.Key, Fields: req.Fields, Remove: req.Remove, Actions: req.Actions, Upsert: req.Upsert,
 		RequestId: id, Retry: req.Retry, Stamped: req.Stamped,
 		IfVersion: req.IfVersion, IfAbsent: req.IfAbsent, Condition: req.Condition, MayBeAbsent: req.MayBeAbsent,
 		ReturnRecord: req.ReturnRecord, ReturnOld: req.ReturnOld, ReturnOnFailure: req.ReturnOnFailure,
 	}
+	return into
 }
 
 // Get reads a record by its key. It reflects every write acknowledged before it.

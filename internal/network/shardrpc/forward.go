@@ -14,7 +14,8 @@ import (
 func (r *Caller) Forward(parent Parent, shard api.ShardID, req *wire.Request, timeout time.Duration, done func(*wire.Reply)) {
 	write := req.GetWrite()
 	switch {
-	case write != nil && (!write.Retry || len(write.RequestId) == 0), req.GetTransact() != nil && !req.GetTransact().Retry:
+	case write != nil && (!write.Retry || len(write.RequestId) == 0), req.GetTransact() != nil && !req.GetTransact().Retry,
+		req.GetBulkWrite() != nil && !req.GetBulkWrite().Retry:
 		done(&wire.Reply{Error: api.Errorf(api.Error_INVALID, "a forwarded write may arrive twice, so it must have a request id and be marked as a retry")})
 	case r.node.View().Node(req.NextHop) == nil:
 		done(&wire.Reply{Error: api.Errorf(api.Error_UNAVAILABLE, "this node knows of no node %d to forward to", req.NextHop)})

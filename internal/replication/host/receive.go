@@ -130,7 +130,7 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 // noRoomFor returns what takes the place of an answer.
 func noRoomFor(answer *wire.Envelope) *wire.Envelope_Reply {
 	refusal := shard.NoMemory(rand.New(rand.NewPCG(answer.Call, 0)))
-	if reply := answer.GetReply(); reply.GetWrite() != nil || reply.GetTransact() != nil {
+	if reply := answer.GetReply(); reply.GetWrite() != nil || reply.GetTransact() != nil || reply.GetBulkWrite() != nil {
 		refusal = refusal.InDoubt()
 	}
 	return &wire.Envelope_Reply{Reply: &wire.Reply{Error: refusal}}

@@ -128,7 +128,7 @@ func (t *term) serve(req *shard.Request) {
 	switch req.Op.(type) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
-	case *wire.Request_Write, *wire.Request_Transact:
+	case *wire.Request_Write, *wire.Request_Transact, *wire.Request_BulkWrite:
 		if t.snapshots.HoldsWrites() {
 			req.Fail(shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard))
 			return

@@ -161,6 +161,8 @@ func (l *leader) Serve(req *shard.Request) {
 		l.sample(req, op.Sample)
 	case *wire.Request_Changes:
 		l.term.Barrier(req, func() { l.watch(req, op.Changes) })
+	case *wire.Request_BulkWrite:
+		l.serveBulkWrite(req, op.BulkWrite)
 	case *wire.Request_Load:
 		l.serveLoad(req, op.Load)
 	default:

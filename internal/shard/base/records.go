@@ -288,6 +288,10 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 		return l.prefetchPage(req)
 	case req.GetWrite() != nil:
 		want(schema.WriteKey(l.table, req.GetWrite()))
+	case req.GetBulkWrite() != nil:
+		for _, w := range req.GetBulkWrite().Writes {
+			want(schema.WriteKey(l.table, w))
+		}
 	case req.GetGet() != nil:
 		want(schema.ExactKey(l.table, req.GetGet().Key))
 	case req.GetTxnStep() != nil, req.GetTransact() != nil, req.GetTransactGet() != nil:

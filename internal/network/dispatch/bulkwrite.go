@@ -1,0 +1,155 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// Bulk writes go to each shard in groups, which saves a call for each write. That is only the first try. Whatever it
+// does not settle is sent again as a single write under the same request id, so retries are written once.
+
+const (
+	// So many groups are under way at once, and so many single writes.
+	bulkGroups, bulkSingles = 96, 1024
+	// No shard has more groups under way than this. Further ones would only wait there, and use up their time.
+	groupsPerShard = 4
+)
+
+// bulkWriter is one call of BulkWrite.
+type bulkWriter struct {
+	*Dispatcher
+	// view is the copy of the catalog by which the writes were grouped.
+	view    *topology.View
+	writes  []*api.WriteRequest
+	results []*api.WriteResult
+}
+
+// writeGroup is some writes to one shard.
+type writeGroup struct {
+	shard api.ShardID
+	// places are those of its writes among all of them.
+	places []int
+	bytes  int
+	// rank counts the earlier groups of its shard, and slots bounds those that are under way.
+	rank  int
+	slots chan struct{}
+}
+
+// BulkWrite makes any number of writes in no order, and returns a result for each. Each has its own timeout, from when
+// it is sent. Once stop is closed no further write is sent, and those that were left have nil results.
+func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult {
+	b := &bulkWriter{Dispatcher: d, view: d.View(), writes: writes, results: make([]*api.WriteResult, len(writes))}
+	stopped := func() bool {
+		select {
+		case <-stop:
+			return true
+		default:
+			return false
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(bulkGroups)
+	groups, alone := b.group()
+	for _, g := range groups {
+		calls.Go(func() error {
+			if g.slots <- struct{}{}; !stopped() {
+				b.sendGroup(ctx, g)
+			}
+			<-g.slots
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	calls.SetLimit(bulkSingles)
+	for _, at := range alone {
+		calls.Go(func() error {
+			if !stopped() {
+				b.sendSingle(ctx, at, writes[at])
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return b.results
+}
+
+// group returns the groups in an order in which the shards take turns, and the places of the writes that suit none.
+func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
+	const idBytes = 18 // A write grows by this when it is given a request id.
+	open := map[api.ShardID]*writeGroup{}
+	for at, w := range b.writes {
+		to, err := writeLocator(w)(b.view)
+		if err != nil || !w.SuitsBulk() || version.Behind(b.view.Format) {
+			alone = append(alone, at)
+			continue
+		}
+		g, size := open[to.shard], w.SizeVT()+idBytes
+		if g == nil {
+			g = &writeGroup{shard: to.shard, slots: make(chan struct{}, groupsPerShard)}
+		} else if len(g.places) == api.MaxBulkWrites || g.bytes+size > api.MaxBulkBytes {
+			g = &writeGroup{shard: to.shard, rank: g.rank + 1, slots: g.slots}
+		}
+		if g.places == nil {
+			open[to.shard], groups = g, append(groups, g)
+		}
+		g.places, g.bytes = append(g.places, at), g.bytes+size
+	}
+	slices.SortStableFunc(groups, func(x, y *writeGroup) int { return cmp.Compare(x.rank, y.rank) })
+	return groups, alone
+}
+
+func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
+	ctx, cancel := context.WithDeadline(ctx, b.Deadline(ctx, time.Now()))
+	defer cancel()
+	req, now := &api.BulkWriteRequest{Writes: make([]*api.WriteRequest, len(g.places))}, b.TimeForIDs()
+	for i, at := range g.places {
+		if req.Writes[i] = b.writes[at]; len(req.Writes[i].RequestId) == 0 {
+			req.Writes[i] = copyWrite(new(api.WriteRequest), b.writes[at], drawID(now).Bytes())
+		}
+	}
+	k := b.newCall()
+	k.request.BulkWrite = req
+	// A shard keeps its range for life, so where the first write still goes, they all do.
+	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+		to, err := writeLocator(req.Writes[0])(view)
+		if err == nil && to.shard != g.shard {
+			err = errResharded
+		}
+		return to, err
+	})
+
+	var retries sync.WaitGroup
+	defer retries.Wait()
+	for i, at := range g.places {
+		if err != nil {
+			b.results[at] = &api.WriteResult{Error: asError(err)}
+		} else {
+			b.results[at] = reply.BulkWrite.Results[i]
+		}
+		refusal := b.results[at].Error
+		switch inDoubt := req.Retry || refusal.GetCode() == api.Error_OUTCOME_UNKNOWN; {
+		case refusal == nil:
+		case inDoubt:
+			retry := copyWrite(new(api.WriteRequest), req.Writes[i], req.Writes[i].RequestId)
+			retry.Retry = true
+			retries.Go(func() { b.sendSingle(ctx, at, retry) })
+		case refusal.Code == api.Error_OVERLOADED, refusal.Final() && refusal.Code != api.Error_INVALID:
+		default: // The write has not taken effect. It may need another leader, another shard or another id.
+			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at]) })
+		}
+	}
+}
+
+func (b *bulkWriter) sendSingle(ctx context.Context, at int, req *api.WriteRequest) {
+	reply, err := contained(ctx, b.Write, req, api.Error_OUTCOME_UNKNOWN)
+	b.results[at] = &api.WriteResult{Reply: reply, Error: err}
+}

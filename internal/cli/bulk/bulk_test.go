@@ -18,6 +18,33 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
+// single is a Cluster without bulk writes.
+type single interface {
+	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+}
+
+// backwards makes the writes of a bulk write one by one, from the last to the first.
+type backwards struct{ single }
+
+func (c backwards) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult {
+	results := make([]*api.WriteResult, len(writes))
+	for i, w := range slices.Backward(writes) {
+		select {
+		case <-stop:
+			return results
+		default:
+		}
+		if reply, err := c.Write(ctx, w); err == nil {
+			results[i] = &api.WriteResult{Reply: reply}
+		} else {
+			refusal, _ := errors.AsType[*api.Error](err)
+			results[i] = &api.WriteResult{Error: refusal}
+		}
+	}
+	return results
+}
+
 // table is a cluster with one table, whose key is id.
 type table struct {
 	mu      sync.Mutex
@@ -70,7 +97,7 @@ func (t *table) Scan(_ context.Context, req *api.ScanRequest) (*api.ScanReply, e
 
 func (t *table) load(ctx context.Context, text string, from Position) (at Position, refused []int64, err error) {
 	at, err = Import{
-		Cluster: t, Table: &api.Table{Name: "t", Key: []string{"id"}},
+		Cluster: backwards{t}, Table: &api.Table{Name: "t", Key: []string{"id"}},
 		Refused: func(line int64, _ error) { refused = append(refused, line) },
 		Reached: func(Position) error { return nil },
 	}.Run(ctx, linesOf(text[from.Offset:]), from)
@@ -102,7 +129,7 @@ func TestBadLinesCostOnlyThemselves(t *testing.T) {
 		t.Errorf("refused lines %v, want %v", refused, want)
 	}
 	var out bytes.Buffer
-	if err := Export(t.Context(), into, "t", &out, func(int64) {}); err != nil {
+	if err := Export(t.Context(), backwards{into}, "t", 1, &out, func(int64) {}); err != nil {
 		t.Fatal(err)
 	}
 	if want := `{"id":0,"price":19.90}` + "\n" + `{"id":1,"last":true}` + "\n"; out.String() != want {

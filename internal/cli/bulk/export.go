@@ -7,12 +7,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -22,15 +26,81 @@ const retryTimeout = time.Minute
 // Cluster is what a transfer needs of a client.
 type Cluster interface {
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
+	BulkWrite(_ context.Context, _ []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+}
+
+const (
+	// So many segments of a table are read at once.
+	maxReaders = 16
+	// The readers' pages have so many rows between them. A shard reads a page in one go, while lookups wait.
+	rowsUnderWay = 4096
+)
+
+// Segments returns in how many parts a table is best exported. None is narrower than the widest shard,
+// since that shard would then be read once for each of its parts.
+func Segments(table *api.Table, format uint32) int {
+	if version.Behind(format) || len(table.Ranges) == 1 {
+		return 1
+	}
+	var widest uint64
+	for i, r := range table.Ranges {
+		widest = max(widest, table.Ranges[(i+1)%len(table.Ranges)].Start-r.Start)
+	}
+	return int(math.Round(math.MaxUint64 / float64(widest)))
+}
+
+// exportedPage is the lines of one page.
+type exportedPage struct {
+	text    []byte
+	records int
 }
 
 // Export writes every record of a table, and tells progress the count after each
 // page. It is no snapshot, but a record that exists throughout is written once.
-func Export(ctx context.Context, cluster Cluster, table string, out io.Writer, progress func(records int64)) error {
-	req := &api.ScanRequest{Table: table, Limit: schema.MaxLimit}
-	var text []byte
-	for records := int64(0); ; {
+//
+// Several readers each go through some of the table's segments. Their pages are written in strict turns,
+// so two exports of a table that has not changed are alike.
+func Export(
+	ctx context.Context, cluster Cluster, table string, segments int, out io.Writer, progress func(records int64),
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	readers := min(segments, maxReaders)
+	var turns []chan exportedPage
+	for first := range readers {
+		pages := make(chan exportedPage, 4)
+		turns = append(turns, pages)
+		group.Go(func() (err error) {
+			defer close(pages)
+			for segment := first; segment < segments && err == nil; segment += readers {
+				req := &api.ScanRequest{Table: table, Limit: uint32(min(rowsUnderWay/readers, schema.MaxLimit))}
+				if segments > 1 {
+					req.Segment, req.Segments = uint32(segment), uint32(segments)
+				}
+				err = readSegment(ctx, cluster, req, pages)
+			}
+			return err
+		})
+	}
+	group.Go(func() error {
+		for records := int64(0); len(turns) > 0; turns = turns[1:] {
+			page, more := <-turns[0]
+			if !more {
+				continue
+			}
+			if _, err := out.Write(page.text); err != nil {
+				return err
+			}
+			records, turns = records+int64(page.records), append(turns, turns[0])
+			progress(records)
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func readSegment(ctx context.Context, cluster Cluster, req *api.ScanRequest, pages chan<- exportedPage) error {
+	for {
 		var page *api.ScanReply
 		if err := persist(ctx, func() (err error) {
 			page, err = cluster.Scan(ctx, req)
@@ -38,17 +108,16 @@ func Export(ctx context.Context, cluster Cluster, table string, out io.Writer, p
 		}); err != nil {
 			return err
 		}
-		text = text[:0]
+		text := make([]byte, 0, page.SizeVT()*5/4)
 		for _, doc := range page.Records {
 			text = append(record.Doc(doc).AppendJSON(text), '\n')
 		}
-		if _, err := out.Write(text); err != nil {
-			return err
+		select {
+		case pages <- exportedPage{text, len(page.Records)}:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		records += int64(len(page.Records))
-		progress(records)
-		req.Cursor = page.Cursor
-		if len(req.Cursor) == 0 {
+		if req.Cursor = page.Cursor; len(req.Cursor) == 0 {
 			return nil
 		}
 	}

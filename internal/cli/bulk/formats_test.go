@@ -26,7 +26,8 @@ func read(format Format, text string, kinds map[string]string, at Position) (got
 	items, err := open(format, text, kinds, at)
 	for err == nil {
 		var it item
-		if it, err = items.next(); it.doc != nil {
+		it, err = items.next()
+		if it = it.parsed(); it.doc != nil {
 			got = append(got, fmt.Sprintf("%d %s", at.Lines+1, it.doc.AppendJSON(nil)))
 		} else if it.refusal != nil {
 			got = append(got, fmt.Sprintf("%d %v", at.Lines+1, it.refusal))

@@ -41,7 +41,7 @@ func (j *jsonLines) next() (it item, err error) {
 		it, j.blank = j.blank[0], j.blank[1:]
 		return it, nil
 	}
-	j.text = j.text[:0]
+	j.text = nil // The last item has kept its text.
 	var value nesting
 	for {
 		if err := j.readLine(&it, &value); err != nil {
@@ -56,7 +56,8 @@ func (j *jsonLines) next() (it item, err error) {
 			return item{}, err
 		}
 		if err != nil || !value.goesOnWith(first, indented) {
-			it.doc, it.refusal = j.parse(it, &value)
+			whole, text := it, j.text
+			it.parse = func() (record.Doc, error) { return j.parse(whole, text, &value) }
 			return it, nil
 		}
 		for _, blank := range j.blank {
@@ -108,9 +109,9 @@ func (j *jsonLines) peekLine() (first byte, indented bool, err error) {
 	}
 }
 
-func (j *jsonLines) parse(it item, value *nesting) (record.Doc, error) {
+func (j *jsonLines) parse(it item, whole []byte, value *nesting) (record.Doc, error) {
 	var why string
-	switch text := bytes.Trim(j.text, jsonSpace); {
+	switch text := bytes.Trim(whole, jsonSpace); {
 	case bytes.HasPrefix(text, []byte("[")):
 		why = "this is a JSON array; if it is the whole input, add --format json"
 	case it.lines > 1 && (value.objects > 0 || value.arrays > 0):
@@ -118,7 +119,7 @@ func (j *jsonLines) parse(it item, value *nesting) (record.Doc, error) {
 	case it.bytes > maxLineBytes:
 		why = "the line is too long: a record may have 400 KB at most"
 	default:
-		doc, err := j.decode(j.text)
+		doc, err := j.decode(whole)
 		if err == nil {
 			return doc, nil
 		}

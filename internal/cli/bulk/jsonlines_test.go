@@ -60,7 +60,7 @@ func TestNoCutAndNoLostByteOrLineMakesARecordOfAFragment(t *testing.T) {
 			for _, text := range []string{whole[:at], whole[at:], whole[:at] + whole[at+1:], whole[:at] + whole[lineEnd:]} {
 				items := linesOf(text)
 				for it, err := items.next(); !errors.Is(err, io.EOF); it, err = items.next() {
-					if it.doc != nil && string(it.doc.AppendJSON(nil)) == `{"id":1}` {
+					if it = it.parsed(); it.doc != nil && string(it.doc.AppendJSON(nil)) == `{"id":1}` {
 						t.Fatalf("a fragment is taken from\n%s", text)
 					}
 				}

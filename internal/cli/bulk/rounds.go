@@ -31,7 +31,7 @@ import (
 // A line whose id the cluster has forgotten stays in doubt.
 
 const (
-	// writers is how many writes are in flight at once.
+	// writers is how many single writes are in flight at once.
 	writers = 1024
 	// setbackPause keeps a writer from hurrying from one refusal for overload to the next.
 	setbackPause = 20 * time.Millisecond
@@ -86,9 +86,9 @@ func (r *importer) round(ctx context.Context, lines []*line) error {
 
 // timeForIDs goes by the cluster's word. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
 func (r *importer) timeForIDs(ctx context.Context, lines []*line) time.Time {
-	runs := runsOf(lines, unwritten)
-	for try := 0; try < maxTimeTries && len(runs) > 0 && r.usable.IsZero(); try++ {
-		err := r.askTime(ctx, runs[try%len(runs)][0])
+	lines = soundLines(lines, unwritten)
+	for try := 0; try < maxTimeTries && len(lines) > 0 && r.usable.IsZero(); try++ {
+		err := r.askTime(ctx, lines[try*len(lines)/maxTimeTries])
 		if usable, refused := idtime.Refused(err); refused {
 			r.usable, r.clockError = usable, time.Since(usable)
 		} else if !mayPass(err) {
@@ -124,10 +124,15 @@ func marksOf(lines []*line) []mark {
 	return marks
 }
 
+// soundLines returns those that have a mark, and are not refused.
+func soundLines(lines []*line, m mark) []*line {
+	return slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.mark != m || l.refusal != nil })
+}
+
 // runsOf groups the sound lines that have a mark. Those that share a key or a unique value, also by way of others,
 // are in one run, in the order of the input.
 func runsOf(lines []*line, m mark) (runs [][]*line) {
-	lines = slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return l.mark != m || l.refusal != nil })
+	lines = soundLines(lines, m)
 	// This is union-find. Each line points to an earlier one of its run, and the first to itself.
 	earlier := make([]int, len(lines))
 	first := func(i int) int {
@@ -143,7 +148,7 @@ func runsOf(lines []*line, m mark) (runs [][]*line) {
 		}
 		holders[name] = i
 	}
-	byKey, byValue := map[string]int{}, map[string]int{}
+	byKey, byValue := make(map[string]int, len(lines)), make(map[string]int, len(lines))
 	for i, l := range lines {
 		earlier[i] = i
 		join(i, byKey, l.key)
@@ -153,7 +158,11 @@ func runsOf(lines []*line, m mark) (runs [][]*line) {
 	}
 	runs = make([][]*line, len(lines))
 	for i, l := range lines {
-		runs[first(i)] = append(runs[first(i)], l)
+		if at := first(i); at == i {
+			runs[i] = lines[i : i+1 : i+1]
+		} else {
+			runs[at] = append(runs[at], l)
+		}
 	}
 	return slices.DeleteFunc(runs, func(run []*line) bool { return run == nil })
 }
@@ -180,6 +189,7 @@ func (r *importer) count(l *line) {
 
 // send puts the lines of each run in order, and runs side by side. A setback is why some line needs another round.
 func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error) {
+	runs = r.sendFirstLines(ctx, runs)
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
@@ -210,11 +220,55 @@ func (r *importer) send(ctx context.Context, runs [][]*line) (setback, err error
 	return setback, err
 }
 
+// sendFirstLines makes the first try of each run's first line, all in one bulk write. As a rule that is all that a run
+// needs. It returns the others.
+func (r *importer) sendFirstLines(ctx context.Context, runs [][]*line) (unfinished [][]*line) {
+	if len(runs) == 0 || runs[0][0].mark == sent { // All lines of a round have the same mark.
+		return runs
+	}
+	writes := make([]*api.WriteRequest, len(runs))
+	for i, run := range runs {
+		writes[i] = r.request(run[0], false)
+	}
+	for i, answer := range r.Cluster.BulkWrite(context.WithoutCancel(ctx), writes, ctx.Done()) {
+		if run := runs[i]; len(run) == 1 && answer.GetReply() != nil && !r.strayed(answer.Reply) {
+			run[0].mark = written
+		} else {
+			run[0].answer, unfinished = answer, append(unfinished, run)
+		}
+	}
+	return unfinished
+}
+
+func (r *importer) request(l *line, retry bool) *api.WriteRequest {
+	return &api.WriteRequest{
+		Table: r.Table.Name, Fields: l.doc, IfAbsent: r.IfAbsent, RequestId: r.at.Batch.requestID(l), Retry: retry,
+	}
+}
+
+// strayed reports whether a write has gone to another table. Writes go to whichever table has the name.
+func (r *importer) strayed(reply *api.WriteReply) bool {
+	t, _ := token.Parse(reply.Token)
+	return slices.ContainsFunc(t.Positions, func(p token.Position) bool { return p.Table != r.Table.Id })
+}
+
+// try sends a line once, unless a bulk write has just done so.
+func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteReply, error) {
+	answer := l.answer
+	switch l.answer = nil; {
+	case answer == nil: // A write that is abandoned would be in doubt.
+		return r.Cluster.Write(context.WithoutCancel(ctx), r.request(l, retry))
+	case answer.Error != nil:
+		return nil, answer.Error
+	}
+	return answer.Reply, nil
+}
+
 // putRun stops at the first line that is neither written nor refused, and returns it.
 // By the third rule it also stops after a refused line whose key comes again.
 func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	for i, l := range run {
-		if err := ctx.Err(); err != nil {
+		if err := ctx.Err(); err != nil && l.answer == nil {
 			return l, err
 		}
 		err := r.put(ctx, l)
@@ -249,16 +303,10 @@ func refuses(err error, l *line) bool {
 
 // put sends a line under its id until its outcome is known, and marks it by that.
 func (r *importer) put(ctx context.Context, l *line) error {
-	var strayed bool // Writes go to whichever table has the name.
+	var strayed bool
 	write := func(retry bool) error {
-		// A write that is abandoned would be in doubt.
-		reply, err := r.Cluster.Write(context.WithoutCancel(ctx), &api.WriteRequest{
-			Table: r.Table.Name, Fields: l.doc, IfAbsent: r.IfAbsent, RequestId: r.at.Batch.requestID(l), Retry: retry,
-		})
-		if err == nil {
-			t, _ := token.Parse(reply.Token)
-			strayed = slices.ContainsFunc(t.Positions, func(p token.Position) bool { return p.Table != r.Table.Id })
-		}
+		reply, err := r.try(ctx, l, retry)
+		strayed = err == nil && r.strayed(reply)
 		return err
 	}
 	var outcome error

@@ -21,7 +21,7 @@ import (
 
 // fickle treats request ids as a cluster does, and answers in every way that one may. Each record names its own line.
 type fickle struct {
-	Cluster
+	single
 	t *testing.T
 
 	mu      sync.Mutex
@@ -112,7 +112,7 @@ func stopAndResume(t *testing.T, seed uint64) {
 		kill := rng.IntN(2) == 0
 		f.fuse, f.dead, f.stop = 1+rng.IntN(int(lines)), false, func() { f.dead = kill; cancel() }
 		at, err := Import{
-			Cluster: f, Table: &api.Table{Name: "t", Key: []string{"id"}},
+			Cluster: backwards{f}, Table: &api.Table{Name: "t", Key: []string{"id"}},
 			Refused: func(line int64, reason error) { reported[line] = reason },
 			Reached: func(at Position) error {
 				if f.dead || rng.IntN(30) == 0 {
@@ -188,9 +188,9 @@ func TestAFastClockAndAFailoverLeaveNoLineInDoubt(t *testing.T) {
 	}
 }
 
-func importInto(cluster Cluster) Import {
+func importInto(cluster single) Import {
 	return Import{
-		Cluster: cluster, Table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}},
+		Cluster: backwards{cluster}, Table: &api.Table{Id: 1, Name: "t", Key: []string{"id"}},
 		Refused: func(int64, error) {}, Reached: func(Position) error { return nil },
 	}
 }

@@ -60,6 +60,16 @@ type item struct {
 	lines, bytes int64
 	doc          record.Doc
 	refusal      error
+	// parse, unless nil, has yet to work out those two. It may run on any goroutine, while the source goes on.
+	parse func() (record.Doc, error)
+}
+
+// parsed returns the item with its record or its refusal.
+func (it item) parsed() item {
+	if it.parse != nil {
+		it.doc, it.refusal = it.parse()
+	}
+	return it
 }
 
 func (it *item) extend(by item) { it.lines, it.bytes = it.lines+by.lines, it.bytes+by.bytes }

@@ -17,12 +17,17 @@ import (
 // the many pairs of a large cluster that say little have one.
 //
 // A side link is only a short cut. While there is none, frames go by the main link, and its loss is told to nobody.
+// They also go by the main link while the side link is silent, as it is when a router loses just that one connection.
 
 // A lane gets a side link once it has written to a peer so often within demandWindow. Ticks alone stay below that.
 const (
 	sideWrites   = 64
 	demandWindow = time.Second
 )
+
+// A side link is passed by once an acknowledgement is this late. It stays open until ackTimeout, so a peer that
+// was merely slow loses no frame, and its next word brings the link back into use.
+const sideSilence = 75 * time.Millisecond
 
 // demand counts a lane's writes to a peer's main link.
 type demand struct {
@@ -64,6 +69,14 @@ func (t *Transport) links(peerLanes uint32) int { return max(min(len(t.sockets),
 // sideOf returns the number of a lane's link to the peer. The main link is 0.
 // Lanes hold ranges of the shards' hashes, so neighbouring lanes share a link if the peer has fewer.
 func (p *peer) sideOf(lane int) int { return lane * p.t.links(p.lanes.Load()) / len(p.t.sockets) }
+
+// workingSide returns the side link by which a lane should send, or nil.
+func (p *peer) workingSide(lane int) *sideLink {
+	if link := p.sides[p.sideOf(lane)].current.Load(); link != nil && link.watch.owedFor() < p.t.sideSilence {
+		return link
+	}
+	return nil
+}
 
 // readerOf returns the first of the lanes that send by a link to a node with so many lanes.
 func (t *Transport) readerOf(side int, peerLanes uint32) *Sockets {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var lastNumber atomic.Uint64
@@ -96,6 +97,27 @@ func TestALaneWhoseSideLinkFallsSilentGetsThroughAgain(t *testing.T) {
 	if a.readerOfLane(t, 1, b); a.disconnected.Load() != 0 {
 		t.Error("the peer was said to be out of reach, although the main link works")
 	}
+}
+
+func TestASilentSideLinkIsPassedByUntilItSpeaksAgain(t *testing.T) {
+	t.Parallel()
+	p := newProxy(t)
+	a, b := linked(t, 2, 2, &Dialer{Proxy: p.address})
+	a.keepBusy(t, 1, b)
+	for _, ends := range [][2]*end{{a, b}, {b, a}} {
+		ends[0].sideSilence = sideSilence
+		watch := ends[0].peer(ends[1].node.Id).sides[1].current.Load().watch
+		watch.mu.Lock()
+		watch.timer.Stop()
+		watch.timer = time.NewTimer(time.Hour) // Neither end hangs up.
+		watch.mu.Unlock()
+	}
+	tunnel := p.hold()
+	if reader := a.readerOfLane(t, 1, b); reader != 0 {
+		t.Fatalf("lane %d has read the frame", reader)
+	}
+	tunnel.resume()
+	eventually(t, "the side link to be used again", func() bool { return a.readerOfLane(t, 1, b) == 1 })
 }
 
 func TestSideLinksEndWithTheMainLink(t *testing.T) {

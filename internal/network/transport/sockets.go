@@ -69,7 +69,7 @@ func (s *Sockets) Send(to api.NodeID, frame []byte, patience time.Duration) {
 		s.routes[to] = r
 	}
 	way, queue := flusher(r.peer), r.peer.outbox
-	if side := r.peer.sides[r.peer.sideOf(s.lane)].current.Load(); side != nil {
+	if side := r.peer.workingSide(s.lane); side != nil {
 		way, queue = side, side.outbox
 	}
 	if r.waiting && way != r.way {

@@ -21,6 +21,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -59,6 +60,8 @@ type Transport struct {
 	sockets []*Sockets // by lane
 	// clients counts their connections, in order to deal those out to the lanes.
 	clients atomic.Uint64
+	// sideSilence is the constant of that name, unless a test must know which link a frame takes.
+	sideSilence time.Duration
 }
 
 // New returns a transport that tells callers who it is, but takes no frames
@@ -68,6 +71,7 @@ func New(self *wire.Identity, lanes int, dialer *Dialer, log *slog.Logger) (*Tra
 	t.refused = func(net.Addr, error) {}
 	t.mayLink = func(context.Context, *api.Node) error { return nil }
 	t.tooOld = make(chan error, 1)
+	t.sideSilence = sideSilence
 	t.self.Store(self)
 	for lane := range lanes {
 		s, err := newSockets(t, lane)

@@ -96,6 +96,7 @@ func startLanes(t *testing.T, cluster uint64, node *api.Node, lanes int, dialer 
 	if err != nil {
 		t.Fatal(err)
 	}
+	transport.sideSilence = time.Hour // On a busy machine any side link may seem silent.
 	e := &end{node: node, Transport: transport}
 	e.knows()
 	e.Carry(&e.revoked)
@@ -358,6 +359,14 @@ func (t *tunnel) Write(data []byte) (int, error) {
 		return t.held.Write(data)
 	}
 	return t.to.Write(data)
+}
+
+// resume passes on what was held, and all that follows.
+func (t *tunnel) resume() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, _ = t.held.WriteTo(t.to)
+	t.holding = false
 }
 
 // release passes on what was held, and waits for the receiver to hang up.

@@ -112,7 +112,7 @@ func (f *Finder) seek(node api.NodeID, wayBack []api.NodeID, now time.Duration) 
 	if s == nil {
 		s = &sought{dueAt: now + longestPause}
 		f.sought[node] = s
-		f.probe([]api.NodeID{f.links.self.GetId(), node})
+		f.Probe(node)
 	}
 	s.wantedAt = now
 	switch {
@@ -248,6 +248,9 @@ func (f *Finder) misses(node api.NodeID) bool {
 	s := f.sought[node]
 	return s != nil && s.broken
 }
+
+// Probe asks a node for an answer, by the direct link.
+func (f *Finder) Probe(node api.NodeID) { f.probe([]api.NodeID{f.links.self.GetId(), node}) }
 
 func (f *Finder) probe(path []api.NodeID) {
 	f.links.begin(&wire.Detour{Kind: wire.Detour_PROBE, Path: path})

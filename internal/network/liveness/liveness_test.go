@@ -130,7 +130,7 @@ func TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood(t *testing
 		}
 		n.live(backlogEndsAfter, nil)
 	}
-	if !everySecond(n.NoteDetour, time.Minute) {
+	if !everySecond(n.NoteUnready, time.Minute) {
 		t.Error("a detour has ceased to count")
 	}
 }

@@ -122,7 +122,7 @@ func (h *Host) receiveDetour(from api.NodeID, d *wire.Detour) error {
 	case d.Kind == wire.Detour_FRAME:
 		return h.Receive(d.Path[0], d.Frame)
 	case lane.Backlog() <= maxBacklog:
-		lane.Post(func() { h.control.finder.Receive(d, lane.Now()) })
+		lane.Post(func() { h.control.receiveDetour(d) })
 	}
 	return nil
 }

@@ -1,0 +1,48 @@
+package host
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// counterparts returns, in order, the nodes that this one would call if it led all its shards: the preferred leaders
+// of its tables' index shards, and of its index shards' sources. It leaves out those that it sends heartbeats to.
+func (c *control) counterparts() []api.NodeID {
+	view, self := c.View(), c.host.cfg.Node
+	type group struct {
+		table api.TableID
+		index bool
+	}
+	held := map[group]bool{}
+	for s := range view.ShardsOn(self) {
+		held[group{s.Table, s.Kind == api.Shard_INDEX}] = true
+	}
+	nodes := map[api.NodeID]bool{}
+	addLeaders := func(ranges []*api.Range) {
+		for _, r := range ranges {
+			if leader := view.Shard(r.Shard).GetPreferredLeader(); leader != 0 && !c.Peer(leader).Watched {
+				nodes[leader] = true
+			}
+		}
+	}
+	for g := range held {
+		if g.index {
+			addLeaders(view.Table(g.table).GetRanges())
+			continue
+		}
+		for _, index := range view.Table(g.table).GetIndexes() {
+			addLeaders(index.Ranges)
+		}
+	}
+	return slices.Sorted(maps.Keys(nodes))
+}
+
+func (c *control) receiveDetour(d *wire.Detour) {
+	if direct := len(d.Path) == 2; direct && d.Kind == wire.Detour_ANSWER {
+		c.keeper.Answered(d.Path[0], c.Now())
+	}
+	c.finder.Receive(d, c.Now())
+}

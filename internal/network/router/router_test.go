@@ -340,3 +340,37 @@ func TestTheCallsThatWaitForADeadShardAreNotAllForwarded(t *testing.T) {
 		t.Errorf("%d tries were forwarded in %v", forwarded, d.now)
 	}
 }
+
+func TestACrowdOfLostLeadersIsSoughtPromptlyUnlessNoneHasEverAnswered(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		d, delta := newDriver(t), &api.Delta{Version: 1}
+		for id := range api.ShardID(2 * crowd) {
+			delta.Shards = append(delta.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: d.view.Shard(shard).Members})
+		}
+		d.view, d.policy.OutageProbeInterval = new(topology.View).Apply(delta), time.Second
+		callAll := func() {
+			for _, s := range delta.Shards {
+				r := &request{Call: Call{Shard: s.Id, Timeout: time.Minute}, driver: d}
+				r.Request = r
+				d.Start(&r.Call, d.now)
+			}
+		}
+		if answered {
+			callAll()
+			for _, s := range d.take() {
+				d.answer(s, nil)
+			}
+		}
+		late := 0
+		for callAll(); d.now < 100*time.Millisecond; d.tick() {
+			for _, s := range d.take() {
+				if d.answer(s, notLeader(0)); d.now > 75*time.Millisecond {
+					late++
+				}
+			}
+		}
+		if prompt := late > 0; prompt != answered {
+			t.Errorf("with answered %v, there were %d tries after the first few probes", answered, late)
+		}
+	}
+}

@@ -21,7 +21,8 @@ const (
 	slowProbesPerDoubling, longestSlowProbeInterval = 6, 400 * time.Millisecond
 	// A driver that probes once in a tick makes so many in a second.
 	outageAfterProbes = 20
-	// If a crowd of shards is sought at once, fewer probes show that it is no mere failover.
+	// If a crowd of shards is sought at once, and one has never answered, then fewer probes show that it is no mere
+	// failover. That is so after a power cut. A crowd alone shows nothing, since one node may lead hundreds of shards.
 	crowd, crowdAfterProbes = 48, 1
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
@@ -52,6 +53,8 @@ type route struct {
 	roundAt time.Duration
 	// probes counts those since a leader last answered.
 	probes int
+	// answered says that some leader has.
+	answered bool
 }
 
 func (r *Router) routeOf(shard api.ShardID) *route {
@@ -137,7 +140,7 @@ func (r *Router) followHint(rt *route) {
 
 // confirmLeader sends the waiting calls to a leader that has answered, whatever its node's health is thought to be.
 func (r *Router) confirmLeader(rt *route, node api.NodeID) {
-	rt.probes = 0
+	rt.probes, rt.answered = 0, true
 	if node == rt.leader && rt.parked == 0 {
 		return
 	}
@@ -217,7 +220,7 @@ func (r *Router) probe(rt *route) {
 	lacksLeader := r.lacksLeader(rt)
 	rt.probeAt = r.now + r.backoff(min(rt.probes/probesPerDoubling, maxProbeDoublings))
 	rt.slowProbeAt = r.now + min(r.policy.SlowProbeInterval<<min(rt.probes/slowProbesPerDoubling, 4), longestSlowProbeInterval)
-	if rt.probes >= outageAfterProbes || rt.probes >= crowdAfterProbes && len(r.searching) >= crowd {
+	if rt.probes >= outageAfterProbes || !rt.answered && rt.probes >= crowdAfterProbes && len(r.searching) >= crowd {
 		seekers := min(r.cluster.View().Size()+len(r.searching), crowd) // A few may as well be prompt.
 		due := r.now + r.policy.OutageProbeInterval*time.Duration(seekers)/crowd
 		rt.probeAt, rt.slowProbeAt = max(rt.probeAt, due), max(rt.slowProbeAt, due)

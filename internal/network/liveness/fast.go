@@ -18,6 +18,29 @@ const (
 // SetFast says whether Tick will be called in each FastInterval from now on.
 func (m *Monitor) SetFast(fast bool) { m.fast = fast }
 
+// Deadline returns when the first peer will be missed, unless it is heard before then.
+func (m *Monitor) Deadline(now time.Duration) time.Duration {
+	first := now + m.silence
+	for _, p := range m.peers {
+		if !p.Down {
+			first = min(first, p.heardAt+m.silenceTimeout(p, now)+1)
+		}
+	}
+	return first
+}
+
+// CheckSilence takes the peers that have been silent for too long for down. Tick does that too.
+func (m *Monitor) CheckSilence(now time.Duration) {
+	if now-m.lastTick > pauseAfter {
+		return // This node has itself been paused, which the next tick forgives.
+	}
+	for _, p := range m.peers {
+		if now-p.heardAt > m.silenceTimeout(p, now) {
+			m.setDown(p, true, now)
+		}
+	}
+}
+
 func (m *Monitor) noteGap(gap, now time.Duration) {
 	m.longestGap, m.longestGapAt = max(m.recentGap(now), min(gap, m.silence)), now
 }
@@ -31,5 +54,5 @@ func (m *Monitor) silenceTimeout(p *watched, now time.Duration) time.Duration {
 	if !p.fast {
 		return m.silence
 	}
-	return min(max(m.silence*2/5, 3*m.recentGap(now)), m.silence)
+	return min(max(m.silence*2/5, 2*m.recentGap(now)), m.silence)
 }

@@ -43,7 +43,8 @@ func replicaOf(id api.ShardID, node api.NodeID) api.ReplicaID {
 	return api.ReplicaID(id)*10 + api.ReplicaID(node)
 }
 
-func newLeading(t *testing.T, shards api.ShardID) *leading {
+// newFollowing returns a site that is the preferred leader of some shards, and has yet to campaign.
+func newFollowing(t *testing.T, shards api.ShardID) *leading {
 	l, delta := &leading{site: newSite(t)}, &api.Delta{Version: 1}
 	for id := api.ShardID(firstLed); id < firstLed+shards; id++ {
 		members := []*api.Member{{Node: 1, Replica: replicaOf(id, 1), Incarnation: 1}, {Node: 2, Replica: replicaOf(id, 2)}, {Node: 3, Replica: replicaOf(id, 3)}}
@@ -52,6 +53,15 @@ func newLeading(t *testing.T, shards api.ShardID) *leading {
 	l.cfg.View, l.cfg.Network, l.cfg.Run, l.disk = new(topology.View).Apply(delta), l, 0, vfs.NewCrashableMem()
 	l.cfg.Open = func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return idleLeader{} }
 	l.restart()
+	return l
+}
+
+func newLeading(t *testing.T, shards api.ShardID) *leading {
+	return newLeadingWith(t, shards, ledEntries, entryBytes)
+}
+
+func newLeadingWith(t *testing.T, shards api.ShardID, ledEntries, entryBytes int) *leading {
+	l := newFollowing(t, shards)
 	var entries []*wire.RaftEntry
 	for range ledEntries {
 		entries = append(entries, &wire.RaftEntry{Term: 1, Data: protowire.AppendBytes(nil, []byte("x"+string(make([]byte, entryBytes))))})
@@ -159,5 +169,50 @@ func TestABacklogThatIsLostDoesNotHoldUpTheRest(t *testing.T) {
 	l.pass(5*time.Second, 2, 3)
 	if sent, _ := l.appends(); len(sent) < len(l.shards) {
 		t.Errorf("only %d shards have had their turn", len(sent))
+	}
+}
+
+func TestAFollowerThatLacksManySmallEntriesIsSentFewForEachAnswer(t *testing.T) {
+	const entries, last, mostAtOnce = 3000, 3002, 400
+	l := newLeadingWith(t, 1, entries, 300)
+	l.allHear(2, &wire.RaftMessage{Type: uint32(raftpb.MsgAppResp), Term: 2, Index: last})
+	answer, reached := lacksAll(), uint64(0)
+	for answer.Index = last - 1; reached < last; {
+		l.allHear(3, answer)
+		sent, _ := l.appends()
+		before := reached
+		for _, e := range sent {
+			reached = e.GetRaft().Index + uint64(len(e.GetRaft().Entries))
+		}
+		if reached == before || reached > before+mostAtOnce {
+			t.Fatalf("after entry %d it was sent those up to %d", before, reached)
+		}
+		answer = &wire.RaftMessage{Type: uint32(raftpb.MsgAppResp), Term: 2, Index: reached}
+	}
+}
+
+// If each granted the other's, both would vote for themselves.
+func TestOfTwoPreVotesThatCrossTheFirstInRankGrantsNone(t *testing.T) {
+	for rivalsLog, wanted := range map[uint64]bool{1: false, 2: true} {
+		l := newFollowing(t, 1)
+		for !l.hasSent(raftpb.MsgPreVote) {
+			l.pass(shard.TickInterval, 3)
+		}
+		l.allHear(3, &wire.RaftMessage{Type: uint32(raftpb.MsgPreVote), Term: 2, LogTerm: 1, Index: rivalsLog})
+		if granted := l.hasSent(raftpb.MsgPreVoteResp); granted != wanted {
+			t.Errorf("for a rival whose log ends at %d, granted is %v", rivalsLog, granted)
+		}
+	}
+}
+
+func TestASilentPeerIsMissedWithoutWaitingForATick(t *testing.T) {
+	l := newFollowing(t, 1)
+	l.now += time.Millisecond
+	l.pass(1, 3)
+	for deadline := liveness.DefaultSilence + 2*time.Millisecond; l.now < deadline; l.settle() {
+		l.now += time.Millisecond
+	}
+	if !l.control.Peer(3).Down {
+		t.Error("it is still up")
 	}
 }

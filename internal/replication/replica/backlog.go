@@ -15,13 +15,33 @@ import (
 // than maxBacklogBytes is on its way to that node. To Raft that is a slow network, so no rule of safety is concerned.
 //
 // New entries do not wait, since the clients' open requests bound them.
+//
+// Old entries are read back from the disk one by one, and the lane can serve no lookup meanwhile. A follower's window
+// may hold thousands. So each turn reads only a parcel of them, and a busy lane then pauses before the next.
 
 const (
 	// One follower's window may come on top of this.
 	maxBacklogBytes = 4 << 20
 	// Entries that are not acknowledged for so long may have been lost, and no longer count.
 	backlogTimeout = 3 * time.Second
+	// A parcel ends with the message that takes it to so many entries. Raft may read the latest so many at any time.
+	parcelEntries = 128
+	// After a full parcel a busy lane pauses for so many times as long as that took, within a bound. To send an entry
+	// again costs far less than this share of what its write did, so the follower still gains on the leader.
+	pausePerParcel, maxParcelPause = 7, 5 * time.Millisecond
 )
+
+// catchingUp is a lane's part in that.
+type catchingUp struct {
+	backlogs []*backlog
+	// readable is how many more old entries Raft may read. It is 0 but in a follower's turn.
+	readable int
+}
+
+// mayRead reports whether Raft is to be given the entries from an index on. If not, it sends them after a later answer.
+func (r *replica) mayRead(index uint64) bool {
+	return r.term == nil || index+parcelEntries > r.applied.Index || r.set.readable > 0
+}
 
 // backlog is the old entries that a lane has for one node.
 type backlog struct {
@@ -31,6 +51,7 @@ type backlog struct {
 	// parcels are on their way, the oldest first, and bytes is their sum.
 	parcels []parcel
 	bytes   int
+	paused  bool
 }
 
 type waitingFollower struct {
@@ -110,21 +131,34 @@ func (t *term) awaitTurn(from api.NodeID, answer *wire.RaftMessage) bool {
 // sendBacklogs gives Raft the answers whose turn has come.
 func (s *Set) sendBacklogs() {
 	for _, b := range s.backlogs {
-		for len(b.waiting) > 0 && b.bytes < maxBacklogBytes {
+		for len(b.waiting) > 0 && b.bytes < maxBacklogBytes && !b.paused {
 			t, f := b.waiting[0].term, b.waiting[0].follower
 			b.waiting[0], b.waiting = waitingFollower{}, b.waiting[1:]
 			answer, before := f.answer, f.sentBytes
 			if f.answer = nil; answer == nil || !t.current() {
 				continue
 			}
-			t.r.stepAnswer(answer)
-			t.r.flush()
+			b.giveTurn(t.r, answer)
 			if bytes := f.sentBytes - before; bytes > 0 {
 				b.parcels, b.bytes = append(b.parcels, parcel{f, f.sentThrough, bytes, s.Lane.Now()}), b.bytes+bytes
 				f.parcels++
 			}
 			s.Lane.Yield()
 		}
+	}
+}
+
+// giveTurn gives Raft a follower's answer, and lets it reply with a parcel of old entries.
+func (b *backlog) giveTurn(r *replica, answer *wire.RaftMessage) {
+	s, began := r.set, r.set.Lane.Now()
+	s.readable = parcelEntries
+	r.stepAnswer(answer)
+	full := s.readable == 0
+	s.readable = 0
+	r.flush()
+	if full && s.busy {
+		b.paused = true
+		s.Lane.After(min(pausePerParcel*(s.Lane.Now()-began), maxParcelPause), func() { b.paused = false })
 	}
 }
 

@@ -51,8 +51,9 @@ type election struct {
 
 	campaignAt time.Duration
 	backoff    time.Duration
-	// The term at this replica's last campaign.
+	// The term at this replica's last campaign, and its time.
 	campaignedIn api.Term
+	campaignedAt time.Duration
 	// level says that it has led, or that a leader has found it caught up, since it was opened.
 	level bool
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
@@ -221,15 +222,22 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 		r.succession.note(w.From, w.Term, now)
 	}
 	candidate := rejoin.Position{Term: w.LogTerm, Index: w.Index}
-	if !r.rejoin.MayVoteFor(candidate) {
+	if !r.rejoin.MayVoteFor(candidate) || preVote && r.outranks(candidate, now) {
 		return
 	}
 	r.step(r.decode(w))
 	if !candidate.Before(r.lastEntry()) {
-		r.campaignAt = max(r.campaignAt, now+r.backoff) // Give it time to win.
+		r.campaignAt = max(r.campaignAt, now+r.set.Lane.Jitter(r.backoff)) // Give it time to win.
 	} else if preVote && r.backoff == campaignWait {
 		r.campaign() // It cannot win, and this replica can.
 	}
+}
+
+// outranks reports whether a rival's pre-vote has crossed this replica's own, and is the one to go unanswered.
+// The stagger is less than a busy lane may be late. If both were granted, each would vote for itself.
+func (r *replica) outranks(rival rejoin.Position, now time.Duration) bool {
+	crossed := r.raft.BasicStatus().RaftState == raft.StatePreCandidate && now-r.campaignedAt < campaignWait
+	return crossed && rival == r.lastEntry() && r.rank() == 0
 }
 
 // isHandOver reports whether a vote is asked for at the bidding of the last leader, which has renounced its lease.
@@ -389,7 +397,7 @@ func (r *replica) campaign() {
 		longest, r.campaignedIn = maxElectionWait, term
 	}
 	r.campaignAt = r.set.Lane.Now() + r.set.Lane.Jitter(min(r.backoff, longest))
-	r.backoff = min(r.backoff*3/2, longest)
+	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
 }

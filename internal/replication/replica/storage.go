@@ -87,7 +87,11 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if kept := s.catchUpLog(); kept != nil && lo > kept.Base() && lo < s.log.FirstIndex() {
 		return kept.Entries(lo, min(hi, s.log.FirstIndex()), maxSize), nil
 	}
+	if !s.mayRead(lo) {
+		return nil, nil
+	}
 	entries, err := s.log.Entries(lo, hi, maxSize)
+	s.set.readable = max(s.set.readable-len(entries), 0)
 	if errors.Is(err, raftlog.ErrCorrupt) && lo <= s.applied.Index && s.term != nil {
 		// Only a follower wants an entry that is applied, and a snapshot will do for it.
 		s.noteDamage("an entry cannot be read back; its follower gets a snapshot", "error", err)

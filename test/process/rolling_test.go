@@ -13,6 +13,16 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
+// signUp makes an account, and logs in to it.
+func signUp(ctx context.Context, c *client.Client, r row) error {
+	accounts := c.Table("accounts")
+	if _, err := accounts.Put(ctx, r, client.IfAbsent()); err != nil {
+		return err
+	}
+	_, err := accounts.Index("by_email").Lookup(ctx, client.Fields{"email": r.Email}, &row{})
+	return err
+}
+
 // Each node in turn gets SIGTERM and is started again, under load from the Go
 // client and over HTTP. Like a load balancer, the HTTP caller turns to another
 // node when one is about to stop.
@@ -26,13 +36,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	must(t, byEmail.AwaitReady(t.Context(), nil))
 
 	var next, done, front atomic.Int64
-	signUp := func(r row) error {
-		if _, err := accounts.Put(t.Context(), r, client.IfAbsent()); err != nil {
-			return err
-		}
-		_, err := byEmail.Lookup(t.Context(), client.Fields{"email": r.Email}, &row{})
-		return err
-	}
+	byClient := func(r row) error { return signUp(t.Context(), c, r) }
 	signUpByHTTP := func(r row) error {
 		body := fmt.Sprintf(`{"record": {"id": %d, "email": %q}, "if_absent": true, "timeout_ms": 30000}`, r.ID, r.Email)
 		url := "http://" + nodes[front.Load()].HTTP + "/v1/tables/accounts/put"
@@ -45,7 +49,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer stop()
-	for _, call := range []func(row) error{signUp, signUp, signUp, signUpByHTTP} {
+	for _, call := range []func(row) error{byClient, byClient, byClient, signUpByHTTP} {
 		callers.Go(func() {
 			for load.Err() == nil {
 				id := int(next.Add(1) - 1)

@@ -119,6 +119,8 @@ func (l *leader) invalidate(h *hidden) {
 	req := l.intentRequest(e, e.Attempt)
 	mark := req.GetIntent()
 	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
+	// An inherited change has its own leader's term. An index shard takes two leaders of one term for a restore.
+	mark.Leader = mark.Timeline
 	l.callWithMark(f, req, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			l.term.After(markRetry, func() { l.invalidate(h) })

@@ -175,3 +175,24 @@ func TestAnAcknowledgementOfAnotherTimelineRevealsNothing(t *testing.T) {
 	acknowledge(pushed.Leader)
 	closing.succeedsAtOnce()
 }
+
+// The mark has the term of the leader that made the change. If it named another, that term would seem to have had two.
+func TestAnInheritedInvalidationDoesNotMakeALateAnswerLookLikeARestore(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s, orders := twoOrders(t, openOrders())
+	source := s.home("ann")
+	answers := s.Hold(of(source, answered(fetch)))
+	answers.Await()
+	late := answers.Steal()
+	s.Hold(of(source, changes))
+	marks := s.Hold(sent(intent))
+	s.closeOrder("ann").waits(moment)
+	source.FailOver()
+	marks.Steal()
+	s.RunUntil(func() bool { return orders.intents() > 0 })
+	takeAll(late)
+	s.Run(tick)
+	s.expect(!orders.shard().Report().Index.Lost, "the index has asked for a rebuild")
+}

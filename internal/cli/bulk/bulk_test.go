@@ -160,6 +160,23 @@ func TestImportResumes(t *testing.T) {
 	}
 }
 
+// The place is in a batch of the least size, though the batches have grown by then. An earlier release left such places.
+func TestImportResumesABatchOfAnySize(t *testing.T) {
+	const before, lines = 8 * batchLines, 12 * batchLines
+	var text strings.Builder
+	from := Position{Lines: before, Batch: Batch{Marks: strings.Repeat("+", batchLines-1) + "."}}
+	for id := range lines {
+		if fmt.Fprintf(&text, `{"id": %d}`+"\n", id); id == before-1 {
+			from.Offset = int64(text.Len())
+		}
+	}
+	into := &table{}
+	at, _, err := into.load(t.Context(), text.String(), from)
+	if err != nil || at.Lines != lines || into.writes != 3*batchLines+1 || into.records[before+batchLines-1] == nil {
+		t.Fatalf("ended at %+v with %v, after %d writes", at, err, into.writes)
+	}
+}
+
 func TestImportKeepsAnIDOnlyWhileItsOutcomeIsUnknown(t *testing.T) {
 	var tries []*api.WriteRequest
 	into := &table{refuse: func(_ int64, req *api.WriteRequest) error {

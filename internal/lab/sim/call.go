@@ -133,11 +133,12 @@ func (k *call) Send(routed router.Try) (uint64, *api.Error) {
 		c.after(c.latency(), func() { k.lose(t, false) })
 	case c.cutFrom(t.Hop()):
 	default:
+		sent := k.perhapsInBulk(t.request)
 		c.after(latency(), func() {
 			p.do(func() {
 				arrived := p.now
-				p.host.Submit(shard, t.request.CloneVT(), nil, func(reply *wire.Reply) {
-					reply = reply.CloneVT()
+				p.host.Submit(shard, sent, nil, func(reply *wire.Reply) {
+					reply = outOfBulk(reply.CloneVT())
 					p.noteShown(shard, reply)
 					if reply.GetQuery() != nil && t.Via == 0 {
 						p.checkPage(shard, t.request.GetQuery(), arrived)

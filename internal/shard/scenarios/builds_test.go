@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,7 +115,7 @@ func scanning(t *testing.T) (s *scenario, orders build, ids []string, carried fu
 	seen, entries := map[*shardtest.Step]bool{}, 0
 	s.Hold(func(step *shardtest.Step) bool {
 		if sent(chunk)(step) && !seen[step] {
-			seen[step], entries = true, entries+len(step.Request.GetChunk().Entries)
+			seen[step], entries = true, entries+len(slices.Collect(step.Request.GetChunk().Puts))
 		}
 		return false
 	})

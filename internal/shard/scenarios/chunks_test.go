@@ -39,7 +39,7 @@ func TestManyBuildsOfLargeEntriesKeepWithinTheMemoryForChunks(t *testing.T) {
 	s.Run(2 * time.Second)
 	underWay := 0
 	for _, step := range held.Steal() {
-		underWay += step.Request.SizeVT()
+		underWay += step.Request.GetChunk().UnpackedSize()
 	}
 	s.expect(underWay > 0 && underWay <= quota.Most(room), "chunks of %d bytes are under way", underWay)
 
@@ -52,16 +52,25 @@ func TestManyBuildsOfLargeEntriesKeepWithinTheMemoryForChunks(t *testing.T) {
 	s.expect(pool.Used() == 0, "%d bytes are still charged", pool.Used())
 }
 
+// chunkBytes returns the size, once it is unpacked, of the chunk that an index shard commits in a step, if any.
+func chunkBytes(step *shardtest.Step) int {
+	command := &wire.IndexCommand{}
+	if wire.MustDecode(command, step.Command); command.Chunk == nil {
+		return 0
+	}
+	return command.Chunk.UnpackedSize()
+}
+
 func TestAnIndexShardWhoseLogIsSlowTakesFewChunks(t *testing.T) {
 	s := begin(t, func(s *scenario) { s.baseOptions.ChunkMemory = quota.NewPool(memory.Chunks(memory.MinMemory)) })
 	s.fillWithNotes(3)
 	orders := s.startBuild(openOrders())
 	s.RunUntil(func() bool { return orders.shard().Report().Index != nil })
-	held := s.Hold(func(step *shardtest.Step) bool { return commits(orders.shard())(step) && len(step.Command) > 400_000 })
+	held := s.Hold(func(step *shardtest.Step) bool { return commits(orders.shard())(step) && chunkBytes(step) > 400_000 })
 	s.Run(15 * time.Second) // The sources time out, and send again.
 	bytes := 0
 	for _, step := range held.Steal() {
-		bytes += len(step.Command)
+		bytes += chunkBytes(step)
 	}
 	s.expect(bytes > 0 && bytes < 6<<20, "%d bytes wait for its log", bytes)
 	orders.shard().FailOver()

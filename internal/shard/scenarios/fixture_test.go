@@ -355,7 +355,7 @@ func intent(r *wire.Request) bool   { return r.GetIntent() != nil }
 func push(r *wire.Request) bool     { return r.GetFeed() != nil }
 func fetch(r *wire.Request) bool    { return r.GetFetch() != nil }
 func check(r *wire.Request) bool    { return r.GetRead() != nil }
-func chunk(r *wire.Request) bool    { return len(r.GetChunk().GetEntries()) > 0 }
+func chunk(r *wire.Request) bool    { return r.GetChunk() != nil && !r.GetChunk().Done }
 func scanDone(r *wire.Request) bool { return r.GetChunk().GetDone() }
 
 func acknowledgement(r *wire.Request) bool { return r.GetInvalidated() != nil }

@@ -5,20 +5,51 @@ import (
 	"time"
 )
 
-func TestABuildGoesByHowLongRequestsTakeAndNotByHowManyThereAre(t *testing.T) {
-	const perSecond = 20_000
-	for wait, want := range map[time.Duration]float64{easyWait / 2: 1, 2 * easyWait: 0.25, time.Second: leastShare} {
+// serve has a lane count 20,000 requests a second for 20 s. They take longer by a cost for each whole job of a build.
+// It returns the least and the most that was spare in the second half.
+func (d *diary) serve(calm, cost time.Duration, building bool) (least, most float64) {
+	const perSecond, ticks, tick = 20_000, 400, 50 * time.Millisecond
+	least = 1
+	for i, spare := 0, 0.0; i < ticks; i++ {
+		for range perSecond / int(time.Second/tick) {
+			d.Foreground(1)
+		}
+		d.clock.now += tick
+		if d.CountClients(int((calm.Seconds() + spare*cost.Seconds()) * perSecond)); building {
+			spare = d.Spare()
+		}
+		if i >= ticks/2 {
+			least, most = min(least, spare), max(most, spare)
+		}
+	}
+	return least, most
+}
+
+func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		calm, cost, delay time.Duration
+		want              float64
+	}{
+		"it costs them nothing":     {2 * ms, 0, 0, 1},
+		"they are quick anyway":     {ms, 4 * ms, 0, 0.5},
+		"the replicas are far away": {20 * ms, 40 * ms, 0, 0.25},
+		"any of it hurts":           {2 * ms, time.Second, 0, leastShare},
+		"the lane has a queue":      {2 * ms, 0, 2 * easyDelay, idleJobs / 40.0},
+	} {
 		d := newDiary()
-		for range 100 {
-			for range perSecond / 100 {
-				d.Foreground(1)
-			}
-			d.clock.now += time.Second / 100
-			d.CountClients(int(wait.Seconds() * perSecond))
+		d.last.Store(int64(c.delay))
+		d.serve(c.calm, c.cost, false)
+		if least, most := d.serve(c.calm, c.cost, true); least < 0.9*c.want || most > 1.1*c.want {
+			t.Errorf("where %s, %.2f to %.2f is spare, want %.2f", name, least, most, c.want)
 		}
-		if got := d.Spare(); got < 0.99*want || got > 1.01*want {
-			t.Errorf("while requests take %v, %v is spare, want %v", wait, got, want)
-		}
+	}
+}
+
+func TestBulkWorkYieldsBeforeTheEngineHasWritesRefused(t *testing.T) {
+	d := newDiary()
+	if d.SetStrained(true); d.Spare() != leastShare || d.leftOver() != leastShare {
+		t.Errorf("a build gets %v, and other work %v", d.Spare(), d.leftOver())
 	}
 }
 

@@ -101,7 +101,7 @@ func TestBackgroundWorkGetsLessAsMoreRequestsAreOpen(t *testing.T) {
 		for range 100 {
 			d.CountClients(open)
 		}
-		if got := d.Spare(); got < 0.99*want || got > 1.01*want {
+		if got := d.leftOver(); got < 0.99*want || got > 1.01*want {
 			t.Errorf("with %d requests open, %v is spare, want %v", open, got, want)
 		}
 	}

@@ -88,8 +88,10 @@ func (c *Caller) scanPages(table string, limit uint32) (pages []*api.ScanReply, 
 	}
 }
 
-func (c *Caller) batchWrite(node oneNode, batch *api.BatchWriteRequest) (ops []*history.Op) {
-	call, reply, err := timed(c, node.batchWrite, batch)
+type batchWriter = func(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
+
+func (c *Caller) batchWrite(send batchWriter, batch *api.BatchWriteRequest) (ops []*history.Op) {
+	call, reply, err := timed(c, send, batch)
 	for i, req := range batch.Writes {
 		result, err := resultAt(reply.GetResults(), i, err)
 		ops = append(ops, history.Write(call, req, result.GetReply(), err))

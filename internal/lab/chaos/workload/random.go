@@ -150,7 +150,13 @@ func (t *randomTable) batch(k *worker) {
 		writes.Writes = append(writes.Writes, req)
 		gets.Gets = append(gets.Gets, &api.GetRequest{Table: t.Name, Key: t.AnyKey(k.rng).Encode()})
 	}
-	for i, op := range k.batchWrite(node, writes) {
+	send := node.batchWrite
+	if through := k.clients[k.rng.IntN(len(k.clients))]; k.chance(50) {
+		send = func(ctx context.Context, batch *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+			return &api.BatchWriteReply{Results: through.BulkWrite(ctx, batch.Writes, nil)}, nil
+		}
+	}
+	for i, op := range k.batchWrite(send, writes) {
 		if req := writes.Writes[i]; op.Failure == history.Unknown || op.Failure == "" && k.chance(10) {
 			req.Retry = true
 			k.doubts = append(k.doubts, doubt{req: req, sent: op.Sent})

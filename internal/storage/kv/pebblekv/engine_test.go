@@ -143,6 +143,9 @@ func TestEverMoreWritesAreToBeRefusedAsLevel0Deepens(t *testing.T) {
 		e.Flush()
 		e.measure()
 		shares[sublevels] = e.Behind()
+		if sublevels == behindSublevels && !e.Strained() || sublevels == l0CompactionThreshold && e.Strained() {
+			t.Errorf("at %d sublevels, strained is %v", sublevels, e.Strained())
+		}
 	}
 	if shares[behindSublevels] != 0 || shares[(behindSublevels+overwhelmedSublevels)/2] != 0.5 || shares[overwhelmedSublevels] != 1 {
 		t.Errorf("by the number of sublevels, the shares are %v", shares)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -172,4 +174,50 @@ func TestALoopBoundsTheCallsThatItHasYetToCallBack(t *testing.T) {
 	if err := c.StartGet(get(), 0, func(*api.GetReply, error) {}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestOnlyTheRepliesOfCallbacksAreLent(t *testing.T) {
+	withAndWithoutALoop(t, func(t *testing.T, f *fake, dial func(Config) *Client) {
+		f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+			if req.Query.Limit == 0 {
+				return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "%s", req.Query.Cursor)}
+			}
+			rows := slices.Repeat([][]byte{[]byte(req.Query.Cursor)}, int(req.Query.Limit))
+			return &api.NativeReply{Query: &api.QueryReply{Records: rows}}
+		}
+		config := patient
+		config.LendReplies = true
+		c := dial(config)
+		ask := func(rows int) *api.QueryRequest {
+			req := query("x")
+			req.Limit, req.Cursor = uint32(rows), fmt.Sprint("one of ", rows)
+			return req
+		}
+		check := func(rows int, page *api.QueryReply, err error) {
+			want := slices.Repeat([][]byte{[]byte(ask(rows).Cursor)}, rows)
+			if !slices.EqualFunc(page.GetRecords(), want, bytes.Equal) {
+				t.Errorf("a page of %d rows is %q, with the error %v", rows, page.GetRecords(), err)
+			}
+		}
+		_, refusal := started(t, c.StartQuery, ask(0), 0)()
+		kept, err := c.Query(t.Context(), ask(3))
+		for round := range 20 {
+			var calls sync.WaitGroup
+			for i := range 10 {
+				rows := 1 + (round+i*37)%100
+				calls.Add(1)
+				if err := c.StartQuery(ask(rows), 0, func(page *api.QueryReply, err error) {
+					defer calls.Done()
+					check(rows, page, err)
+				}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			calls.Wait()
+		}
+		check(3, kept, err)
+		if refusal == nil || refusal.Error() != "invalid: one of 0" {
+			t.Errorf("the error has become %q", refusal)
+		}
+	})
 }

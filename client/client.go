@@ -51,6 +51,11 @@ type Config struct {
 	// It is off since the application must then keep turning it. Give one to a program that makes tens of thousands of
 	// calls a second from an event loop of its own. See journal/asynchronous-client.md.
 	Loop *Loop
+	// LendReplies makes the reply that a callback gets, with all its records and strings, valid only until the callback
+	// returns. Errors, and the replies to blocking calls, stay the caller's. It saves about half of a call's garbage. It
+	// is off since a reply that is kept would change. Turn it on if the callbacks copy whatever they keep, and the
+	// collector shows in your profile. See journal/asynchronous-client.md.
+	LendReplies bool
 }
 
 // Client talks to one cluster.
@@ -81,7 +86,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.life, c.end = context.WithCancel(context.Background())
 	c.data = dispatch.New(dispatch.Config{
 		Timeout: config.Timeout, Silence: config.Silence, TLS: config.TLS, APIKey: config.APIKey, Dial: config.Dialer, ReadCatalog: c.readCatalog,
-		NoteProgress: c.NoteProgress, Loop: (*dispatch.Loop)(config.Loop),
+		NoteProgress: c.NoteProgress, Loop: (*dispatch.Loop)(config.Loop), LendReplies: config.LendReplies,
 	})
 	if err := c.ask(ctx, func(context.Context, api.AdminClient) error { return nil }); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -227,7 +227,7 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 	}
 	for i := range c.Clients {
 		if len(c.loops) > 0 {
-			config.Loop = c.loops[i%len(c.loops)].Loop
+			config.Loop, config.LendReplies = c.loops[i%len(c.loops)].Loop, true
 		}
 		other, err := client.Dial(ctx, config)
 		if err != nil {

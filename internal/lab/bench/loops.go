@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -54,11 +55,16 @@ func (c *Cluster) useLoops() {
 }
 
 // suspending is a client whose calls suspend the generator's tasks, and block anybody else.
+// A task runs within its call's callback, so it may use a reply until its next call. Only tokens are kept for longer.
 type suspending struct{ *client.Client }
 
 func (s suspending) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	if task := traffic.TaskOf(ctx); task != nil {
-		return await(ctx, task, s.StartWrite, req)
+		reply, err := await(ctx, task, s.StartWrite, req)
+		if err == nil {
+			reply.Token = strings.Clone(reply.Token)
+		}
+		return reply, err
 	}
 	return s.Client.Write(ctx, req)
 }

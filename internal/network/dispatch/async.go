@@ -29,11 +29,11 @@ func (d *Dispatcher) StartWrite(req *api.WriteRequest, timeout time.Duration, ca
 		id = k.id[:]
 	}
 	k.setWrite(req, id)
-	k.begin(writeLocator(req), now, timeout, func(reply *api.NativeReply, err error) {
+	k.begin(writeLocator(req), now, timeout, func(reply *api.NativeReply, lent *loan, err error) {
 		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
 			go callAside(d, d.Write, req, now, timeout, callback)
 		} else {
-			d.callBack(func() { callback(reply.GetWrite(), err) })
+			d.callBack(lent, func() { callback(reply.GetWrite(), err) })
 		}
 	})
 	return nil
@@ -46,8 +46,8 @@ func (d *Dispatcher) StartGet(req *api.GetRequest, timeout time.Duration, callba
 	}
 	k := d.newCall()
 	k.request.Get = req
-	k.begin(getLocator(req), time.Now(), timeout, func(reply *api.NativeReply, err error) {
-		d.callBack(func() { callback(reply.GetGet(), err) })
+	k.begin(getLocator(req), time.Now(), timeout, func(reply *api.NativeReply, lent *loan, err error) {
+		d.callBack(lent, func() { callback(reply.GetGet(), err) })
 	})
 	return nil
 }
@@ -63,8 +63,8 @@ func (d *Dispatcher) StartQuery(req *api.QueryRequest, timeout time.Duration, ca
 	}
 	k, q := d.newCall(), &query{owner: d, request: req}
 	k.request.Query = req
-	k.begin(q.locate, time.Now(), timeout, func(reply *api.NativeReply, err error) {
-		d.callBack(func() { callback(q.answered(reply, err)) })
+	k.begin(q.locate, time.Now(), timeout, func(reply *api.NativeReply, lent *loan, err error) {
+		d.callBack(lent, func() { callback(q.answered(reply, err)) })
 	})
 	return nil
 }
@@ -82,15 +82,17 @@ func (d *Dispatcher) admit() *api.Error {
 type ended struct {
 	owner    *Dispatcher
 	callback func()
+	lent     *loan
 }
 
 func (e ended) run() {
 	e.owner.started.Add(-1)
 	e.callback()
+	e.lent.giveBack()
 }
 
-func (d *Dispatcher) callBack(callback func()) {
-	if e := (ended{d, callback}); d.config.Loop != nil {
+func (d *Dispatcher) callBack(lent *loan, callback func()) {
+	if e := (ended{d, callback, lent}); d.config.Loop != nil {
 		d.config.Loop.post(e)
 	} else {
 		e.run()
@@ -105,17 +107,19 @@ func callAside[Request, Reply any](
 	ctx, cancel := context.WithDeadline(context.Background(), began.Add(cmp.Or(timeout, d.config.Timeout)))
 	defer cancel()
 	reply, err := call(ctx, req)
-	d.callBack(func() { callback(reply, err) })
+	d.callBack(nil, func() { callback(reply, err) })
 }
 
 // begin is do without waiting. The goroutines that it may start, here or later, belong to the call and end with it.
-func (k *call) begin(locate locator, now time.Time, timeout time.Duration, callback func(*api.NativeReply, error)) {
+func (k *call) begin(
+	locate locator, now time.Time, timeout time.Duration, callback func(*api.NativeReply, *loan, error),
+) {
 	ctx, d := context.Background(), k.owner
 	k.prepare(locate, now, cmp.Or(timeout, d.config.Timeout))
 	view := d.View()
 	found, err := k.locateBy(view)
 	if err != nil || k.tooLarge() {
-		go func() { callback(k.result(ctx, k.run(ctx))) }()
+		go func() { k.conclude(k.run(ctx), callback) }()
 		return
 	}
 	k.callback = callback
@@ -148,7 +152,14 @@ func (k *call) replied(e event) {
 }
 
 // attend sees an asynchronous call to its end.
-func (k *call) attend(done bool) {
-	ctx, callback := context.Background(), k.callback
-	callback(k.result(ctx, k.await(ctx, done)))
+func (k *call) attend(done bool) { k.conclude(k.await(context.Background(), done), k.callback) }
+
+// conclude releases an asynchronous call that has ended, and passes its result on.
+func (k *call) conclude(failure *api.Error, callback func(*api.NativeReply, *loan, error)) {
+	var lent *loan
+	if failure == nil { // An error may point into the last reply, and callers keep errors.
+		lent = k.lent
+	}
+	reply, err := k.result(context.Background(), failure)
+	callback(reply, lent, err)
 }

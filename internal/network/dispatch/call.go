@@ -44,6 +44,7 @@ type event struct {
 	node  api.NodeID
 	id    uint64
 	reply *api.NativeReply
+	lent  *loan // the reply's, if it has one
 	lost  *api.Error
 	// With lost: the node may have received the try.
 	received bool
@@ -70,7 +71,7 @@ type call struct {
 	stripe *stripe
 
 	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
-	callback   func(*api.NativeReply, error)
+	callback   func(*api.NativeReply, *loan, error)
 	unattended atomic.Bool
 
 	// While a router has the call, these are under its stripe's lock.
@@ -81,6 +82,7 @@ type call struct {
 	write      api.WriteRequest
 	id         schema.RequestID
 	reply      *api.NativeReply
+	lent       *loan
 	err        *api.Error
 	done       bool
 	localTries uint64
@@ -241,7 +243,7 @@ func (k *call) take(e event) (done bool) {
 	case e.lost != nil:
 		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
 	default:
-		k.reply = e.reply
+		k.reply, k.lent = e.reply, e.lent
 		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica, Leader: e.reply.Leader}
 		k.stripe.router.Answered(&k.routed, answer, now)
 	}

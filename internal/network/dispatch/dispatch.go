@@ -57,6 +57,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Loop, unless nil, reads the connections and runs the callbacks.
 	Loop *Loop
+	// LendReplies uses a reply's memory again once the callback that got it has returned.
+	LendReplies bool
 	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
 	ReadCatalog func(ctx context.Context, have *topology.View) (*topology.View, error)
 	// NoteProgress tells the catalog how far a consumer of a change feed is.

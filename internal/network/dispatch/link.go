@@ -223,9 +223,14 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	var pump sync.WaitGroup
 	defer pump.Wait()
 	conn, lanes, err := l.owner.openFramed(ctx, address, hello)
-	read := func(context.Context) error { return l.receive(conn) }
-	if loop := l.owner.config.Loop; err == nil && loop != nil {
-		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(conn) })
+	if err != nil {
+		hangUp(err)
+		return context.Cause(ctx)
+	}
+	replies := newReplyReader(conn, l.owner.config.LendReplies)
+	read := func(context.Context) error { return l.receive(replies) }
+	if loop := l.owner.config.Loop; loop != nil {
+		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
@@ -259,14 +264,9 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, hello *api.
 	return conn, max(int(welcome.Lanes), 1), nil
 }
 
-func (l *link) receive(conn *framed.Conn) error {
+func (l *link) receive(replies *replyReader) error {
 	for {
-		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
-		message, err := conn.Receive(MaxReplyBytes)
-		if err != nil {
-			return err
-		}
-		reply, err := decodeReply(message)
+		reply, lent, err := replies.next()
 		if err != nil {
 			return err
 		}
@@ -284,7 +284,7 @@ func (l *link) receive(conn *framed.Conn) error {
 			l.owner.avoid(l.node)
 		}
 		if k != nil {
-			k.replied(event{node: l.node, id: reply.Id, reply: reply})
+			k.replied(event{node: l.node, id: reply.Id, reply: reply, lent: lent})
 		}
 	}
 }

@@ -53,6 +53,8 @@ type Conn struct {
 	Written func(bytes int)
 	// Screen, unless nil, is asked before memory is taken for a message that is larger than the connection's buffer.
 	Screen func(size int, start []byte) bool
+	// Allocate, unless nil, supplies the memory of each message.
+	Allocate func(size int) []byte
 	// CountRevoked, unless nil, is asked for each message. Once it has risen, the other end's certificate is checked before that is returned.
 	CountRevoked func() int
 
@@ -153,7 +155,7 @@ func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
 			}
 		}
 		_, _ = c.reader.Discard(lengthBytes) // They are in the buffer.
-		c.message, c.read = make([]byte, size), 0
+		c.message, c.read = c.allocate(int(size)), 0
 	}
 	n, err := io.ReadFull(c.reader, c.message[c.read:])
 	if c.read += n; err != nil {
@@ -165,6 +167,13 @@ func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
 		return nil, err
 	}
 	return message, nil
+}
+
+func (c *Conn) allocate(size int) []byte {
+	if c.Allocate != nil {
+		return c.Allocate(size)
+	}
+	return make([]byte, size)
 }
 
 // checkRevoked spares a revocation the second that EndWhenRevoked may take, in which a node's certificate could forge any write.

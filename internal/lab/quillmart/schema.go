@@ -129,15 +129,21 @@ func (s Shop) alter(ctx context.Context, req *api.AlterRequest) error {
 
 // Doc returns the account as a record.
 func (a Account) Doc() record.Doc {
-	return make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)).
+	return a.appendTo(make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)))
+}
+
+func (a Account) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(a.ID)).
 		With("email", record.Text(a.Email)).
 		With("profile", record.Text(a.Profile))
 }
 
 // Doc returns the order as a record.
-func (o Order) Doc() record.Doc {
-	return make(record.Doc, 0, 152+len(o.Note)).
+func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 152+len(o.Note))) }
+
+func (o Order) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(o.ID)).
 		With("merchant_id", record.Int(o.Merchant)).
 		With("buyer_id", record.Int(o.Buyer)).

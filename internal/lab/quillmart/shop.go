@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 const (
@@ -47,7 +48,10 @@ type Shop struct{ Cluster Cluster }
 
 // PutAccount writes an account. It fails with DUPLICATE if another has the email.
 func (s Shop) PutAccount(ctx context.Context, a Account) error {
-	_, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: Accounts, Fields: a.Doc()})
+	m := takeScratch()
+	defer m.release()
+	m.write = api.WriteRequest{Table: Accounts, Fields: a.appendTo(m.fields)}
+	_, err := s.Cluster.Write(ctx, &m.write)
 	return err
 }
 
@@ -56,19 +60,22 @@ func (s Shop) SignUp(ctx context.Context, a Account) error { return s.PutAccount
 
 // ChangeEmail gives an account another email. It fails with DUPLICATE if that is taken.
 func (s Shop) ChangeEmail(ctx context.Context, a Account, to string) error {
-	_, err := s.update(ctx, Accounts, a.ID, textDoc("email", to))
+	_, err := s.update(ctx, Accounts, a.ID, "email", to)
 	return err
 }
 
 // UpdateAccount stores an account's profile, which no index uses.
 func (s Shop) UpdateAccount(ctx context.Context, a Account) error {
-	_, err := s.update(ctx, Accounts, a.ID, textDoc("profile", a.Profile))
+	_, err := s.update(ctx, Accounts, a.ID, "profile", a.Profile)
 	return err
 }
 
 // Login returns the account that has an email, or one with id 0.
 func (s Shop) Login(ctx context.Context, email string) (Account, error) {
-	reply, err := s.Cluster.Query(ctx, &api.QueryRequest{Table: Accounts, Index: ByEmail, Match: textDoc("email", email)})
+	m := takeScratch()
+	defer m.release()
+	m.query = api.QueryRequest{Table: Accounts, Index: ByEmail, Match: m.key.With("email", record.Text(email))}
+	reply, err := s.Cluster.Query(ctx, &m.query)
 	if err != nil || len(reply.Records) == 0 {
 		return Account{}, err
 	}
@@ -77,29 +84,40 @@ func (s Shop) Login(ctx context.Context, email string) (Account, error) {
 
 // PutOrder writes an order.
 func (s Shop) PutOrder(ctx context.Context, o Order) (token string, err error) {
-	reply, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: Orders, Fields: o.Doc()})
+	m := takeScratch()
+	defer m.release()
+	m.write = api.WriteRequest{Table: Orders, Fields: o.appendTo(m.fields)}
+	reply, err := s.Cluster.Write(ctx, &m.write)
 	return reply.GetToken(), err
 }
 
 // CloseOrder closes an order.
 func (s Shop) CloseOrder(ctx context.Context, o Order) (token string, err error) {
-	return s.update(ctx, Orders, o.ID, statusDoc(Closed))
+	return s.update(ctx, Orders, o.ID, "status", Closed)
 }
 
 // Annotate stores an order's note, which no index uses.
 func (s Shop) Annotate(ctx context.Context, o Order) error {
-	_, err := s.update(ctx, Orders, o.ID, textDoc("note", o.Note))
+	_, err := s.update(ctx, Orders, o.ID, "note", o.Note)
 	return err
 }
 
-func (s Shop) update(ctx context.Context, table string, id int64, set []byte) (token string, err error) {
-	reply, err := s.Cluster.Write(ctx, &api.WriteRequest{Table: table, Op: api.WriteRequest_UPDATE, Key: intDoc("id", id), Fields: set})
+func (s Shop) update(ctx context.Context, table string, id int64, field, text string) (token string, err error) {
+	m := takeScratch()
+	defer m.release()
+	m.write = api.WriteRequest{
+		Table: table, Op: api.WriteRequest_UPDATE,
+		Key: m.key.With("id", record.Int(id)), Fields: m.fields.With(field, record.Text(text)),
+	}
+	reply, err := s.Cluster.Write(ctx, &m.write)
 	return reply.GetToken(), err
 }
 
 // List fills in a page, and reuses its rows.
 func (s Shop) List(ctx context.Context, q Query, page *Page) error {
-	req := openOrders(q.Merchant)
+	m := takeScratch()
+	defer m.release()
+	req := m.openOrders(q.Merchant)
 	req.Descending, req.Limit = true, PageRows
 	if q.Until != 0 {
 		req.Upper = &api.Bound{Fields: intDoc("created_at", q.Until)}
@@ -121,11 +139,16 @@ func (s Shop) List(ctx context.Context, q Query, page *Page) error {
 	return nil
 }
 
-func openOrders(merchant int64) *api.QueryRequest {
+func openOrders(merchant int64) *api.QueryRequest { return new(scratch).openOrders(merchant) }
+
+func (m *scratch) openOrders(merchant int64) *api.QueryRequest {
+	m.query = api.QueryRequest{Table: Orders}
 	if merchant == AnyMerchant {
-		return &api.QueryRequest{Table: Orders, Index: ByStatus, Match: statusDoc(Open)}
+		m.query.Index, m.query.Match = ByStatus, statusDoc(Open)
+	} else {
+		m.query.Index, m.query.Match = OpenByMerchant, m.key.With("merchant_id", record.Int(merchant))
 	}
-	return &api.QueryRequest{Table: Orders, Index: OpenByMerchant, Match: intDoc("merchant_id", merchant)}
+	return &m.query
 }
 
 // EachListed visits all of a merchant's open orders as the index has them, oldest first.

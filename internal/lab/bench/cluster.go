@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -40,6 +41,7 @@ type ClusterOptions struct {
 	TLS       bool             `json:"tls,omitempty"`
 	HTTP      bool             `json:"http,omitempty"`
 	DynamoDB  bool             `json:"dynamodb,omitempty"`
+	GRPC      bool             `json:"grpc,omitempty"`
 	Blocking  bool             `json:"blocking,omitempty"`
 	ShareCPUs bool             `json:"share_cpus,omitempty"`
 	// MemoryCap, unless 0, is a node's memory with its page cache.
@@ -71,6 +73,7 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	// Turn it on to size for callers in other languages. See journal/http-cost.md.
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
 	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
+	f.BoolVar(&o.GRPC, "grpc", o.GRPC, "as --http, by plain gRPC")
 	// --blocking shows what the client's usual calls cost, and drives Ledgerline exactly as the other stores are driven. It gains no speed.
 	// It is off since the generator then needs about twice the CPU. See journal/asynchronous-client.md.
 	f.BoolVar(&o.Blocking, "blocking", o.Blocking, "give each call a goroutine (default: asynchronous calls, on event loops)")
@@ -94,6 +97,9 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.BoolVar(&l.NoSpreading, "no-spreading", l.NoSpreading, "the orders' indexes do not spread hot values")
 }
 
+// byGateway reports whether the measured traffic goes another way than by the Go client.
+func (o *ClusterOptions) byGateway() bool { return o.HTTP || o.DynamoDB || o.GRPC }
+
 // Cluster is a Runner on Ledgerline.
 type Cluster struct {
 	*Runner
@@ -110,6 +116,7 @@ type Cluster struct {
 	apiKey string
 
 	lookupPools, writePools httpPools
+	channels                []*grpc.ClientConn
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -246,6 +253,9 @@ func (c *Cluster) hangUp() {
 			_ = each.Close()
 		}
 	}
+	for _, channel := range c.channels {
+		_ = channel.Close()
+	}
 	for _, loop := range c.loops {
 		loop.Close()
 	}
@@ -275,6 +285,9 @@ func (c *Cluster) prepare(ctx context.Context) error {
 	} else if c.local == nil {
 		c.Meter = &usage.Remote{} // the first part meters the nodes for all
 	}
+	if c.byGateway() {
+		c.garbagePerOperation = garbageByGateway
+	}
 	var shops []traffic.Store
 	// Each request that is under way needs a connection, so the clients share theirs.
 	secure := c.web.Transport.(*http.Transport).TLSClientConfig
@@ -286,6 +299,10 @@ func (c *Cluster) prepare(ctx context.Context) error {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
 			shop.Cluster = web
+		} else if c.GRPC {
+			if shop.Cluster, err = c.dialGRPC(other, secure); err != nil {
+				return err
+			}
 		}
 		shops = append(shops, shop)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
@@ -17,12 +18,13 @@ const (
 	minDividedCPUs = 8
 )
 
-// defaultGeneratorCPUs is about a quarter of the CPUs, and leaves a number that the nodes can divide evenly.
+// defaultGeneratorCPUs is about a third of the CPUs, since an operation costs the generator half of what it costs
+// the nodes. It leaves a number that they can divide evenly.
 func defaultGeneratorCPUs(all int) int {
 	if all < minDividedCPUs {
 		return 0
 	}
-	return all - all*3/4/defaultNodes*defaultNodes
+	return all - defaultNodes*int(math.Round(float64(all)*2/3/defaultNodes))
 }
 
 // DivideCPUs sets the generator's CPUs aside, and returns the rest, to which servers that are

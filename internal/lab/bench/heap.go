@@ -15,9 +15,11 @@ import (
 // So it gets a heap in which collections are too rare to reach the p99.
 
 const (
-	garbagePerOperation = 3 << 10
-	collectionInterval  = 20 * time.Second
-	minGarbage          = 256 << 20
+	// An operation is expected to leave at most so many bytes, by the Go client or by another protocol.
+	usualGarbage, garbageByGateway = 3 << 10, 16 << 10
+
+	collectionInterval = 20 * time.Second
+	minGarbage         = 256 << 20
 )
 
 func maxGarbage() int64 { return memory.DefaultMemory() / 6 }
@@ -44,8 +46,8 @@ func paceCollector(struct{}) {
 
 // makeRoomForGarbage precedes a run. It also has the kernel supply the heap's
 // pages, since on a virtual machine the first touch of a page costs as much as a call does.
-func makeRoomForGarbage(rate float64, length time.Duration) {
-	bytes := min(int64(rate*garbagePerOperation*min(length, collectionInterval).Seconds()), maxGarbage())
+func makeRoomForGarbage(bytesPerSecond float64, length time.Duration) {
+	bytes := min(int64(bytesPerSecond*min(length, collectionInterval).Seconds()), maxGarbage())
 	parts := make([][]byte, runtime.GOMAXPROCS(0))
 	var touching sync.WaitGroup
 	garbageRoom.Store(max(bytes, minGarbage))

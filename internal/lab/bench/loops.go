@@ -29,7 +29,7 @@ func (c *Cluster) makeLoops() error {
 	if c.local == nil {
 		cpus = affinity.Usable()
 	}
-	if c.Blocking = c.Blocking || c.HTTP || c.DynamoDB; c.Blocking {
+	if c.Blocking = c.Blocking || c.byGateway(); c.Blocking {
 		return nil
 	}
 	if c.Blocking = len(cpus) < 2; c.Blocking {

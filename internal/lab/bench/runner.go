@@ -43,7 +43,8 @@ type Runner struct {
 	// roundTrip is nil if the floor is not timed.
 	roundTrip func() error
 	// ownCPUs is empty if the generator may use any.
-	ownCPUs []int
+	ownCPUs             []int
+	garbagePerOperation float64
 
 	generator *traffic.Generator
 	// byStatus says that the audit is to cover that index.
@@ -56,7 +57,7 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 		return nil, err
 	}
 	prepareHeap()
-	return &Runner{Options: options, Log: log}, nil
+	return &Runner{Options: options, Log: log, garbagePerOperation: usualGarbage}, nil
 }
 
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
@@ -162,7 +163,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	for _, phase := range t.phases {
 		length, rate = length+phase.Duration, max(rate, phase.Rate)
 	}
-	makeRoomForGarbage(rate/float64(r.Part.Count), r.Warmup+length)
+	makeRoomForGarbage(r.garbagePerOperation*rate/float64(r.Part.Count), r.Warmup+length)
 	start, err := r.nextStart(length)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strconv"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -71,21 +72,40 @@ func parse(text []byte, read func(parser) ([]byte, error)) ([]byte, error) {
 
 // fields reads the rest of an object.
 func (p parser) fields(doc Doc) (Doc, error) {
-	for {
-		token, err := p.ReadToken()
-		if err != nil || token.Kind() == '}' {
-			return doc, err
-		}
-		name := token.String()
-		v, err := p.value()
+	// Most names and values fit in these, and then leave no garbage.
+	var nameSpace [64]byte
+	var valueSpace [512]byte
+	for p.PeekKind() == '"' {
+		quoted, err := p.ReadValue()
 		if err != nil {
-			return nil, inField([]byte(name), p.StackDepth(), err)
+			return nil, err
 		}
-		doc = doc.With(name, v)
+		name := append(nameSpace[:0], unquoted(quoted)...) // The next read may change what it points to.
+		var v Value
+		if p.atScalar() {
+			v, err = p.scalar(valueSpace[:0])
+		} else {
+			v, err = p.value()
+		}
+		if err != nil {
+			return nil, inField(name, p.StackDepth(), err)
+		}
+		doc = appendField(doc, name, v)
 		if len(doc) > MaxSerializedBytes {
 			return nil, errTooLarge
 		}
 	}
+	_, err := p.ReadToken() // Anything but the object's end is an error.
+	return doc, err
+}
+
+// unquoted returns the text of a JSON string that the decoder has checked. It may share that one's memory.
+func unquoted(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted)
+	return text
 }
 
 // items reads the rest of an array.
@@ -106,6 +126,9 @@ func (p parser) items() (Value, error) {
 }
 
 func (p parser) value() (Value, error) {
+	if p.atScalar() {
+		return p.scalar(nil)
+	}
 	token, err := p.ReadToken()
 	if err != nil {
 		return nil, err
@@ -119,10 +142,6 @@ func (p parser) value() (Value, error) {
 		return Null(), nil
 	case 't', 'f':
 		return Bool(token.Bool()), nil
-	case '0':
-		return Number(token.String()), nil
-	case '"':
-		return Text(token.String()), nil
 	case '[':
 		return p.items()
 	}
@@ -137,6 +156,47 @@ func (p parser) value() (Value, error) {
 	return Map(doc), err
 }
 
+// atScalar reports whether a string or a number comes next.
+func (p parser) atScalar() bool {
+	kind := p.PeekKind()
+	return kind == '"' || kind == '0'
+}
+
+// scalar reads one into the given space, if it fits.
+func (p parser) scalar(space []byte) (Value, error) {
+	text, err := p.ReadValue()
+	switch {
+	case err != nil:
+		return nil, err
+	case text[0] == '"':
+		return appendChunk(space, tagText, unquoted(text)), nil
+	}
+	return appendNumber(space, string(text)), nil
+}
+
+// appendQuoted appends a JSON string. Most are printable ASCII, and can be copied as they are.
+func appendQuoted[Text string | []byte](dst []byte, text Text) []byte {
+	var special byte
+	for i := range len(text) {
+		special |= needsCare[text[i]]
+	}
+	if special != 0 {
+		dst, _ = jsontext.AppendQuote(dst, text) // It fails only on what Check refuses.
+		return dst
+	}
+	return append(append(append(dst, '"'), text...), '"')
+}
+
+// needsCare is 1 for each byte that JSON escapes, or that is no ASCII.
+var needsCare = func() (table [256]byte) {
+	for b := range table {
+		if b < ' ' || b == '"' || b == '\\' || b >= utf8.RuneSelf {
+			table[b] = 1
+		}
+	}
+	return table
+}()
+
 // AppendJSON appends the document as a JSON object.
 func (d Doc) AppendJSON(dst []byte) []byte {
 	dst = append(dst, '{')
@@ -145,8 +205,7 @@ func (d Doc) AppendJSON(dst []byte) []byte {
 		if len(dst) > start {
 			dst = append(dst, ',')
 		}
-		dst, _ = jsontext.AppendQuote(dst, name) // fails only on what Check refuses
-		dst = v.AppendJSON(append(dst, ':'))
+		dst = v.AppendJSON(append(appendQuoted(dst, name), ':'))
 	}
 	return append(dst, '}')
 }
@@ -163,8 +222,7 @@ func (v Value) AppendJSON(dst []byte) []byte {
 	case tagDecimal:
 		return append(dst, v.Raw()...)
 	case tagText:
-		dst, _ = jsontext.AppendQuote(dst, v.Raw())
-		return dst
+		return appendQuoted(dst, v.Raw())
 	case tagBinary:
 		dst = append(dst, `{"`+BytesName+`":"`...)
 		return append(base64.StdEncoding.AppendEncode(dst, v.Raw()), `"}`...)

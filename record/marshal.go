@@ -103,11 +103,21 @@ func Unmarshal(doc Doc, into any) error {
 		*p = bytes.Clone(doc)
 		return nil
 	}
-	text, err := appendFor(nil, Map(doc), reflect.TypeOf(into))
-	if err != nil {
+	text, err := setOrSpell(doc, into)
+	if text == nil {
 		return invalid(err)
 	}
 	return invalid(json.Unmarshal(text, into, goValues))
+}
+
+// setOrSpell sets what it can of a Go value, and returns the JSON that is left to be read into it, if any.
+func setOrSpell(doc Doc, into any) ([]byte, error) {
+	if p := reflect.ValueOf(into); p.Kind() == reflect.Pointer && p.Elem().Kind() == reflect.Struct {
+		if plain := plainStructOf(p.Type().Elem()); plain != nil {
+			return plain.fill(p.Elem(), doc)
+		}
+	}
+	return appendFor(make([]byte, 0, 2*len(doc)), Map(doc), reflect.TypeOf(into))
 }
 
 // Any returns a copy of the value as nil, a bool, an int64, a json.Number (for

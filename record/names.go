@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -8,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // encoding/json ignores the case of names, and lets the last one win. It would read "EMAIL" in place of the "email" that
@@ -19,6 +19,8 @@ type goField struct {
 	name   string
 	tagged bool
 	of     reflect.Type
+	// place is the number of a plain field in its struct, counting from 1, and otherwise 0. See plain.go.
+	place int
 }
 
 // goFields has the []goField of each struct type that has been seen.
@@ -45,11 +47,11 @@ func fieldsOf(t reflect.Type) []goField {
 				switch embeds := f.Anonymous && pointee(f.Type).Kind() == reflect.Struct; {
 				case tag == "-" || !f.IsExported() && !embeds:
 				case name != "":
-					tagged = append(tagged, goField{name, true, f.Type})
+					tagged = append(tagged, goField{name: name, tagged: true, of: f.Type})
 				case embeds:
 					embedded = append(embedded, pointee(f.Type))
 				default:
-					untagged = append(untagged, goField{f.Name, false, f.Type})
+					untagged = append(untagged, goField{name: f.Name, of: f.Type})
 				}
 			}
 		}
@@ -108,42 +110,58 @@ func appendFieldsFor(dst []byte, doc Doc, t reflect.Type) (_ []byte, err error) 
 	dst = append(dst, '{')
 	start := len(dst)
 	for name, v := range doc.All() {
-		field := goField{name: string(name)}
+		var field *goField
 		if t.Kind() == reflect.Map {
-			field.of = t.Elem()
-		} else if field, err = fieldFor(field.name, doc, fieldsOf(t)); err != nil {
+			field = &goField{name: string(name), of: t.Elem()}
+		} else if field, err = fieldFor(name, doc, fieldsOf(t)); err != nil {
 			return nil, err
 		}
 		if len(dst) > start {
 			dst = append(dst, ',')
 		}
-		dst, _ = jsontext.AppendQuote(dst, field.name) // fails only on what Check refuses
-		if dst, err = appendFor(append(dst, ':'), v, field.of); err != nil {
+		if dst, err = appendMember(dst, name, v, field); err != nil {
 			return nil, err
 		}
 	}
 	return append(dst, '}'), nil
 }
 
-// fieldFor returns the field that takes one of a document's names, or else a field of that name and no type.
-func fieldFor(name string, doc Doc, fields []goField) (goField, error) {
-	exact := func(name string) int { return slices.IndexFunc(fields, func(f goField) bool { return f.name == name }) }
-	if i := exact(name); i >= 0 {
-		return fields[i], nil
+// appendMember appends a name and its value as JSON, spelled for the field that takes them, which may be nil.
+func appendMember(dst, name []byte, v Value, field *goField) ([]byte, error) {
+	if field == nil {
+		return v.AppendJSON(append(appendQuoted(dst, name), ':')), nil
 	}
-	for _, f := range fields {
-		if f.tagged || !strings.EqualFold(f.name, name) {
+	return appendFor(append(appendQuoted(dst, field.name), ':'), v, field.of)
+}
+
+// fieldFor returns the field that takes one of a document's names, or nil.
+func fieldFor(name []byte, doc Doc, fields []goField) (*goField, error) {
+	if f := fieldNamed(name, fields); f != nil {
+		return f, nil
+	}
+	for i, f := range fields {
+		if f.tagged || !strings.EqualFold(f.name, string(name)) {
 			continue
 		}
 		if _, taken := doc.Get(f.name); taken {
 			continue
 		}
 		for rival := range doc.All() {
-			if other := string(rival); other != name && strings.EqualFold(other, name) && exact(other) < 0 {
-				return f, fmt.Errorf("both %q and %q could be meant by the struct's field %s: give it a tag", name, other, f.name)
+			if !bytes.Equal(rival, name) && bytes.EqualFold(rival, name) && fieldNamed(rival, fields) == nil {
+				const ambiguous = "both %q and %q could be meant by the struct's field %s: give it a tag"
+				return nil, fmt.Errorf(ambiguous, string(name), string(rival), f.name)
 			}
 		}
-		return f, nil
+		return &fields[i], nil
 	}
-	return goField{name: name}, nil
+	return nil, nil
+}
+
+func fieldNamed(name []byte, fields []goField) *goField {
+	for i := range fields {
+		if fields[i].name == string(name) {
+			return &fields[i]
+		}
+	}
+	return nil
 }

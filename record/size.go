@@ -27,12 +27,12 @@ func (v Value) size(depth int) (size int) {
 	switch kind := v.Kind(); {
 	case kind == KindNull, kind == KindBool:
 		return 1
+	case v.tag() == tagInteger:
+		n, _ := v.Int()
+		return integerSize(n)
 	case kind == KindNumber:
 		n := v.Decimal()
-		if n.Negative {
-			size++
-		}
-		return size + (len(n.Digits())+1)/2 + 1
+		return numberSize(len(n.Digits()), n.Negative)
 	case kind == KindText, kind == KindBytes, depth > MaxDepth: // Check refuses the last.
 		return len(v.Raw())
 	case v.IsSet():
@@ -49,4 +49,22 @@ func (v Value) size(depth int) (size int) {
 		size, items = size+item.size(depth+1), items+1
 	}
 	return container + size + items*element
+}
+
+func numberSize(significantDigits int, negative bool) int {
+	size := (significantDigits+1)/2 + 1
+	if negative {
+		size++
+	}
+	return size
+}
+
+func integerSize(n int64) int {
+	digits := 0
+	for left := n; left != 0; left /= 10 {
+		if digits > 0 || left%10 != 0 {
+			digits++
+		}
+	}
+	return numberSize(digits, n < 0)
 }

@@ -63,11 +63,13 @@ func Int(n int64) Value {
 
 // Number makes a number from its spelling in JSON, such as "19.90", and keeps
 // that spelling. [Check] refuses one that is malformed or out of range.
-func Number(text string) Value {
+func Number(text string) Value { return appendNumber(make(Value, 0, 2+len(text)), text) }
+
+func appendNumber(dst []byte, text string) Value {
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil && text != "-0" {
-		return Int(n)
+		return binary.AppendVarint(append(dst, tagInteger), n)
 	}
-	return sized(tagDecimal, text)
+	return appendChunk(dst, tagDecimal, text)
 }
 
 // Text makes a string, which must be UTF-8.

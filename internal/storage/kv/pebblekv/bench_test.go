@@ -54,48 +54,66 @@ func separate(depth int) func(*pebble.Options) {
 	}
 }
 
-// BenchmarkWrite reports what one replica spends on a write, compactions
-// included, with the reads that its caches miss. With -benchtime 24000000x it
-// is ten minutes of one node of nine, at 200,000 operations a second.
+// BenchmarkWrite reports what one replica spends on a write, compactions included, with the reads that its caches
+// miss. With -benchtime 7200000x it plays half an hour. It lets the engine catch up after each flush,
+// so the bytes that it reports do not depend on how fast or how busy the machine is.
 func BenchmarkWrite(b *testing.B) {
 	for _, setting := range settings {
 		b.Run(setting.name, func(b *testing.B) {
 			if b.N == 1 {
 				return // the trial run, which is not worth loading for
 			}
-			e, err := open(Config{Dir: b.TempDir(), MemoryBytes: *memoryMB << 20}, setting.adjust)
+			e, err := open(Config{Dir: b.TempDir(), MemoryBytes: *memoryMB << 20 / share}, setting.adjust)
 			must(b, err)
+			e.serving.Store(false) // Its rests would make the run four times as long.
 			w := newWorkload(e)
-			cpu, written := cpuTime(b), e.Stats().WrittenBytes
-			var paging time.Duration
+			catchUp(e)
+			clock := func() time.Duration { return cpuTime(b) }
+			cpu, written, flushed, tables := clock(), e.Stats().WrittenBytes, e.flushedBytes.Load(), e.db.Metrics().Total()
+			var pages []time.Duration
+			var flushes, readAmps int
 			b.ResetTimer()
 			for i := range b.N {
-				if w.mixedWrite(); i%40 == 0 {
+				if w.mixedWrite(); i%400 == 0 {
 					start := time.Now()
 					w.page()
-					paging += time.Since(start)
+					pages = append(pages, time.Since(start))
+				}
+				if e.buffers.flushes() >= 1 {
+					catchUp(e)
+					flushes, readAmps = flushes+1, readAmps+e.Stats().ReadAmp
 				}
 			}
 			b.StopTimer()
-			stats := e.Stats()
-			b.ReportMetric(float64(cpuTime(b)-cpu)/float64(b.N), "cpu-ns/op")
+			stats, total := e.Stats(), e.db.Metrics().Total()
+			b.ReportMetric(float64(clock()-cpu)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(stats.WrittenBytes-written)/float64(b.N), "disk-B/op")
-			b.ReportMetric(float64(paging)*40/float64(b.N), "ns/page")
+			b.ReportMetric(float64(e.flushedBytes.Load()-flushed)/float64(b.N), "flushed-B/op")
+			slices.Sort(pages)
+			b.ReportMetric(float64(pages[len(pages)/2]), "median-ns/page")
 			b.ReportMetric(float64(stats.DiskBytes>>20), "disk-MB")
-			b.ReportMetric(float64(stats.MemoryBytes>>20), "memory-MB")
-			b.ReportMetric(float64(stats.WriteStalls), "stalls")
+			b.ReportMetric(float64(total.TablesCount), "tables")
+			b.ReportMetric(float64(total.TablesCompacted-tables.TablesCompacted), "tables-written")
 			b.ReportMetric(float64(w.slowestCommit.Microseconds()), "slowest-commit-µs")
-			b.ReportMetric(float64(stats.ReadAmp), "read-amp")
-			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) { s.Get(key) }), "ns/get")
-			b.ReportMetric(w.timeReads(func(s kv.Space, key []byte) {
+			b.ReportMetric(float64(readAmps)/float64(max(flushes, 1)), "read-amp")
+			b.ReportMetric(w.timeReads(clock, func(s kv.Space, key []byte) { s.Get(key) }), "ns/get")
+			b.ReportMetric(w.timeReads(clock, func(s kv.Space, key []byte) { s.Get(append(key, 0)) }), "ns/absent-get")
+			b.ReportMetric(w.timeReads(clock, func(s kv.Space, key []byte) {
 				s.Scan(key, append(slices.Clip(key), 0), false, func(_, _ []byte) bool { return true })
 			}), "ns/short-scan")
-			b.ReportMetric(float64(stats.CompactionDebt>>20), "debt-MB")
 			if testing.Verbose() {
-				b.Log(e.db.Metrics())
+				fmt.Println(e.db.Metrics())
 			}
 			must(b, e.Close())
 		})
+	}
+}
+
+// catchUp waits for any flush that is due, and for the compactions that follow it.
+func catchUp(e *Engine) {
+	e.flushIfDue()
+	for e.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

@@ -66,6 +66,7 @@ type Engine struct {
 	sweeps    sweeps
 	condition condition
 	garbage   garbage
+	families  families
 	// baseLevelBytes is how large the level below the top is meant to get.
 	baseLevelBytes int64
 	// serving is false while the engine opens and closes.
@@ -96,6 +97,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e := &Engine{cfg: cfg, crew: stopper.New(), buffers: newBuffers(cfg.flushBytes())}
 	e.sweeps = sweeps{around: map[*view][]byte{}, asked: make(chan struct{}, 1)}
 	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
+	e.families.credit = map[family]int64{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
 	adjust(options)
@@ -170,7 +172,10 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	return &space{view: view{e, id, e.buffers.of(id), e.db, &holes{}}, pending: &pending{}, usage: e.garbage.track(id)}
+	return &space{
+		view:    view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, holes: &holes{}},
+		pending: &pending{}, usage: e.garbage.track(id),
+	}
 }
 
 // Snapshot returns a space as of its latest commit.
@@ -203,6 +208,7 @@ func (e *Engine) Drop(id uint64) {
 	s := e.Space(id)
 	s.DeleteRange(nil, nil)
 	s.Commit()
+	e.families.forget(id)
 	e.garbage.noteDrop(id, e.garbage.track(id))
 }
 

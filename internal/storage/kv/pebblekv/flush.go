@@ -48,12 +48,13 @@ func (e *Engine) flushIf(due func() bool) error {
 		e.flushedBytes.Add(stats.Bytes)
 	}
 	e.buffers.dropFrozen()
-	return nil
+	return e.measureFamilies(f.growth)
 }
 
 type flush struct {
 	engine *Engine
 	paths  []string
+	growth []growth
 	table  *sstable.Writer // nil between tables
 	// bytes is about how much the table has been given.
 	bytes int
@@ -80,6 +81,7 @@ func (f *flush) writeSpace(runs []*run) error {
 			return err
 		}
 		f.bytes += len(key) + len(value)
+		f.growth = noteGrowth(f.growth, key, value)
 	}
 	if err := f.clear(cleared); err != nil || f.bytes < minFlushTableBytes {
 		return err

@@ -3,7 +3,6 @@ package pebblekv
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,27 +34,11 @@ type view struct {
 	buffer *buffer
 	base   pebble.Reader
 	// holes are those of the space as it is now, so a snapshot has none.
-	holes *holes
+	holes    *holes
+	absences absences
 }
 
 func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }
-
-func (v *view) get(key []byte) []byte {
-	runs := v.buffer.runs()
-	for i := len(runs) - 1; i >= 0; i-- {
-		if value, decided := runs[i].get(key); decided {
-			return bytes.Clone(value)
-		}
-	}
-	value, closer, err := v.base.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	v.engine.must(err)
-	value = bytes.Clone(value)
-	v.engine.must(closer.Close())
-	return value
-}
 
 func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
 	if r, ok := storedRange(v.id, lo, hi); ok {

@@ -39,7 +39,7 @@ func (s *sweeps) take() map[*view][]byte {
 	return maps.Clone(s.around)
 }
 
-// sweepAsked keeps to the keys that begin with the same byte as the deleted one. It works half of the time at most.
+// sweepAsked keeps to the family of the deleted key. It works half of the time at most.
 func (e *Engine) sweepAsked() {
 	restedAt := time.Now()
 	pause := func() {
@@ -49,12 +49,7 @@ func (e *Engine) sweepAsked() {
 		}
 	}
 	for v, key := range e.sweeps.take() {
-		kind := key[prefixBytes:min(len(key), prefixBytes+1)]
-		var next []byte
-		if len(kind) > 0 && kind[0] < 0xff {
-			next = []byte{kind[0] + 1}
-		}
-		all, _ := storedRange(v.id, kind, next)
+		all := familyOf(key).keys()
 		for i, rest := range [...]keyRange{{key, all.upper}, {all.lower, key}} {
 			for ; !rest.empty() && e.serving.Load(); pause() {
 				rest = v.sweepStep(rest, i == 1, pause)

@@ -33,7 +33,7 @@ A wrong answer fails the run.`,
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
 		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(), reshardScenario(),
 		newScenario("backup", "Back up and restore, idle and under the mix, and time a change feed").command((*bench.Cluster).Backup),
-		checkoutCommand(),
+		checkoutCommand(), neighbourCommand(),
 		churnCommand(), overloadCommand(), largeCommand(), indexesCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
@@ -173,6 +173,17 @@ func overloadCommand() *cobra.Command {
 	s := newScenario("overload", "Offer twice the capacity for --duration, then 60% of it")
 	s.options.Duration = time.Minute
 	return s.command((*bench.Cluster).Overload)
+}
+
+func neighbourCommand() *cobra.Command {
+	var callers int
+	s := newScenario("neighbour", "Run the mix beside a tenant that puts records of 390 KB")
+	s.options.Rate, s.options.Duration, s.cluster.Nodes = 1000, 10*time.Second, 3
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) {
+		return c.Neighbour(ctx, callers)
+	})
+	cmd.Flags().IntVar(&callers, "callers", 16, "how many large puts the other tenant has under way")
+	return cmd
 }
 
 func largeCommand() *cobra.Command {

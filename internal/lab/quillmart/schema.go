@@ -77,14 +77,23 @@ func (s Shop) Create(ctx context.Context, l Layout) error {
 		{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
 		{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards},
 	} {
-		if err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}); err != nil {
-			return fmt.Errorf("creating table %s: %w", table.Name, err)
+		if err := s.CreateTable(ctx, table); err != nil {
+			return err
 		}
 	}
 	if err := s.Build(ctx, l.EmailIndex()); err != nil {
 		return err
 	}
 	return s.Build(ctx, l.MerchantIndex())
+}
+
+// CreateTable makes a table, unless it exists.
+func (s Shop) CreateTable(ctx context.Context, table *api.CreateTable) error {
+	err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}})
+	if err != nil {
+		return fmt.Errorf("creating table %s: %w", table.Name, err)
+	}
+	return nil
 }
 
 // Build makes an index, unless it exists, and returns once it is ready.

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A read that goes to the disk would hold up every shard of its lane. So while
@@ -12,11 +15,13 @@ import (
 // the lane, many at once. The request is then served as if it had just arrived, and the engine
 // repeats only the reads that a write may have overtaken, so no answer depends on any of this.
 
-// maxPrefetches bounds a lane's reads that are under way. Each takes a thread.
+// maxPrefetches bounds the reads of one queue that are under way. Each takes a thread.
 const maxPrefetches = 16
 
-// prefetcher is a lane's queue of such reads. Open requests bound it.
-type prefetcher struct {
+// prefetcher has a lane's two queues of such reads, so that lookups never wait behind writes. Open requests bound them.
+type prefetcher struct{ urgent, others prefetchQueue }
+
+type prefetchQueue struct {
 	waiting []prefetch
 	running int
 }
@@ -29,51 +34,73 @@ type prefetch struct {
 
 // DiskDelay returns how long reads now wait for their turn at the disk.
 func (s *Set) DiskDelay() time.Duration {
-	if len(s.prefetcher.waiting) == 0 {
-		return 0
+	now := s.Lane.Now()
+	return max(s.prefetcher.urgent.delay(now), s.prefetcher.others.delay(now))
+}
+
+// readsOf returns what serving a request here would read from the engine, or nil.
+func (r *replica) readsOf(req *shard.Request) func(kv.Reader) {
+	if r.term != nil && r.term.leader != nil {
+		return r.term.leader.Prefetch(req)
 	}
-	return s.Lane.Now() - s.prefetcher.waiting[0].since
+	if follower, ok := r.reader.(shard.Prefetcher); ok && r.normal() {
+		return follower.Prefetch(req)
+	}
+	return nil
 }
 
 // prefetch reports whether it has taken the request, and will serve it later.
 func (r *replica) prefetch(req *shard.Request) bool {
 	s := r.set
-	if r.term == nil || r.term.leader == nil || !s.Cold() || !r.hasPlaces(req.Account, 1) {
+	if !s.Cold() || !r.hasPlaces(req.Account, 1) {
 		return false
 	}
-	read := r.term.leader.Prefetch(req)
+	read := r.readsOf(req)
 	if read == nil {
 		return false
 	}
 	r.countPlace(req)
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
-	s.prefetcher.waiting = append(s.prefetcher.waiting, prefetch{req, s.Lane.Now(), func() {
+	q, offload := &s.prefetcher.others, (*sched.Lane).Offload
+	if req.Priority() == wire.Urgent {
+		q, offload = &s.prefetcher.urgent, (*sched.Lane).OffloadUrgent
+	}
+	q.waiting = append(q.waiting, prefetch{req, s.Lane.Now(), func() {
 		if req.Answered() {
 			return
 		}
-		s.prefetcher.running++
+		q.running++
 		reads := r.space.Prefetch()
-		s.Lane.Offload(func() { read(reads) }, func() {
-			s.prefetcher.running--
+		offload(s.Lane, func() { read(reads) }, func() {
+			q.running--
 			if !req.Answered() {
 				reads.Use(func() { r.serve(req) })
 			}
-			s.prefetcher.start()
+			q.start()
 		})
 	}})
-	s.prefetcher.start()
+	q.start()
 	return true
 }
 
-func (w *prefetcher) dropEnded() {
-	w.waiting = slices.DeleteFunc(w.waiting, func(p prefetch) bool { return p.req.Answered() })
+func (p *prefetcher) dropEnded() {
+	for _, q := range []*prefetchQueue{&p.urgent, &p.others} {
+		q.waiting = slices.DeleteFunc(q.waiting, func(p prefetch) bool { return p.req.Answered() })
+	}
 }
 
-func (w *prefetcher) start() {
-	for len(w.waiting) > 0 && w.running < maxPrefetches {
-		next := w.waiting[0]
-		w.waiting[0], w.waiting = prefetch{}, w.waiting[1:]
+func (q *prefetchQueue) delay(now time.Duration) time.Duration {
+	if len(q.waiting) == 0 {
+		return 0
+	}
+	return now - q.waiting[0].since
+}
+
+func (q *prefetchQueue) start() {
+	for len(q.waiting) > 0 && q.running < maxPrefetches {
+		next := q.waiting[0]
+		q.waiting[0], q.waiting = prefetch{}, q.waiting[1:]
 		next.start()
 	}
 }

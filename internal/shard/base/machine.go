@@ -49,6 +49,7 @@
 //	large.go     telling that, and taking turns, where its entries are large
 //	expiry.go    deleting the records whose time has passed
 //	trim.go      dropping the changes that every index has
+//	batchstarts.go  doing so without a read
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
 //	rescan.go    scanning again once unindexable records are mended
@@ -160,6 +161,7 @@ type machine struct {
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
 	batchEnd api.LSN
+	starts   batchStarts
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte

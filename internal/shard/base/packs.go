@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -128,11 +129,11 @@ func (m *machine) storePacks() {
 }
 
 // findPacked returns a request's encoded result if one of an epoch's stored packs has it, and otherwise nil.
-func (m *machine) findPacked(epoch uint64, request []byte) (result []byte) {
+func findPacked(space kv.Reader, epoch uint64, request []byte) (result []byte) {
 	slice := sliceOf(millisOf(request))
 	// This has the slice's last millisecond, and follows its ids since their next byte begins with their version, 7.
 	beyond := binary.BigEndian.AppendUint64(nil, uint64((slice+1)*sliceMillis-1)<<16|0xFFFF)
-	m.space.Scan(packKey(nil, epoch, request), packKey(nil, epoch, beyond), false, func(_, value []byte) bool {
+	space.Scan(packKey(nil, epoch, request), packKey(nil, epoch, beyond), false, func(_, value []byte) bool {
 		result = pack(value).find(request)
 		return result == nil
 	})

@@ -265,9 +265,12 @@ func (m *machine) rowKey(prefix byte, key []byte) []byte {
 // beyondAll saves a read: keys often rise with time, and the engine is as slow to miss as to find.
 func (m *machine) beyondAll(key []byte) bool { return bytes.Compare(key, m.state.LastKey) > 0 }
 
-// Prefetch names the records that a request needs and that are not in memory. A request that is wrong names none.
+// Prefetch names the records that a request needs and that are not in memory, and the result that a write may have
+// from an earlier try. A request that is wrong names none.
 func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	var missing [][]byte
+	var request []byte
+	var epochs []uint64
 	want := func(key []byte, err error) {
 		if err != nil || l.beyondAll(key) {
 			return
@@ -287,7 +290,14 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 	case req.GetScan() != nil, req.GetQuery() != nil:
 		return l.prefetchPage(req)
 	case req.GetWrite() != nil:
-		want(schema.WriteKey(l.table, req.GetWrite()))
+		key, err := schema.WriteKey(l.table, req.GetWrite())
+		if err != nil {
+			return nil
+		}
+		want(key, nil)
+		if request = appendRequest(nil, l.table, req.GetWrite(), key); !l.surelyNew(request) {
+			epochs = l.epochsThatMayHold(request)
+		}
 	case req.GetGet() != nil:
 		want(schema.ExactKey(l.table, req.GetGet().Key))
 	case req.GetTxnStep() != nil, req.GetTransact() != nil, req.GetTransactGet() != nil:
@@ -297,13 +307,14 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 			want(key, nil)
 		}
 	}
-	if missing == nil {
+	if missing == nil && epochs == nil {
 		return nil
 	}
 	return func(r kv.Reader) {
 		for _, key := range missing {
 			r.Get(key)
 		}
+		readResult(r, epochs, request)
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/coldread"
 	"github.com/ledgerline/ledgerline/internal/sys/beat"
 )
 
@@ -68,7 +69,7 @@ type Monitor struct {
 
 // Open takes a first measurement, and deletes the ballast if the node could not start otherwise.
 func Open(cfg Config) *Monitor {
-	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	cfg.FS = cmp.Or(cfg.FS, coldread.FS)
 	m := &Monitor{cfg: cfg, path: cfg.FS.PathJoin(cfg.Dir, ballastFile)}
 	m.last.Store(&api.Disk{})
 	m.measure()

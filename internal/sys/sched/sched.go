@@ -104,6 +104,14 @@ func (l *Lane) Offload(work, done func()) {
 	})
 }
 
+// OffloadUrgent is Offload for a step of a lookup: done overtakes the lane's other events.
+func (l *Lane) OffloadUrgent(work, done func()) {
+	l.offload(func() {
+		work()
+		l.PostUrgent(done)
+	})
+}
+
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0

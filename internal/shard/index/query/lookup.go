@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -137,6 +138,18 @@ func (s *Server) outwaitDoubt(req *shard.Request, p plan) {
 // answers reports whether a holder's entry can stand in for its record.
 func (s *Server) answers(h state.Holder) bool {
 	return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) && !s.state.InDoubt(s.env)
+}
+
+// Prefetch names the read that a follower's lookUpHit would make.
+func (s *Server) Prefetch(req *shard.Request) func(kv.Reader) {
+	if req.GetQuery() == nil || !s.state.Defined() || !s.state.Unique() {
+		return nil
+	}
+	p, err := s.state.Schema.Plan(req.GetQuery())
+	if err != nil {
+		return nil
+	}
+	return s.state.PrefetchHolders(p.Value)
 }
 
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.

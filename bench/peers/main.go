@@ -107,6 +107,8 @@ func withPostgresFlags(cmd *cobra.Command, cfg *postgres.Config) *cobra.Command 
 	cmd.Flags().IntVar(&cfg.Writers, "writers", 320, "connections for writes, or --clients if that is more")
 	cmd.Flags().IntVar(&cfg.CommitDelay, "commit-delay", 500, "microseconds that a commit waits for others to share its sync")
 	cmd.Flags().IntVar(&cfg.Segments, "wal-segments", 192, "WAL segments to make ahead, of 16 MiB each")
+	cmd.Flags().Int64Var(&cfg.CapMiB, "memory-cap-mib", 0,
+		"each server's memory, page cache included; it also turns checkpoints on (default: no cap)")
 	return cmd
 }
 

@@ -47,9 +47,21 @@ autovacuum_vacuum_cost_limit = 2000
 log_min_error_statement = panic
 `
 
+// With --memory-cap-mib these follow, and so prevail. They are the usual advice: a quarter of the memory for shared
+// buffers, and the default time between checkpoints.
+const cappedSettings = `
+shared_buffers = %dMB
+effective_cache_size = %dMB
+checkpoint_timeout = 5min
+min_wal_size = 8GB
+max_wal_size = 8GB
+`
+
 // Config has the settings that are worth trying other values of.
 type Config struct {
 	Readers, Writers, CommitDelay, Segments int
+	// CapMiB, unless 0, is each server's memory with its page cache.
+	CapMiB int64
 }
 
 func url(server int) string {
@@ -79,6 +91,9 @@ func Start(ctx context.Context, g *process.Group, cfg Config, timeout time.Durat
 		if err := g.Await(ctx, name, "ready to accept"); err != nil {
 			return nil, err
 		}
+		if cfg.CapMiB > 0 { // The private memory of its hundreds of backends is not counted, which flatters PostgreSQL.
+			g.CapCache(name, cfg.CapMiB<<20*3/4)
+		}
 	}
 	if err := execute(ctx, 0, schema...); err != nil {
 		return nil, err
@@ -100,7 +115,11 @@ func initialize(ctx context.Context, g *process.Group, cfg Config) error {
 	if err := g.Run(ctx, bin+"initdb", "--auth=trust", "--locale=C", "--encoding=UTF8", "server0"); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(g.Dir, "server0", "postgresql.conf"), fmt.Appendf(nil, settings, cfg.CommitDelay), 0o644)
+	text := fmt.Appendf(nil, settings, cfg.CommitDelay)
+	if cfg.CapMiB > 0 {
+		text = fmt.Appendf(text, cappedSettings, cfg.CapMiB/4, cfg.CapMiB)
+	}
+	return os.WriteFile(filepath.Join(g.Dir, "server0", "postgresql.conf"), text, 0o644)
 }
 
 // Settle does after the load what time would do for a database in service. It

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
@@ -26,12 +27,13 @@ type Group struct {
 	CPUs []int
 
 	servers []*exec.Cmd
+	stopped chan struct{}
 }
 
 // NewGroup makes the directory.
 func NewGroup() (*Group, error) {
 	dir, err := os.MkdirTemp("", "peers-")
-	return &Group{Dir: dir, Signal: syscall.SIGKILL}, err
+	return &Group{Dir: dir, Signal: syscall.SIGKILL, stopped: make(chan struct{})}, err
 }
 
 // Install gets a Debian package, unless it is there.
@@ -78,6 +80,12 @@ func (g *Group) Start(name string, argv ...string) error {
 	return nil
 }
 
+// CapCache holds the page cache of a directory to what the server that was started last leaves of some bytes.
+func (g *Group) CapCache(dir string, bytes int64) {
+	pid := g.servers[len(g.servers)-1].Process.Pid
+	go local.EvictBeyond(bytes, filepath.Join(g.Dir, dir), pid, g.stopped)
+}
+
 // Await returns once a server's log has some text.
 func (g *Group) Await(ctx context.Context, name, text string) error {
 	for end := time.Now().Add(startTimeout); ; time.Sleep(100 * time.Millisecond) {
@@ -101,6 +109,7 @@ func (g *Group) PIDs() (pids []int) {
 
 // Stop ends the servers and deletes the directory.
 func (g *Group) Stop() {
+	close(g.stopped)
 	for _, cmd := range g.servers {
 		_ = cmd.Process.Signal(g.Signal)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
@@ -36,11 +37,10 @@ func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error
 			return nil
 		}
 	}
-	result, err := r.measure(ctx, t)
+	result, err := r.measureLong(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	churnFigures(result)
 	for _, name := range keptMetrics {
 		for i := 0; i < quarters && kept[i] != nil; i++ {
 			result.Note(fmt.Sprintf("most_%s_in_quarter_%d", name, i+1), kept[i][name])
@@ -56,6 +56,26 @@ func (r *Runner) Churn(ctx context.Context, closed int64) (*report.Result, error
 		return result, err
 	}
 	return result, r.pile(ctx, result, "burst_", r.Size.Merchants-1, closed, 0)
+}
+
+// measureLong also notes how a run changes over time, and what the engines write meanwhile.
+func (r *Runner) measureLong(ctx context.Context, t trial) (*report.Result, error) {
+	var before usage.Metrics
+	if r.scrape != nil {
+		before = r.scrape()
+	}
+	result, err := r.measure(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	churnFigures(result)
+	if before != nil {
+		after, operations := r.scrape(), result.Rate*(r.Warmup+r.Duration).Seconds()
+		written := after.Since(before, "ledgerline_engine_written_bytes_total")
+		result.Note("engine_bytes_per_op", ratio(written, operations))
+		result.Note("tables_per_read", after.Sum("ledgerline_engine_read_amplification")/float64(len(after)))
+	}
+	return result, nil
 }
 
 // pile times a merchant's page before and after closed orders are put ahead of it.

@@ -34,7 +34,7 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 		return nil, errors.New("this scenario starts its own cluster, of three nodes or more")
 	}
 	c.awaitCompactions(ctx)
-	steady, err := c.measure(ctx, c.even("large", "steady", c.Rate, c.Duration))
+	steady, err := c.measureLong(ctx, c.even("large", "steady", c.Rate, c.Duration))
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +46,10 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 		run, err := c.repair(ctx, fault, victim, data/float64(c.Nodes))
 		if err != nil {
 			return nil, err
+		}
+		if fault == "rebuild" {
+			copying := run.Series.Cut(run.EventAt, len(run.Series))
+			run.AtMost("copying_lookup_p99_ratio", ratio(lookupP99(copying), lookupP99(steady.Series)), 1.5)
 		}
 		runs, peak = append(runs, run), max(peak, c.peakMemory())
 	}
@@ -60,10 +64,11 @@ func (c *Cluster) Large(ctx context.Context) (*report.Result, error) {
 
 // repair kills a node under load, and times its way back to full health. It held so many bytes of data.
 func (c *Cluster) repair(ctx context.Context, fault string, victim int, data float64) (*report.Result, error) {
-	var listening, whole time.Duration
+	var listening, joined, whole time.Duration
+	var joinedAt int
 	t := c.even("large", fault, c.Rate, longestRepair)
 	t.untilDone = true
-	t.during = func(ctx context.Context, _ time.Time) error {
+	t.during = func(ctx context.Context, start time.Time) error {
 		c.local.Kill(victim)
 		if fault == "rebuild" {
 			if err := os.RemoveAll(c.local.Nodes()[victim].Dir); err != nil {
@@ -78,6 +83,8 @@ func (c *Cluster) repair(ctx context.Context, fault string, victim int, data flo
 			return err
 		}
 		listening = time.Since(began)
+		c.awaitJoin(ctx, victim)
+		joined, joinedAt = time.Since(began), int(time.Since(start)/time.Second)
 		err := c.awaitShards(ctx, false)
 		whole = time.Since(began)
 		return err
@@ -88,13 +95,25 @@ func (c *Cluster) repair(ctx context.Context, fault string, victim int, data flo
 	}
 	result.Note("listens_after_s", listening.Seconds())
 	result.Note("whole_after_s", whole.Seconds())
-	if fault == "rebuild" {
-		result.AtLeast("mb_per_s", data/1e6/whole.Seconds(), 150)
+	if result.EventAt = min(joinedAt, len(result.Series)); fault == "rebuild" {
+		// A new store waits until the old one has been silent for long enough. A real disk takes longer to replace.
+		result.Note("joins_after_s", joined.Seconds())
+		result.AtLeast("mb_per_s", data/1e6/(whole-joined).Seconds(), 300)
 	}
 	result.Note("lookup_p99_ms", lookupP99(result.Series))
 	result.Note("write_p99_ms", result.Series.Waits(report.Writes...).P99)
 	c.calm(ctx)
 	return result, nil
+}
+
+// awaitJoin waits until a node has its place in the cluster, which is when it begins to tell of its engine.
+func (c *Cluster) awaitJoin(ctx context.Context, node int) {
+	url := []string{c.local.URL(c.local.Nodes()[node])}
+	for sleepUntil(ctx, time.Now().Add(pollInterval)) {
+		if _, joined := usage.Scrape(c.web, url)[0]["ledgerline_engine_disk_bytes"]; joined {
+			return
+		}
+	}
 }
 
 // awaitShards waits until the catalog knows that some shard lacks a replica, or that none does.

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -210,8 +211,19 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	if r.Seconds {
 		result.PrintTimeline(r.Log)
 	}
+	r.logMinutes(result)
 	r.logf("%s", result.Line())
 	return result, nil
+}
+
+// logMinutes shows whether the speed of a long run lasts.
+func (r *Runner) logMinutes(whole *report.Result) {
+	for at := 0; len(whole.Series) >= 120 && at+60 <= len(whole.Series); at += 60 {
+		minute := &report.Result{Scenario: fmt.Sprint("minute ", at/60+1), Series: whole.Series.Cut(at, at+60)}
+		minute.Summarize()
+		line, _, _ := strings.Cut(minute.Line(), ", 0 wrong") // Only the whole run knows its wrong answers.
+		r.logf("%s", line)
+	}
 }
 
 // watch meters each second, and packs the older ones. It returns a moment after

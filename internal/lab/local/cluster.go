@@ -295,7 +295,7 @@ func (c *Cluster) launchLocked(i int) (*process, error) {
 		return nil, fmt.Errorf("start node %d: %w", i+1, err)
 	}
 	if c.cfg.Cap.Bytes > 0 && c.cfg.Cap.Cgroup == "" {
-		go p.evictBeyond(c.cfg.Cap.Bytes) // It ends with the process.
+		go EvictBeyond(c.cfg.Cap.Bytes, p.Dir, p.PID, p.gone) // It ends with the process.
 	}
 	if i == len(c.processes) {
 		c.processes = append(c.processes, nil)

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,35 +12,81 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const evictInterval = 250 * time.Millisecond
+const (
+	evictInterval = 250 * time.Millisecond
+	// Files are evicted in pieces of this size, so that a store with a few huge files fares like one with many small.
+	pieceBytes = 8 << 20
+)
 
-// evictBeyond leaves a node as much page cache as its own memory leaves of the cap, until it ends.
-// It evicts one file after another, in a circle. The kernel would spare the pages that are used most,
-// so this is harsher than a cgroup. But the node is not charged for the work, and is never killed.
-func (p *process) evictBeyond(limit int64) {
-	var hand string // the file that was evicted last
-	for tick := time.Tick(evictInterval); ; {
+type piece struct {
+	path           string
+	offset, cached int64
+}
+
+func (p piece) compare(o piece) int {
+	return cmp.Or(cmp.Compare(p.path, o.path), cmp.Compare(p.offset, o.offset))
+}
+
+// EvictBeyond leaves the files under a directory as much page cache as a process's own memory leaves of a limit,
+// until gone is closed. It evicts one piece after another, in a circle. The kernel would spare the pages that are
+// used most, so this is harsher than a cgroup. But the process is not charged for the work, and is never killed.
+func EvictBeyond(limit int64, dir string, pid int, gone <-chan struct{}) {
+	var hand piece // the one that was evicted last
+	for pause := evictInterval; ; {
 		select {
-		case <-p.gone:
+		case <-gone:
 			return
-		case <-tick:
+		case <-time.After(pause):
 		}
-		var paths []string
-		cached, excess := map[string]int64{}, resident(p.PID)-limit
-		_ = filepath.WalkDir(p.Dir, func(path string, entry fs.DirEntry, err error) error { // Files come and go.
-			if err == nil && entry.Type().IsRegular() {
-				paths, cached[path] = append(paths, path), cachedBytes(path, false)
-				excess += cached[path]
-			}
-			return nil
-		})
-		slices.Sort(paths)
-		at, _ := slices.BinarySearch(paths, hand+"\x00")
-		for _, path := range slices.Concat(paths[at:], paths[:at]) {
-			if excess > 0 && cached[path] > 0 {
-				hand, excess = path, excess-cached[path]+cachedBytes(path, true)
+		began := time.Now()
+		pieces, excess := cachedPieces(dir), resident(pid)-limit
+		for _, p := range pieces {
+			excess += p.cached
+		}
+		at, found := slices.BinarySearchFunc(pieces, hand, piece.compare)
+		if found {
+			at++
+		}
+		for _, p := range slices.Concat(pieces[at:], pieces[:at]) {
+			if excess > 0 {
+				hand, excess = p, excess-p.cached+p.evict()
 			}
 		}
+		pause = max(evictInterval, 5*time.Since(began)) // Thousands of files must not take the generator's CPU.
+	}
+}
+
+// cachedPieces returns, in order, the pieces of which the page cache has anything.
+func cachedPieces(dir string) (pieces []piece) {
+	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error { // Files come and go.
+		if err == nil && info.Mode().IsRegular() {
+			withFile(path, func(fd uintptr) {
+				for offset := int64(0); offset < info.Size(); offset += pieceBytes {
+					if cached := cachedBytes(fd, offset, min(info.Size()-offset, pieceBytes)); cached > 0 {
+						pieces = append(pieces, piece{path, offset, cached})
+					}
+				}
+			})
+		}
+		return nil
+	})
+	slices.SortFunc(pieces, piece.compare)
+	return pieces
+}
+
+// evict returns how much of the piece stays, as dirty pages do.
+func (p piece) evict() (left int64) {
+	withFile(p.path, func(fd uintptr) {
+		_ = unix.Fadvise(int(fd), p.offset, pieceBytes, unix.FADV_DONTNEED)
+		left = cachedBytes(fd, p.offset, 0)
+	})
+	return left
+}
+
+func withFile(path string, use func(fd uintptr)) {
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		use(file.Fd())
 	}
 }
 
@@ -52,22 +99,11 @@ func resident(pid int) int64 {
 	return int64(stat.ResidentMemory())
 }
 
-// cachedBytes returns how much of a file is in the page cache. Before Linux 6.5 it says all of it, unless it has just evicted that.
-func cachedBytes(path string, evictFirst bool) int64 {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	if evictFirst {
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // What stays is counted.
-	}
+// cachedBytes returns how much of a piece is in the page cache. Before Linux 6.5 it can only return the guess.
+func cachedBytes(fd uintptr, offset, guess int64) int64 {
 	var stat unix.Cachestat_t
-	if unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &stat, 0) == nil {
-		return int64(stat.Cache) * int64(os.Getpagesize())
+	if unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: pieceBytes}, &stat, 0) != nil {
+		return guess
 	}
-	if info, err := file.Stat(); err == nil && !evictFirst {
-		return info.Size()
-	}
-	return 0
+	return int64(stat.Cache) * int64(os.Getpagesize())
 }

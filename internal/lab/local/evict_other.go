@@ -2,4 +2,5 @@
 
 package local
 
-func (*process) evictBeyond(int64) {}
+// EvictBeyond needs Linux, and does nothing here.
+func EvictBeyond(int64, string, int, <-chan struct{}) {}

@@ -24,7 +24,7 @@ type file struct{ vfs.File }
 // ReadAt leaves failures, the end of the file, and file systems that cannot say what is cached, to the ordinary read.
 func (f file) ReadAt(into []byte, offset int64) (int, error) {
 	n, err := unix.Preadv2(int(f.Fd()), [][]byte{into}, offset, unix.RWF_NOWAIT)
-	if err == unix.EAGAIN || err == nil && n < len(into) { //nolint:errorlint // It is a bare errno.
+	if err == unix.EAGAIN || err == nil && n < len(into) {
 		n = readAndWait(f.Fd(), into, offset)
 	}
 	if n == len(into) {

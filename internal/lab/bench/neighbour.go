@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 const (
 	neighbourTable       = "neighbour"
 	neighbourShards      = 6
-	neighbourRecords     = 128
+	neighbourRecords     = 500
 	neighbourRecordBytes = 390_000
 )
 
@@ -75,15 +76,11 @@ func (c *Cluster) putLarge(ctx context.Context, callers int, length time.Duratio
 	data, began := quillmart.NewData(size, c.Seed), time.Now()
 	var acknowledged atomic.Int64
 	var group errgroup.Group
-	for i := range callers {
+	for range callers {
 		group.Go(func() error {
-			// Making a record anew for each put would take CPU from the generator of the mix.
-			var docs [][]byte
-			for id := i; id < max(neighbourRecords, callers); id += callers {
-				docs = append(docs, quillmart.Account{ID: int64(id), Profile: data.Filler(uint64(id))}.Doc())
-			}
-			for n := 0; time.Since(began) < length; n++ {
-				_, err := c.client.Write(ctx, &api.WriteRequest{Table: neighbourTable, Fields: docs[n%len(docs)]})
+			for time.Since(began) < length {
+				record := quillmart.Account{ID: rand.Int64N(neighbourRecords), Profile: data.Filler(rand.Uint64())}
+				_, err := c.client.Write(ctx, &api.WriteRequest{Table: neighbourTable, Fields: record.Doc()})
 				if err == nil {
 					acknowledged.Add(1)
 				} else if quillmart.Code(err) != api.Error_OVERLOADED {

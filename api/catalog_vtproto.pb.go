@@ -527,6 +527,7 @@ func (m *Index) CloneVT() *Index {
 	r.Incomplete = m.Incomplete
 	r.Unfinished = m.Unfinished
 	r.Failure = m.Failure
+	r.DuplicateCount = m.DuplicateCount
 	r.Replaces = m.Replaces
 	r.Superseded = m.Superseded
 	r.CreatedShards = m.CreatedShards
@@ -1811,6 +1812,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.MinShards != that.MinShards {
+		return false
+	}
+	if this.DuplicateCount != that.DuplicateCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3578,6 +3582,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DuplicateCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateCount))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.MinShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
 		i--
@@ -5039,6 +5050,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.MinShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShards))
+	}
+	if m.DuplicateCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9463,6 +9477,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateCount", wireType)
+			}
+			m.DuplicateCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -285,7 +285,9 @@ type Error struct {
 	// From a transaction: the part that caused the refusal, counted from 0.
 	Item *uint32 `protobuf:"varint,195,opt,name=item,proto3,oneof" json:"item,omitempty"`
 	// The refusals of later parts, as far as they were found.
-	Others        []*Error `protobuf:"bytes,196,rep,name=others,proto3" json:"others,omitempty"`
+	Others []*Error `protobuf:"bytes,196,rep,name=others,proto3" json:"others,omitempty"`
+	// With DUPLICATE: the name of the unique index.
+	Index         string `protobuf:"bytes,275,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *Error) GetOthers() []*Error {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *Error) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
 }
 
 type WriteRequest struct {
@@ -1338,7 +1347,9 @@ type ScanRequest struct {
 	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
 	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
-	Span          *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
+	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
+	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
+	Duplicates    bool `protobuf:"varint,275,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1475,13 @@ func (x *ScanRequest) GetSpan() *HashSpan {
 	return nil
 }
 
+func (x *ScanRequest) GetDuplicates() bool {
+	if x != nil {
+		return x.Duplicates
+	}
+	return false
+}
+
 // HashSpan holds the partitions whose hashes are from `first` to `last`, both included.
 type HashSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1530,7 +1548,9 @@ type ScanReply struct {
 	Count uint64  `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
 	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
-	Keys          [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Only if they were asked for. The keys of the last may go on in the first of the next page.
+	Duplicates    []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1630,13 @@ func (x *ScanReply) GetLagMs() uint32 {
 func (x *ScanReply) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *ScanReply) GetDuplicates() []*Duplicate {
+	if x != nil {
+		return x.Duplicates
 	}
 	return nil
 }
@@ -1857,9 +1884,11 @@ type QueryReply struct {
 	// The page has examined as much as one may, and is not full. It may be empty, and the cursor goes on.
 	StoppedEarly bool `protobuf:"varint,6,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
 	// Only if it was asked for.
-	Count         uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Count uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
+	// As the cursor of the same query, this gives the page before, with its rows in the same order. Empty on the first.
+	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
@@ -1939,6 +1968,13 @@ func (x *QueryReply) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *QueryReply) GetPreviousCursor() string {
+	if x != nil {
+		return x.PreviousCursor
+	}
+	return ""
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -2311,7 +2347,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\x8d\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xa4\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2327,7 +2363,8 @@ const file_api_data_proto_rawDesc = "" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
 	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
-	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\"\x8c\x02\n" +
+	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +
+	"\x05index\x18\x93\x02 \x01(\tR\x05index\"\x8c\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +
@@ -2444,7 +2481,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xf3\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x94\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2458,10 +2495,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
 	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12+\n" +
-	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\"4\n" +
+	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
+	"\n" +
+	"duplicates\x18\x93\x02 \x01(\bR\n" +
+	"duplicates\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xd8\x01\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\x93\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -2469,7 +2509,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
 	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
-	"\x04keys\x18\x16 \x03(\fR\x04keysB\t\n" +
+	"\x04keys\x18\x16 \x03(\fR\x04keys\x129\n" +
+	"\n" +
+	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
+	"duplicatesB\t\n" +
 	"\a_lag_ms\"\xcf\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -2493,7 +2536,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xdd\x01\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x87\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -2502,7 +2545,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
-	"\x05count\x18\x14 \x01(\x04R\x05countB\t\n" +
+	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
+	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursorB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
@@ -2598,11 +2642,12 @@ var file_api_data_proto_goTypes = []any{
 	nil,                         // 27: ledgerline.v1.TransactReply.TokensEntry
 	(*Condition)(nil),           // 28: ledgerline.v1.Condition
 	(*Action)(nil),              // 29: ledgerline.v1.Action
-	(*ShardChangesRequest)(nil), // 30: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 31: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 32: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 33: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 34: ledgerline.v1.ChangesReply
+	(*Duplicate)(nil),           // 30: ledgerline.v1.Duplicate
+	(*ShardChangesRequest)(nil), // 31: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 32: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 33: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 34: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 35: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -2626,50 +2671,51 @@ var file_api_data_proto_depIdxs = []int32{
 	10, // 18: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
 	28, // 19: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
 	19, // 20: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	22, // 21: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	22, // 22: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	28, // 23: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 24: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 25: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	18, // 26: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	21, // 27: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	30, // 28: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	31, // 29: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	14, // 30: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	16, // 31: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	3,  // 32: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 33: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 34: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	20, // 35: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	23, // 36: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	32, // 37: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	15, // 38: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	17, // 39: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 40: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 41: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 42: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 43: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	14, // 44: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	16, // 45: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	18, // 46: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	21, // 47: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	33, // 48: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	33, // 49: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 50: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 51: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 52: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 53: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	15, // 54: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	17, // 55: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	20, // 56: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	23, // 57: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	34, // 58: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	34, // 59: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	50, // [50:60] is the sub-list for method output_type
-	40, // [40:50] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	30, // 21: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
+	22, // 22: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	22, // 23: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	28, // 24: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 25: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 26: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	18, // 27: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	21, // 28: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	31, // 29: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	32, // 30: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	14, // 31: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	16, // 32: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	3,  // 33: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 34: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 35: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	20, // 36: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	23, // 37: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	33, // 38: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	15, // 39: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	17, // 40: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 41: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 42: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 43: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 44: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	14, // 45: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	16, // 46: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	18, // 47: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	21, // 48: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	34, // 49: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	34, // 50: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 51: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 52: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 53: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 54: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	15, // 55: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	17, // 56: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	20, // 57: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	23, // 58: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	35, // 59: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	35, // 60: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	51, // [51:61] is the sub-list for method output_type
+	41, // [41:51] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -2677,6 +2723,7 @@ func file_api_data_proto_init() {
 	if File_api_data_proto != nil {
 		return
 	}
+	file_api_catalog_proto_init()
 	file_api_changes_proto_init()
 	file_api_expr_proto_init()
 	file_api_ids_proto_init()

@@ -35,6 +35,7 @@ func (m *Error) CloneVT() *Error {
 	r.Reason = m.Reason
 	r.Version = m.Version
 	r.ClusterTimeMs = m.ClusterTimeMs
+	r.Index = m.Index
 	if rhs := m.LagMs; rhs != nil {
 		tmpVal := *rhs
 		r.LagMs = &tmpVal
@@ -449,6 +450,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Count = m.Count
 	r.MaxBytes = m.MaxBytes
 	r.Span = m.Span.CloneVT()
+	r.Duplicates = m.Duplicates
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -531,6 +533,13 @@ func (m *ScanReply) CloneVT() *ScanReply {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.Duplicates; rhs != nil {
+		tmpContainer := make([]*Duplicate, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Duplicates = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -632,6 +641,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.Relays = m.Relays
 	r.StoppedEarly = m.StoppedEarly
 	r.Count = m.Count
+	r.PreviousCursor = m.PreviousCursor
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -797,6 +807,9 @@ func (this *Error) EqualVT(that *Error) bool {
 				return false
 			}
 		}
+	}
+	if this.Index != that.Index {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1359,6 +1372,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	if !this.Span.EqualVT(that.Span) {
 		return false
 	}
+	if this.Duplicates != that.Duplicates {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1434,6 +1450,23 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 		vy := that.Keys[i]
 		if string(vx) != string(vy) {
 			return false
+		}
+	}
+	if len(this.Duplicates) != len(that.Duplicates) {
+		return false
+	}
+	for i, vx := range this.Duplicates {
+		vy := that.Duplicates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Duplicate{}
+			}
+			if q == nil {
+				q = &Duplicate{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1595,6 +1628,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if this.Count != that.Count {
+		return false
+	}
+	if this.PreviousCursor != that.PreviousCursor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1774,6 +1810,15 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Index) > 0 {
+		i -= len(m.Index)
+		copy(dAtA[i:], m.Index)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Index)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.Others) > 0 {
 		for iNdEx := len(m.Others) - 1; iNdEx >= 0; iNdEx-- {
@@ -2787,6 +2832,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Duplicates {
+		i--
+		if m.Duplicates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Span != nil {
 		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2981,6 +3038,20 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Duplicates) > 0 {
+		for iNdEx := len(m.Duplicates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Duplicates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x11
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -3310,6 +3381,15 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreviousCursor) > 0 {
+		i -= len(m.PreviousCursor)
+		copy(dAtA[i:], m.PreviousCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousCursor)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
@@ -3787,6 +3867,10 @@ func (m *Error) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Index)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4171,6 +4255,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 		l = m.Span.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Duplicates {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4226,6 +4313,12 @@ func (m *ScanReply) SizeVT() (n int) {
 	if len(m.Keys) > 0 {
 		for _, b := range m.Keys {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Duplicates) > 0 {
+		for _, e := range m.Duplicates {
+			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4359,6 +4452,10 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.Count != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	l = len(m.PreviousCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4824,6 +4921,42 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Others[len(m.Others)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Index = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7318,6 +7451,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Duplicates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7667,6 +7820,40 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Keys = append(m.Keys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Duplicates = append(m.Duplicates, &Duplicate{})
+			if err := m.Duplicates[len(m.Duplicates)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8570,6 +8757,42 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousCursor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PreviousCursor = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

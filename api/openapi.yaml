@@ -212,6 +212,15 @@ paths:
       summary: Spread a hot value over several shards
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DeclareSpread"}}}}
       responses: *done
+  /v1/tables/{table}/indexes/{index}/duplicates:
+    parameters: *index
+    post:
+      operationId: duplicates
+      summary: Read a page of the values that several records share
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/ReadDuplicates"}}}}
+      responses:
+        "200": {description: A page, content: {application/json: {schema: {$ref: "#/components/schemas/Duplicates"}}}}
+        default: *error
   /v1/status:
     parameters: *cluster
     get:
@@ -566,6 +575,10 @@ components:
       properties: {shards: *shards, request_id: *request_id, retry: *retry, timeout_ms: *count}
       examples:
         - {shards: 4}
+    ReadDuplicates:
+      type: object
+      additionalProperties: false
+      properties: {limit: *count, cursor: {type: [string, "null"], description: From the page before.}, timeout_ms: *count}
     DeclareSpread:
       type: object
       additionalProperties: false
@@ -612,6 +625,7 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         count: {type: integer, minimum: 0, description: "If it was asked for, in place of rows."}
         cursor: {type: string, minLength: 1, description: Absent on the last page.}
+        previous_cursor: {type: string, description: "As the cursor of the same query, it gives the page before. Absent on the first page."}
         stopped_early: {type: boolean, description: "True if the page ended before it was full, perhaps with no row. The cursor goes on."}
         lag_ms: {$ref: "#/components/schemas/Lag", description: In every page of an index.}
     Table:
@@ -661,8 +675,16 @@ components:
         spreads: {type: array, items: {type: object, required: [match, width], properties: {match: *key, width: *integer}}}
         isolated: {type: array, items: *key, description: The busy values that have a shard of their own.}
         failure: {type: string}
-        duplicates: {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
+        duplicate_count: {type: integer, description: "How many values were shared when the build failed."}
+        duplicates: &duplicates {type: array, items: {type: object, required: [match, keys], properties: {match: *key, keys: {type: array, items: *key}}}}
         unindexable: {type: array, items: {type: object, required: [key, reason], properties: {key: *key, reason: {type: string}}}}
+    Duplicates:
+      type: object
+      required: [duplicates, lag_ms]
+      properties:
+        duplicates: *duplicates
+        cursor: {type: string, minLength: 1, description: Absent on the last page.}
+        lag_ms: {$ref: "#/components/schemas/Lag"}
     Indexes:
       type: object
       required: [indexes]
@@ -750,6 +772,7 @@ components:
             message: {type: string, minLength: 1}
             record: {$ref: "#/components/schemas/Record", description: With return_on_failure.}
             version: *integer
+            index: {type: string, description: "With `duplicate`: the unique index."}
             item: {type: integer, description: "The part of a transaction that caused it, counted from 0."}
             others: {type: array, items: {type: object}, description: The refusals of further parts that were found.}
             retry_after_ms: *integer

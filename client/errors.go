@@ -25,7 +25,7 @@ var (
 	ErrNoTable error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE}
 	// ErrNoIndex is the [ErrNotFound] for a missing index.
 	ErrNoIndex error = &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_INDEX}
-	// ErrDuplicate means that another record has a value of a unique index.
+	// ErrDuplicate means that another record has a value of a unique index. The error's Index names that.
 	ErrDuplicate error = &api.Error{Code: api.Error_DUPLICATE}
 	// ErrConditionFailed means that the record was not as the write required.
 	ErrConditionFailed error = &api.Error{Code: api.Error_CONDITION_FAILED}

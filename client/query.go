@@ -29,7 +29,7 @@ type Query struct {
 	Project []string
 	// After, in place of a cursor, has the key and the indexed fields of a row. The page begins after it.
 	After any
-	// Cursor resumes after the page that returned it.
+	// Cursor is a page's Cursor, to go on after that page, or its PreviousCursor, to get the page before it.
 	Cursor string
 	// Tokens name writes that the rows must reflect, besides those of the session.
 	Tokens []string
@@ -114,7 +114,7 @@ func (x Index) page(ctx context.Context, q Query, count bool) (Page, error) {
 		return Page{}, err
 	}
 	page := newPage(reply.Records, reply.Versions, reply.Cursor, reply.LagMs, reply.Count)
-	page.StoppedEarly = reply.StoppedEarly
+	page.StoppedEarly, page.PreviousCursor = reply.StoppedEarly, reply.PreviousCursor
 	return page, nil
 }
 

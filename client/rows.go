@@ -23,6 +23,9 @@ type Page struct {
 	Rows []Row
 	// Cursor leads to the next page, and is empty on the last.
 	Cursor string
+	// PreviousCursor leads to the page before, whose rows are in the same order.
+	// It is empty on a query's first page, and in a scan.
+	PreviousCursor string
 	// StoppedEarly says that the page has examined as much as one may. It may be short or empty, and is not the last.
 	StoppedEarly bool
 	// Lag bounds the age of any write that the page may lack, if LagKnown.

@@ -24,13 +24,14 @@ type row struct {
 }
 
 type page struct {
-	Rows         []row  `json:"rows"`
-	Cursor       string `json:"cursor,omitzero"`
-	StoppedEarly bool   `json:"stopped_early,omitzero"`
+	Rows           []row  `json:"rows"`
+	Cursor         string `json:"cursor,omitzero"`
+	PreviousCursor string `json:"previous_cursor,omitzero"`
+	StoppedEarly   bool   `json:"stopped_early,omitzero"`
 }
 
 func newPage(from client.Page) page {
-	shown := page{Cursor: from.Cursor, StoppedEarly: from.StoppedEarly}
+	shown := page{Cursor: from.Cursor, PreviousCursor: from.PreviousCursor, StoppedEarly: from.StoppedEarly}
 	for _, r := range from.Rows {
 		shown.Rows = append(shown.Rows, row(r))
 	}
@@ -126,8 +127,15 @@ func queryPage(q client.Query, read func(client.Query) (client.Page, error)) (cl
 	last, err := read(q)
 	for err == nil && last.StoppedEarly && len(last.Rows) == 0 && len(q.Tokens) == 0 {
 		passed := last
-		q.Cursor = passed.Cursor
-		last, err = read(q)
+		if schema.GoesBack(q.Cursor) {
+			q.Cursor = passed.PreviousCursor
+			last, err = read(q)
+			last.Cursor = passed.Cursor
+		} else {
+			q.Cursor = passed.Cursor
+			last, err = read(q)
+			last.PreviousCursor = passed.PreviousCursor
+		}
 		last.Lag, last.LagKnown = max(passed.Lag, last.Lag), passed.LagKnown && last.LagKnown
 	}
 	return last, err
@@ -155,7 +163,7 @@ func queryCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.BoolVar(&q.Descending, "desc", false, "start with the highest sort fields")
 	flags.IntVar(&q.Limit, "limit", defaultRows, "the size of the page, 1000 at most")
-	flags.StringVar(&q.Cursor, "cursor", "", "go on after the page that gave this")
+	flags.StringVar(&q.Cursor, "cursor", "", "go on, or back, from the page that gave this")
 	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
 	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
 	// the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
@@ -224,6 +232,9 @@ func (p printer) page(page client.Page, remark string) {
 	}
 	if page.Cursor != "" {
 		remark += fmt.Sprintf("; for more, add --cursor %s", page.Cursor)
+	}
+	if page.PreviousCursor != "" {
+		remark += fmt.Sprintf("; to go back, add --cursor %s", page.PreviousCursor)
 	}
 	p.say("(%s%s)", english.Plural(len(page.Rows), "row", ""), remark)
 }

@@ -500,6 +500,8 @@ type IndexReport struct {
 	Covered bool `protobuf:"varint,1,opt,name=covered,proto3" json:"covered,omitempty"`
 	// Why a unique build must fail. Only the first few.
 	Duplicates []*api.Duplicate `protobuf:"bytes,2,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// How many there are in all. A rebuild counts no further than it lists.
+	DuplicateCount uint64 `protobuf:"varint,275,opt,name=duplicate_count,json=duplicateCount,proto3" json:"duplicate_count,omitempty"`
 	// The shard fell off a source's change log. The index must be rebuilt.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// The shard has logged that it refuses queries for good. It does so when the
@@ -566,6 +568,13 @@ func (x *IndexReport) GetDuplicates() []*api.Duplicate {
 		return x.Duplicates
 	}
 	return nil
+}
+
+func (x *IndexReport) GetDuplicateCount() uint64 {
+	if x != nil {
+		return x.DuplicateCount
+	}
+	return 0
 }
 
 func (x *IndexReport) GetLost() bool {
@@ -710,12 +719,13 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12<\n" +
-	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\xf2\x03\n" +
+	"\vunindexable\x18\x04 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\"\x9c\x04\n" +
 	"\vIndexReport\x12\x18\n" +
 	"\acovered\x18\x01 \x01(\bR\acovered\x128\n" +
 	"\n" +
 	"duplicates\x18\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
-	"duplicates\x12\x12\n" +
+	"duplicates\x12(\n" +
+	"\x0fduplicate_count\x18\x93\x02 \x01(\x04R\x0eduplicateCount\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12\x1a\n" +
 	"\x06lag_ms\x18\x05 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12/\n" +

@@ -204,6 +204,7 @@ func (m *IndexReport) CloneVT() *IndexReport {
 	}
 	r := new(IndexReport)
 	r.Covered = m.Covered
+	r.DuplicateCount = m.DuplicateCount
 	r.Lost = m.Lost
 	r.Retired = m.Retired
 	r.Intents = m.Intents
@@ -677,6 +678,9 @@ func (this *IndexReport) EqualVT(that *IndexReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DuplicateCount != that.DuplicateCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1331,6 +1335,13 @@ func (m *IndexReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DuplicateCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateCount))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.FormerSources) > 0 {
 		var pksize2 int
 		for _, num := range m.FormerSources {
@@ -1821,6 +1832,9 @@ func (m *IndexReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.DuplicateCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3852,6 +3866,25 @@ func (m *IndexReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerSources", wireType)
+			}
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateCount", wireType)
+			}
+			m.DuplicateCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -33,6 +33,8 @@ var features = []feature{
 	{"PUT sorted", `{"key": ["a", "b"], "partition": ["a"], "shards": 1}`},
 	{"PUT " + strings.Repeat("n", 129), `{"key": ["id"], "shards": 1}`},
 	{"PUT new/indexes/whole", `{"partition": ["a"], "include_all": true, "shards": 1}`},
+	{"PUT new/indexes/tagged", `{"partition": ["tags"], "each": "tags", "shards": 1}`},
+	{"POST orders/indexes/open/duplicates", `{}`},
 	{"POST new/expiry", `{"field": "until"}`},
 	{"PUT new/changes", `{"keep_s": 3600}`},
 	{"POST new/reshard", `{"shards": 4}`},

@@ -423,6 +423,36 @@ class ClientTest(unittest.TestCase):
             self.connect(ADDRESSES).table("ahead").create(["id"], shards=1)
             self.connect(ADDRESSES).table("ahead").drop()
 
+    def test_a_unique_index_over_lists_names_its_duplicates(self) -> None:
+        for i in range(50):
+            self.table.put({"id": i, "emails": [f"own{i}", f"work{i % 25}"]})
+        emails = self.table.index("emails")
+        emails.create(["emails"], each="emails", unique=True, shards=1)
+        with self.assertRaises(ledgerline.IndexNotReady) as failed:
+            emails.wait_until_ready()
+        shared = emails.duplicates()
+        self.assertEqual((failed.exception.duplicate_count, len(shared)), (25, 25))
+        self.assertNotIn("emails.duplicates", self.table.status()["indexes"])
+        for duplicate in shared:
+            self.table.delete(duplicate["keys"][1])
+        emails.create(["emails"], each="emails", unique=True, shards=1)
+        emails.wait_until_ready()
+        with self.assertRaises(ledgerline.Duplicate) as refused:
+            self.table.put({"id": 99, "emails": {"new", "work3"}})
+        self.assertEqual(refused.exception.index, "emails")
+
+    def test_a_cursor_goes_back(self) -> None:
+        for i in range(5):
+            self.table.put({"id": i, "tags": ["a", "b"]})
+        tags = self.table.index("tags")
+        tags.create(["tags"], each="tags", shards=1)
+        tags.wait_until_ready()
+        first = tags.query({"tags": "b"}, limit=2)
+        second = tags.query({"tags": "b"}, limit=2, cursor=first.cursor)
+        again = tags.query({"tags": "b"}, limit=2, cursor=second.previous_cursor)
+        self.assertIsNotNone(second.previous_cursor)
+        self.assertEqual((again.rows, again.previous_cursor), (first.rows, None))
+
     def test_a_write_that_was_never_sent_is_not_in_doubt(self) -> None:
         with losing_replies(0) as closed:
             pass

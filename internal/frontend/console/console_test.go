@@ -69,8 +69,14 @@ func render(t *testing.T, api http.Handler, link url.Values) string {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	args := []string{
-		"--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--user-data-dir=" + t.TempDir(),
+		"--headless", "--disable-gpu", "--no-first-run", "--user-data-dir=" + t.TempDir(),
+		// These keep the browser from calling anything but the test's server.
+		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic",
+		"--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 		"--window-size=1280,1150", "--virtual-time-budget=4000", "--dump-dom", server.URL + "/#" + link.Encode(),
+	}
+	if os.Geteuid() == 0 { // Chromium does not start as root with its sandbox.
+		args = append(args, "--no-sandbox")
 	}
 	// LEDGERLINE_SCREENSHOTS keeps a picture of each page. The gain was not measured. It is off since no test reads them. Set it to look
 	// at a change, or to renew docs/console.png. No journal entry treats it.
@@ -125,7 +131,32 @@ func TestListsWhatMadeABuildFail(t *testing.T) {
 	}
 	status.Indexes[0].Unindexable = []describe.Unindexable{{Key: key(1), Reason: "a list cannot be part of a key"}}
 	status.Indexes[1].Duplicates = []describe.Duplicate{{Match: record.Doc(nil).With("status", record.Int(7)), Keys: []record.Doc{key(2), key(3)}}}
-	expect(t, render(t, answering(t, status), nil), "id = 1: a list cannot be part of a key", "status = 7: id = 2; id = 3")
+	status.Indexes[1].DuplicateCount = 1234
+	expect(t, render(t, answering(t, status), nil),
+		"id = 1: a list cannot be part of a key", "status = 7: id = 2; id = 3", "1,234 shared values")
+}
+
+func TestShowsReshardingBackupsAndFeedsWithUsersTextAsText(t *testing.T) {
+	const markup, asText = `<img src=x onerror="alert(1)">`, `&lt;img src=x onerror="alert(1)"&gt;`
+	status, day := cluster(9), &describe.Retention{KeepS: 86400}
+	growing := describe.Resharding{UnderWay: true, WantedShards: 540, ReshardProgress: 0.25}
+	status.Tables = []describe.Table{{Name: "orders", Resharding: growing, Changes: day}, {Name: "carts", Changes: day}}
+	x := &status.Indexes[0]
+	x.Resharding, x.LagMS = describe.Resharding{UnderWay: true, WantedShards: 128}, new(uint32(4500))
+	x.Partition, x.Each = []string{markup}, markup
+	status.Backups = []describe.Backup{{To: "s3://shop/" + markup, AgeMS: 30_000}, {To: "/mnt/old", AgeMS: 30 * 3600_000}}
+	status.Consumers = []describe.Consumer{
+		{Table: "orders", Name: "search", LagMS: 80}, {Table: "orders", Name: "mail" + markup, LagMS: 600_000},
+	}
+	page := render(t, answering(t, status), nil)
+	expect(t, page, `to 540 shards</small><progress value="0.25">`, "to 128 shards", "lag 4.5 s",
+		`good">30.0 s old`, `warn">30 h old`, `good">lag 80 ms`, `warn">lag 10 min`, "Feed of carts<small>keeps 24 h",
+		"each of "+asText, "s3://shop/"+asText, "mail"+asText)
+	for _, part := range []string{`<img src="x"`, "Feed of orders", "No backup"} {
+		if strings.Contains(page, part) {
+			t.Errorf("the page has %q", part)
+		}
+	}
 }
 
 func TestDrawsNineHundredNodesAsSquares(t *testing.T) {

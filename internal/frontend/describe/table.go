@@ -134,6 +134,8 @@ type Index struct {
 	Failure     string        `json:"failure,omitzero"`
 	Duplicates  []Duplicate   `json:"duplicates,omitzero"`
 	Unindexable []Unindexable `json:"unindexable,omitzero"`
+	// DuplicateCount is how many values were shared when the build failed. Duplicates has only the first few.
+	DuplicateCount uint64 `json:"duplicate_count,omitzero"`
 }
 
 // Spread is a value and the number of its buckets.
@@ -146,6 +148,18 @@ type Spread struct {
 type Duplicate struct {
 	Match record.Doc   `json:"match"`
 	Keys  []record.Doc `json:"keys"`
+}
+
+// NewDuplicates describes some shared values.
+func NewDuplicates(duplicates ...*api.Duplicate) (shown []Duplicate) {
+	for _, d := range duplicates {
+		duplicate := Duplicate{Match: d.Match}
+		for _, key := range d.Keys {
+			duplicate.Keys = append(duplicate.Keys, key)
+		}
+		shown = append(shown, duplicate)
+	}
+	return shown
 }
 
 // Unindexable names a record that an index cannot hold, and says why.
@@ -188,13 +202,7 @@ func NewIndex(table *api.Table, status *api.IndexStatusReply) Index {
 	for _, value := range x.GetIsolated() {
 		shown.Isolated = append(shown.Isolated, keys.Document(def.GetPartition(), value))
 	}
-	for _, d := range x.GetDuplicates() {
-		duplicate := Duplicate{Match: d.Match}
-		for _, key := range d.Keys {
-			duplicate.Keys = append(duplicate.Keys, key)
-		}
-		shown.Duplicates = append(shown.Duplicates, duplicate)
-	}
+	shown.Duplicates, shown.DuplicateCount = NewDuplicates(x.GetDuplicates()...), x.GetDuplicateCount()
 	for _, u := range x.GetUnindexable() {
 		shown.Unindexable = append(shown.Unindexable, Unindexable{u.Key, u.Reason})
 	}

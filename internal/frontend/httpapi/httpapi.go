@@ -52,6 +52,8 @@ func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 		index + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
 		index + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
 
+		index + "/duplicates": {"POST": endpoint(t, dataTimeout, s.duplicates)},
+
 		table + "/batch_get":   {"POST": endpoint(t, dataTimeout, s.batchGet)},
 		table + "/batch_write": {"POST": endpoint(t, dataTimeout, s.batchWrite)},
 

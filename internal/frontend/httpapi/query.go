@@ -47,7 +47,7 @@ func (s server) query(ctx context.Context, t target, b queryBody) (page, error) 
 	}
 	return page{
 		records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
-		count: reply.Count, showCount: b.Count, lag: reply.LagMs, showLag: true,
+		count: reply.Count, showCount: b.Count, lag: reply.LagMs, showLag: true, previous: reply.PreviousCursor,
 	}, nil
 }
 

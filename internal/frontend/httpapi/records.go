@@ -47,6 +47,7 @@ type page struct {
 	records      [][]byte
 	versions     []api.LSN
 	cursor       string
+	previous     string
 	stoppedEarly bool
 	// The count is shown if it was asked for, and the lag if the page is of an index or a query.
 	count              uint64
@@ -77,6 +78,9 @@ func (p page) appendJSON(dst []byte) []byte {
 	if p.cursor != "" {
 		dst = strconv.AppendQuote(append(dst, `,"cursor":`...), p.cursor) // It is base64.
 	}
+	if p.previous != "" {
+		dst = strconv.AppendQuote(append(dst, `,"previous_cursor":`...), p.previous)
+	}
 	if p.stoppedEarly {
 		dst = append(dst, `,"stopped_early":true`...)
 	}
@@ -91,10 +95,18 @@ func (p page) appendJSON(dst []byte) []byte {
 	return append(dst, '}')
 }
 
-func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
-	cursor, err := base64.RawURLEncoding.Strict().DecodeString(b.Cursor)
+func scanCursor(text string) ([]byte, error) {
+	cursor, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil {
-		return page{}, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
+		return nil, invalid("the cursor is damaged: pass it on exactly as the last page returned it")
+	}
+	return cursor, nil
+}
+
+func (s server) scan(ctx context.Context, t target, b scanBody) (page, error) {
+	cursor, err := scanCursor(b.Cursor)
+	if err != nil {
+		return page{}, err
 	}
 	filter, err := b.Filter.tree("filter")
 	if err != nil {

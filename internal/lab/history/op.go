@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // Kind says what an operation asked for.
@@ -197,6 +199,10 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 	if err == nil {
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
 		op.StoppedEarly = reply.StoppedEarly
+	}
+	if schema.GoesBack(req.Cursor) { // Such a page must keep the promises of its mirror image, which goes forward.
+		op.Search.Descending, op.Cursor = !req.Descending, reply.GetPreviousCursor()
+		slices.Reverse(op.Rows)
 	}
 	return op
 }

@@ -148,12 +148,16 @@ func (c *client) askQuery(shard api.ShardID, req *api.QueryRequest, done func(*a
 // walk reads at most so many pages of a query.
 func (c *client) walk(req *api.QueryRequest, pages int, done func()) {
 	c.query(req, func(reply *api.QueryReply) {
-		if reply.GetCursor() == "" || pages == 1 {
+		next := req.CloneVT()
+		next.Cursor = reply.GetCursor()
+		// A walk that reaches the last page with some of its own to spare turns back.
+		if schema.GoesBack(req.Cursor) || next.Cursor == "" && pages > 1 {
+			next.Cursor = reply.GetPreviousCursor()
+		}
+		if next.Cursor == "" || pages == 1 {
 			done()
 			return
 		}
-		next := req.CloneVT()
-		next.Cursor = reply.Cursor
 		c.betweenPages(func() { c.walk(next, pages-1, done) })
 	})
 }

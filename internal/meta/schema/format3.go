@@ -23,6 +23,8 @@ func PermitQuery(format uint32, q *api.QueryRequest) *api.Error {
 	case q == nil:
 	case q.Index == "":
 		return version.Require(format, "a query without an index")
+	case version.Behind(format) && GoesBack(q.Cursor):
+		return version.Require(format, "a cursor that goes back")
 	case len(q.Filter) > format3FilterTerms:
 		return version.Require(format, fmt.Sprintf("a filter of more than %d conditions", format3FilterTerms))
 	}

@@ -2,11 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"encoding/base64"
-	"encoding/binary"
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -37,13 +32,17 @@ type Plan struct {
 	// Value is the encoded partition fields.
 	Value []byte
 	// The keys still to be read lie in [Lo, Hi). Lo <= Hi, and all begin with Value.
-	Lo, Hi     []byte
+	Lo, Hi []byte
+	// Descending is the order in which they are read. A page that goes back is read against its query's order.
 	Descending bool
 	Limit      int
 	// A page ends with the row that brings it to MaxBytes.
 	MaxBytes int
 	// Whole asks for whole, current records instead of the entries' fields.
 	Whole bool
+
+	// start is where the page begins. It has no key on a first page.
+	start cursor
 
 	count   bool
 	project []string
@@ -77,7 +76,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 			return nil, within("the range's upper end", err)
 		}
 	}
-	if err := first(p.setPrefix(q.Prefix), p.resume(q.Cursor), p.setAfter(q.After), p.setRows(q, q.Where())); err != nil {
+	if err := first(p.setPrefix(q.Prefix), p.setAfter(q.After), p.setRows(q, q.Where()), p.resume(q.Cursor)); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(p.Lo, p.Hi) > 0 {
@@ -121,51 +120,6 @@ func (p *Plan) Accepts(doc record.Doc) (bool, error) {
 	holds, err := e.Holds(p.filter, doc)
 	p.work += e.Work
 	return holds, err
-}
-
-// A cursor is unpadded URL-safe base64 of:
-//
-//	format (1 byte) | the last entry's key, less the value | checksum (4)
-//
-// The checksum also covers the index, the value and the direction, so a cursor
-// from another query looks damaged. It knows nothing of buckets or builds.
-const (
-	cursorFormat = 1
-	checksumSize = 4
-)
-
-var cursorEncoding = base64.RawURLEncoding.Strict()
-
-// Cursor returns the cursor that resumes the query after an entry.
-func (p *Plan) Cursor(lastEntryKey []byte) string {
-	b := append(append(make([]byte, 0, scratchBytes), cursorFormat), lastEntryKey[len(p.Value):]...)
-	return cursorEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, p.checksum(b)))
-}
-
-func (p *Plan) checksum(body []byte) uint32 {
-	seed := p.index.identity
-	if p.Descending {
-		seed = ^seed
-	}
-	var h xxhash.Digest
-	h.ResetWithSeed(seed)
-	_, _ = h.Write(p.Value)
-	_, _ = h.Write(body)
-	return uint32(h.Sum64())
-}
-
-// resume narrows the plan to what follows a cursor.
-func (p *Plan) resume(cursor string) error {
-	if cursor == "" {
-		return nil
-	}
-	b, err := cursorEncoding.DecodeString(cursor)
-	end := len(b) - checksumSize
-	if err != nil || end < 1 || end > p.index.maxKeyBytes || b[0] != cursorFormat || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
-		return invalid("the cursor is damaged, or belongs to a query with another index, match or order: pass it on exactly as the last page returned it")
-	}
-	p.skipThrough(slices.Concat(p.Value, b[1:end]))
-	return nil
 }
 
 // skipThrough narrows the plan to what follows a key.

@@ -113,6 +113,7 @@ func (p *Plan) setAfter(row record.Doc) error {
 	case p.index.def.Unique: // It was the value's only row.
 		p.Lo = p.Hi
 	default:
+		p.start = cursor{key: key}
 		p.skipThrough(key)
 	}
 	return nil

@@ -238,6 +238,9 @@ func BuildFailed(index *api.Index) error {
 	case len(index.Unindexable) > 0:
 		first := index.Unindexable[0]
 		example = fmt.Sprintf(" (the index's status lists them; the first is %v: %s)", record.Doc(first.Key), first.Reason)
+	case index.DuplicateCount > uint64(len(index.Duplicates)):
+		const text = " (%d values are shared; the index's status lists %d, and `ledgerline index duplicates` all)"
+		example = fmt.Sprintf(text, index.DuplicateCount, len(index.Duplicates))
 	case len(index.Duplicates) > 0:
 		example = fmt.Sprintf(" (the index's status lists them; the first is %v)", record.Doc(index.Duplicates[0].Match))
 	}

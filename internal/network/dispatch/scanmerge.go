@@ -72,6 +72,10 @@ func takeThrough(parts []*scanPart, horizon []byte) (rows []scanRow) {
 
 func (s *scan) add(row scanRow) {
 	s.at.after = row.key
+	if s.shared != nil {
+		s.shared.take(row.key)
+		return
+	}
 	s.rows--
 	if s.req.Count {
 		s.page.Count++

@@ -74,9 +74,7 @@ func (l *leader) query(req *shard.Request) {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	if pg.end != nil {
-		pg.Cursor = p.Cursor(pg.end)
-	}
+	p.Finish(pg.QueryReply, pg.end, l.term.View().Format)
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})

@@ -203,6 +203,27 @@ func TestIndexShardsOutliveTheBaseShardsUseOfThem(t *testing.T) {
 	}
 }
 
+func TestABuildFailsOnlyOnceEveryShardHasCountedItsDuplicates(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	counted, late := map[api.ShardID]bool{}, true
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if s.Build != 1 {
+			return
+		}
+		if r.Index.Covered = false; !late || len(counted) == 0 || counted[s.Id] {
+			counted[s.Id] = true
+			r.Index.Duplicates, r.Index.DuplicateCount = []*api.Duplicate{{}}, 100
+		}
+	}
+	w.do(w.createIndex(true))
+	w.settlesAt("BUILDING")
+	late = false
+	w.settlesAt("FAILED")
+	if got := w.orders().Indexes[0].DuplicateCount; len(counted) < 2 || got != uint64(100*len(counted)) {
+		t.Errorf("%d shards have counted %d", len(counted), got)
+	}
+}
+
 func TestDuplicatesFailABuild(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.tamper = func(s *api.Shard, r *wire.Report) {

@@ -75,8 +75,8 @@ func TestAnElementThatMovesInATransactionAlwaysHasAnOwner(t *testing.T) {
 	emails := s.ready(uniqueEmails(4))
 	s.put("ann", `"emails":["a","work"]`).succeeds()
 	s.put("bob", `"emails":["b"]`).succeeds()
-	s.transact("ann", 1, putOf("ann", `"emails":["a","new"]`), putOf("bob", `"emails":["b","new"]`)).
-		gets(api.Error_DUPLICATE)
+	both := s.transact("ann", 1, putOf("ann", `"emails":["a","new"]`), putOf("bob", `"emails":["b","new"]`))
+	s.expect(both.gets(api.Error_DUPLICATE).reply.Error.Index == "emails", "the refusal does not name its index")
 	s.Run(tick) // Bob stays latched until the news of that refusal has reached his shard.
 
 	held := s.Hold(sent(resolution))

@@ -250,3 +250,4 @@ class AsyncIndex(_Source, IndexCalls):
     create = _awaited(IndexCalls._create)
     wait_until_ready = _awaited(IndexCalls._wait_until_ready)
     lookup = _awaited(IndexCalls._lookup)
+    duplicates = _awaited(IndexCalls._duplicates)

@@ -52,6 +52,8 @@ class Duplicate(Error):
     """Another record has that value of a unique index."""
 
     code = "duplicate"
+    index: str | None = None
+    """The name of that index."""
 
 
 class ConditionFailed(Error):
@@ -87,6 +89,8 @@ class IndexNotReady(Error):
     code = "index_not_ready"
     duplicates: Sequence[dict[str, Any]] = ()
     """From wait_until_ready: the first few values that several records share, each a "match" and "keys"."""
+    duplicate_count: int = 0
+    """From wait_until_ready: how many such values there are. Index.duplicates lists them all."""
     unindexable: Sequence[dict[str, Any]] = ()
     """From wait_until_ready: the first few records that cannot be indexed, each a "key" and a "reason"."""
 
@@ -113,6 +117,8 @@ def from_reply(detail: dict[str, Any]) -> Error:
     error = _BY_REASON.get(detail.get("reason", ""), _BY_CODE[detail["code"]])(detail["message"])
     if isinstance(error, ConditionFailed):
         error.record, error.version = detail.get("record"), detail.get("version")
+    if isinstance(error, Duplicate):
+        error.index = detail.get("index")
     error.retry_after = detail.get("retry_after_ms", 0) / 1000
     error.cluster_time_ms = detail.get("cluster_time_ms")
     error.item = detail.get("item")

@@ -34,6 +34,8 @@ class Page:
     """The page has examined as much as one may. It may be short or empty, and is not the last."""
     count: int | None = None
     """How many rows the page has, if it was asked to count them instead."""
+    previous_cursor: str | None = None
+    """As the cursor of the same query, this gives the page before. None on the first page, and in a scan."""
 
 
 @dataclass(frozen=True)
@@ -70,4 +72,5 @@ def row_of(reply: Mapping[str, Any]) -> Row:
 
 def page_of(reply: Mapping[str, Any]) -> Page:
     rows = [row_of(row) for row in reply["rows"]]
-    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), reply.get("stopped_early", False), reply.get("count"))
+    stopped_early, previous = reply.get("stopped_early", False), reply.get("previous_cursor")
+    return Page(rows, reply.get("cursor"), reply.get("lag_ms"), stopped_early, reply.get("count"), previous)

@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 from ._calls import POLL, ClientCalls
-from ._errors import IndexNotReady, NotCurrent
+from ._errors import Error, IndexNotReady, NotCurrent
 from ._results import Page, Row, page_of
 from ._session import Tokens
 from ._steps import Steps
@@ -169,9 +169,45 @@ class IndexCalls(SourceCalls):
             if status["state"] == "failed" or time.monotonic() >= deadline:
                 error = IndexNotReady(status.get("failure", "the index is still being built"))
                 error.duplicates = status.get("duplicates", ())
+                error.duplicate_count = status.get("duplicate_count", 0)
                 error.unindexable = status.get("unindexable", ())
                 raise error
             yield POLL
+
+    def _duplicates(self) -> Steps[list[dict[str, Any]]]:
+        """Returns every value that several records share, each as a "match" and their "keys".
+
+        A unique build that has failed keeps no entries. For such an index this builds one like it that is not unique,
+        under its name with ".duplicates" added, and drops that at the end.
+        """
+        status = yield from self._status()
+        if status["state"] != "failed" or not status.get("duplicates"):
+            return (yield from self._scan_duplicates())
+        twin = IndexCalls(self._client, None, self._path + ".duplicates")
+        kept = ("partition", "each", "where", "types", "case_insensitive", "shards")
+        yield from self._client._alter("PUT", twin._path, **{name: status.get(name) for name in kept})
+        try:
+            yield from twin._wait_until_ready()
+            found = yield from twin._scan_duplicates()
+        except Error:
+            yield from twin._drop()
+            raise
+        yield from twin._drop()
+        return found
+
+    def _scan_duplicates(self) -> Steps[list[dict[str, Any]]]:
+        found: list[dict[str, Any]] = []
+        cursor = None
+        while True:
+            page = yield from self._client._read("POST", self._path + "/duplicates", limit=1000, cursor=cursor)
+            for duplicate in page["duplicates"]:
+                # The end of a page may divide a value. To Python, True equals 1, but their reprs differ.
+                if found and repr(found[-1]["match"]) == repr(duplicate["match"]):
+                    found[-1]["keys"] += duplicate["keys"]
+                else:
+                    found.append(duplicate)
+            if not (cursor := page.get("cursor")):
+                return found
 
     def _lookup(self, match: Fields) -> Steps[Row | None]:
         """Returns the whole record that has a value of a unique index, if any has."""

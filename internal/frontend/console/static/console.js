@@ -184,12 +184,14 @@ function drawGroups() {
 function indexName(x) {
   const where = pairs(x.where ?? {});
   return el('div', {}, x.name, el('small', {},
-    `${x.unique ? 'unique on' : 'by'} ${x.partition.join(', ')}`, x.sort.length && `, sorted by ${x.sort.join(', ')}`, where && `, where ${where}`));
+    `${x.unique ? 'unique on' : 'by'} ${x.partition.map(field => (field === x.each ? `each of ${field}` : field)).join(', ')}`,
+    x.sort.length && `, sorted by ${x.sort.join(', ')}`, where && `, where ${where}`));
 }
 
 // offenders lists the records that made a build fail, or that it waits to see mended.
 function offenders(x) {
   return [
+    ...(x.duplicate_count ? [count(x.duplicate_count, 'shared value')] : []),
     ...(x.unindexable ?? []).map(u => `${pairs(u.key)}: ${u.reason}`),
     ...(x.duplicates ?? []).map(d => `${pairs(d.match)}: ${d.keys.map(key => pairs(key)).join('; ')}`),
   ].map(line => el('small', { className: 'offender', title: line }, line));
@@ -207,9 +209,9 @@ function indexState(x) {
   if (x.state === 'building') {
     return state('blue', x.paused ? 'paused' : 'building', `${Math.floor(100 * x.progress)}% of ${short(x.rows_total)}`, el('progress', { value: x.progress }));
   }
-  if (x.lag_ms === null) return state('warn', 'ready', 'lag unknown');
-  if (x.resharding && x.lag_ms <= healthyLagMs) return resharding(x);
-  return state(x.lag_ms > healthyLagMs ? 'warn' : 'good', 'ready', `lag ${duration(x.lag_ms)}`);
+  const tone = x.lag_ms === null || x.lag_ms > healthyLagMs ? 'warn' : 'good';
+  const lag = x.lag_ms === null ? 'lag unknown' : `lag ${duration(x.lag_ms)}`;
+  return state(tone, 'ready', lag, x.resharding && resharding(x));
 }
 
 function hotValues(x) {
@@ -227,7 +229,11 @@ function drawProgress() {
     row('Backup', b.to, state(b.age_ms > staleBackupMs ? 'warn' : 'good', `${age(b.age_ms)} old`, `reaches ${b.through}`)));
   const consumers = (cluster.consumers ?? []).map(c =>
     row(c.name, `reads ${c.table}`, state(c.lag_ms > slowConsumerMs ? 'warn' : 'good', `lag ${age(c.lag_ms)}`)));
-  show('progress', [...(backups.length ? backups : [el('p', { className: 'faint' }, 'No backup is known. ', el('code', {}, 'ledgerline backup'), ' makes one.')]), ...consumers]);
+  // Only a consumer has a lag, so a feed without one is listed by itself.
+  const unread = (cluster.tables ?? []).filter(t => t.changes && !cluster.consumers?.some(c => c.table === t.name))
+    .map(t => row(`Feed of ${t.name}`, `keeps ${age(1000 * t.changes.keep_s)}`, state('idle', 'no named consumer')));
+  const none = el('p', { className: 'faint' }, 'No backup is known. ', el('code', {}, 'ledgerline backup'), ' makes one.');
+  show('progress', [...(backups.length ? backups : [none]), ...consumers, ...unread]);
 }
 
 const indexPath = x => `${x.table}/${x.name}`;

@@ -70,6 +70,20 @@ func (c *Caller) Pages(req *api.QueryRequest) {
 	}
 }
 
+// PagesAndBack follows a query's cursors to its last page, and then back to its first.
+func (c *Caller) PagesAndBack(req *api.QueryRequest) {
+	back := false
+	for more := true; more; more = req.Cursor != "" {
+		call, reply, err := timed(c, c.Store.Query, req)
+		c.recordAll([]*history.Op{history.Query(call, req, reply, err)})
+		req = req.CloneVT()
+		req.Cursor = reply.GetCursor()
+		if back = back || req.Cursor == ""; back {
+			req.Cursor = reply.GetPreviousCursor()
+		}
+	}
+}
+
 // Scan reads a whole table, in pages of the given size.
 func (c *Caller) Scan(table string, limit uint32) *history.Op {
 	all := func(_ context.Context, table string) ([]*api.ScanReply, error) { return c.scanPages(table, limit) }

@@ -164,7 +164,7 @@ func (t *randomTable) query(k *worker, like record, tokens ...string) {
 	if indexes := append(t.currentIndexes(), born...); len(indexes) > 0 {
 		req := t.Query(k.rng, indexes[k.rng.IntN(len(indexes))], like)
 		req.Tokens = tokens
-		k.Pages(req)
+		k.PagesAndBack(req)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -272,7 +274,10 @@ func (a *attempt) refuseSecondGain() bool {
 			item, v := s.parts[at].Item, value{e.Shard, string(e.Key[:e.RecordAt])}
 			if other, taken := gainers[v]; taken {
 				const text = "part %d gives its record the same value of a unique index"
-				refusal := api.Errorf(api.Error_DUPLICATE, text, min(item, other))
+				catalog := a.home.term.View()
+				at := catalog.Shard(e.Shard)
+				index := topology.Build(catalog.Table(at.GetTable()), at.GetBuild())
+				refusal := shard.Duplicate(catalog, index.GetName(), text, min(item, other))
 				s.vote.Outcomes = append(s.vote.Outcomes, &wire.TxnOutcome{Item: max(item, other), Refusal: refusal})
 				return true
 			}

@@ -126,7 +126,8 @@ func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.
 	rivals := c.state.Rivals(claim)
 	for _, h := range rivals {
 		if !h.Claim && slices.ContainsFunc(caughtUp, func(b state.Holder) bool { return bytes.Equal(b.Key, h.Key) }) {
-			req.Fail(api.Errorf(api.Error_DUPLICATE, "another record has this value of unique index %q", c.state.Index.Name))
+			name := c.state.Index.Name
+			req.Fail(shard.Duplicate(c.env.View(), name, "another record has this value of unique index %q", name))
 			return
 		}
 	}

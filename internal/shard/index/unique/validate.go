@@ -26,17 +26,19 @@ type validation struct {
 	state  *state.State
 	env    shard.Env
 	ingest Ingest
-	done   func([]*api.Duplicate)
+	done   func(listed []*api.Duplicate, count uint64)
 
 	next  []byte // the first value not yet walked
 	found []*api.Duplicate
 	// shared has the value of each that was found.
 	shared [][]byte
+	// unlisted counts the values with two holders that came once the list was full.
+	unlisted uint64
 }
 
-// Validate looks for values that two records hold, and calls done with up to api.MaxListed of them.
+// Validate looks for values that two records hold, and calls done with up to api.MaxListed of them, and their number.
 // A rebuild does not fail, so for that it calls done again whenever the list has changed, until it is empty.
-func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Duplicate)) {
+func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Duplicate, uint64)) {
 	invariant.Check(s.CoversAll(), "a unique build is validated only once its claims see every holder")
 	v := &validation{state: s, env: env, ingest: ingest, done: done}
 	v.walk()
@@ -44,18 +46,26 @@ func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Dup
 
 func (v *validation) walk() {
 	suspect, atEnd := v.step()
+	// Only a build that is going to fail walks on to count. Any other has applications waiting for its list.
+	mayFail := !v.state.Index.Rebuild && !v.state.Validated()
 	switch {
-	case atEnd || len(v.found) >= api.MaxListed:
-		v.done(v.found)
+	case atEnd || v.listIsFull() && !mayFail:
+		v.done(v.found, uint64(len(v.found))+v.unlisted)
 		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Validated() {
 			v.awaitMending()
 		}
+	case suspect != nil && v.listIsFull():
+		// The build's fate is settled, so this is not worth a call to the holders' shards.
+		v.unlisted++
+		v.env.After(0, v.walk)
 	case suspect != nil:
 		v.examine(suspect)
 	default:
 		v.env.After(0, v.walk)
 	}
 }
+
+func (v *validation) listIsFull() bool { return len(v.found) >= api.MaxListed }
 
 // awaitMending walks again once any of the values that were found has other entries than were listed.
 func (v *validation) awaitMending() {

@@ -1,0 +1,121 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// cursor names a gap between two rows of a query, and the side of it on which the page lies. So a page and its
+// neighbour meet in one gap, and no row falls between them, whatever is written meanwhile.
+type cursor struct {
+	// The gap is just after this entry's key, in the query's order, or just before it.
+	key    []byte
+	before bool
+	// back says that the page ends at the gap. Otherwise it begins there.
+	back bool
+}
+
+// As text, a cursor is unpadded URL-safe base64 of:
+//
+//	format and flags (1 byte) | the entry's key, less the value | checksum (4)
+//
+// The checksum also covers the index, the value and the query's order, so a cursor from another query looks
+// damaged. It knows nothing of buckets or builds. Data format 3 has only the cursors without flags.
+const (
+	cursorFormat = 1
+	beforeFlag   = 1 << 6
+	backFlag     = 1 << 7
+	checksumSize = 4
+)
+
+var cursorEncoding = base64.RawURLEncoding.Strict()
+
+// GoesBack reports whether a cursor leads to an earlier page.
+func GoesBack(text string) bool {
+	b, _ := cursorEncoding.DecodeString(text)
+	return len(b) > 0 && b[0]&^beforeFlag == cursorFormat|backFlag
+}
+
+// Cursor returns the cursor that resumes the query after an entry.
+func (p *Plan) Cursor(lastEntryKey []byte) string { return p.encode(cursor{key: lastEntryKey}) }
+
+// Finish takes a query's page with its rows as they were read, and the key after which more may be read, or nil.
+// It gives the page its cursors, and puts the rows in the query's order.
+func (p *Plan) Finish(page *api.QueryReply, end []byte, format uint32) {
+	onward := cursor{key: end, before: p.start.back, back: p.start.back}
+	returning := cursor{key: p.start.key, before: p.start.before, back: !p.start.back}
+	if version.Behind(format) {
+		returning.key = nil // The next page may go to a node of the last release.
+	}
+	page.Cursor, page.PreviousCursor = p.encode(onward), p.encode(returning)
+	if p.start.back {
+		page.Cursor, page.PreviousCursor = page.PreviousCursor, page.Cursor
+		slices.Reverse(page.Records)
+		slices.Reverse(page.Versions)
+	}
+}
+
+// encode returns "" for a cursor that has no key.
+func (p *Plan) encode(c cursor) string {
+	if c.key == nil {
+		return ""
+	}
+	b := append(append(make([]byte, 0, scratchBytes), cursorFormat), c.key[len(p.Value):]...)
+	if c.before {
+		b[0] |= beforeFlag
+	}
+	if c.back {
+		b[0] |= backFlag
+	}
+	return cursorEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, p.checksum(b)))
+}
+
+func (p *Plan) checksum(body []byte) uint32 {
+	seed := p.index.identity
+	if queryDescends := p.Descending != p.start.back; queryDescends {
+		seed = ^seed
+	}
+	var h xxhash.Digest
+	h.ResetWithSeed(seed)
+	_, _ = h.Write(p.Value)
+	_, _ = h.Write(body)
+	return uint32(h.Sum64())
+}
+
+// resume narrows the plan to one side of a cursor's gap, and has it read away from that.
+func (p *Plan) resume(text string) error {
+	if text == "" {
+		return nil
+	}
+	b, err := cursorEncoding.DecodeString(text)
+	end := len(b) - checksumSize
+	if err != nil || end < 1 || end > p.index.maxKeyBytes || b[0]&^(beforeFlag|backFlag) != cursorFormat ||
+		binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+		return invalid("the cursor is damaged, or belongs to a query with another index, match or order: " +
+			"pass it on exactly as the last page returned it")
+	}
+	c := cursor{key: slices.Concat(p.Value, b[1:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
+	if c.back && p.count {
+		return invalid("a count cannot go back: count with a range instead of the previous cursor")
+	}
+	// above is the lowest key that lies above the gap.
+	above := c.key
+	if c.before == p.Descending {
+		above = append(above, 0)
+	}
+	p.start, p.Descending = c, p.Descending != c.back
+	if p.Descending && bytes.Compare(above, p.Hi) < 0 {
+		p.Hi = above
+	}
+	if !p.Descending && bytes.Compare(above, p.Lo) > 0 {
+		p.Lo = above
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package schema
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// pageOfOrders answers a query as a shard would, over the open orders that have some ids. Each id is a row's version.
+func pageOfOrders(t *testing.T, q *api.QueryRequest, format uint32, ids ...int) *api.QueryReply {
+	q.Match = doc(`{"merchant":1}`)
+	p, err := openOrders.Plan(q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if slices.Sort(ids); p.Descending {
+		slices.Reverse(ids)
+	}
+	page := &api.QueryReply{}
+	var last, end []byte
+	for _, id := range ids {
+		e, _, _ := openOrders.Entry(doc(fmt.Sprintf(`{"merchant":1,"status":"open","at":%d}`, id)), []byte("k"))
+		switch {
+		case bytes.Compare(e.Key, p.Lo) < 0 || bytes.Compare(e.Key, p.Hi) >= 0:
+		case len(page.Versions) == p.Limit:
+			end = last
+		default:
+			page.Versions, last = append(page.Versions, api.LSN(id)), e.Key
+		}
+	}
+	p.Finish(page, end, format)
+	return page
+}
+
+func TestCursorsGoBothWays(t *testing.T) {
+	for descending, want := range map[bool]string{
+		false: "[1 2]> <[3 4]> <[5] <[3 4]> [1 2]> <[3 4]> [1 2]> ",
+		true:  "[5 4]> <[3 2]> <[1] <[3 2]> [5 4]> <[3 2]> [5 4]> ",
+	} {
+		got, cursor := "", ""
+		for _, turn := range ">><<><." {
+			q := &api.QueryRequest{Descending: descending, Limit: 2, Cursor: cursor}
+			page := pageOfOrders(t, q, version.Format4, 1, 2, 3, 4, 5)
+			back, on := "<"[:min(len(page.PreviousCursor), 1)], ">"[:min(len(page.Cursor), 1)]
+			got += fmt.Sprintf("%s%v%s ", back, page.Versions, on)
+			if cursor = page.Cursor; turn == '<' {
+				cursor = page.PreviousCursor
+			}
+		}
+		if got != want {
+			t.Errorf("the pages are %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAPageWhoseRowsHaveGoneStillLeadsBack(t *testing.T) {
+	first := pageOfOrders(t, &api.QueryRequest{Limit: 2}, version.Format4, 1, 2, 3)
+	empty := pageOfOrders(t, &api.QueryRequest{Cursor: first.Cursor}, version.Format4, 1, 2)
+	back := &api.QueryRequest{Index: "open", Cursor: empty.PreviousCursor}
+	if page := pageOfOrders(t, back, version.Format4, 1, 2); !page.EqualVT(first) {
+		t.Errorf("the page before is %v, want %v", page, first)
+	}
+
+	wantInvalid(t, PermitQuery(version.FirstFormat, back), "goes back")
+	if page := pageOfOrders(t, &api.QueryRequest{Cursor: first.Cursor}, version.FirstFormat); page.PreviousCursor != "" {
+		t.Error("a page at data format 3 has a cursor that the last release cannot read")
+	}
+	back.Count = true
+	_, err := openOrders.Plan(back)
+	wantInvalid(t, err, "cannot go back")
+}

@@ -107,8 +107,10 @@ type Expect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build api.BuildID            `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The records' keys. If there are none: some records from `from` on.
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	From          []byte   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	From []byte   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Unless empty, only the entries that have these keys are listed. They are sorted.
+	OnlyEntries   [][]byte `protobuf:"bytes,275,rep,name=only_entries,json=onlyEntries,proto3" json:"only_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Expect) GetKeys() [][]byte {
 func (x *Expect) GetFrom() []byte {
 	if x != nil {
 		return x.From
+	}
+	return nil
+}
+
+func (x *Expect) GetOnlyEntries() [][]byte {
+	if x != nil {
+		return x.OnlyEntries
 	}
 	return nil
 }
@@ -495,11 +504,12 @@ const file_internal_wire_verify_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\trecord_at\x18\x03 \x01(\rR\brecordAt\x12\x16\n" +
 	"\x06fields\x18\x04 \x01(\x06R\x06fields\x12!\n" +
-	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"S\n" +
+	"\aversion\x18\x05 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"w\n" +
 	"\x06Expect\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"q\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\"\n" +
+	"\fonly_entries\x18\x93\x02 \x03(\fR\vonlyEntries\"q\n" +
 	"\vExpectReply\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x123\n" +
 	"\arecords\x18\x02 \x03(\v2\x19.ledgerline.wire.ExpectedR\arecords\x12\x12\n" +

@@ -67,6 +67,15 @@ func (m *Expect) CloneVT() *Expect {
 		copy(tmpBytes, rhs)
 		r.From = tmpBytes
 	}
+	if rhs := m.OnlyEntries; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.OnlyEntries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -267,6 +276,15 @@ func (this *Expect) EqualVT(that *Expect) bool {
 	}
 	if string(this.From) != string(that.From) {
 		return false
+	}
+	if len(this.OnlyEntries) != len(that.OnlyEntries) {
+		return false
+	}
+	for i, vx := range this.OnlyEntries {
+		vy := that.OnlyEntries[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -544,6 +562,17 @@ func (m *Expect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OnlyEntries) > 0 {
+		for iNdEx := len(m.OnlyEntries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OnlyEntries[iNdEx])
+			copy(dAtA[i:], m.OnlyEntries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnlyEntries[iNdEx])))
+			i--
+			dAtA[i] = 0x11
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.From) > 0 {
 		i -= len(m.From)
@@ -905,6 +934,12 @@ func (m *Expect) SizeVT() (n int) {
 	l = len(m.From)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.OnlyEntries) > 0 {
+		for _, b := range m.OnlyEntries {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1285,6 +1320,37 @@ func (m *Expect) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.From = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyEntries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnlyEntries = append(m.OnlyEntries, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

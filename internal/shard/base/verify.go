@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -23,6 +24,10 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 		puts, unindexable := b.putsFor(key, stored)
 		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
 		for _, e := range puts {
+			_, listed := slices.BinarySearchFunc(ask.OnlyEntries, e.Key, bytes.Compare)
+			if !listed && len(ask.OnlyEntries) > 0 {
+				continue
+			}
 			fields := b.schema.Digest(e.Fields, stored.Version)
 			expected.Add(&wire.Digest{Shard: e.Shard, Key: e.Key, RecordAt: e.RecordAt, Fields: fields})
 		}

@@ -30,8 +30,11 @@ func (s *step) readRecords(ctx context.Context, source api.ShardID, entries []*w
 	ask := &wire.Expect{}
 	for _, e := range entries {
 		ask.Keys = append(ask.Keys, recordKey(e))
+		if s.index.Definition.GetEach() != "" { // Each record may have hundreds of others, which no reply could hold.
+			ask.OnlyEntries = append(ask.OnlyEntries, e.Key)
+		}
 	}
-	// A record may have hundreds of entries, and each answer about it lists them all.
+	slices.SortFunc(ask.OnlyEntries, bytes.Compare)
 	slices.SortFunc(ask.Keys, bytes.Compare)
 	ask.Keys = slices.CompactFunc(ask.Keys, bytes.Equal)
 	reply, err := s.expect(ctx, source, ask)

@@ -285,7 +285,9 @@ type Error struct {
 	// From a transaction: the part that caused the refusal, counted from 0.
 	Item *uint32 `protobuf:"varint,195,opt,name=item,proto3,oneof" json:"item,omitempty"`
 	// The refusals of later parts, as far as they were found.
-	Others        []*Error `protobuf:"bytes,196,rep,name=others,proto3" json:"others,omitempty"`
+	Others []*Error `protobuf:"bytes,196,rep,name=others,proto3" json:"others,omitempty"`
+	// With DUPLICATE: the name of the unique index.
+	Index         string `protobuf:"bytes,275,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *Error) GetOthers() []*Error {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *Error) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
 }
 
 type WriteRequest struct {
@@ -1393,7 +1402,9 @@ type ScanRequest struct {
 	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
 	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
-	Span          *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
+	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
+	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
+	Duplicates    bool `protobuf:"varint,275,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1519,6 +1530,13 @@ func (x *ScanRequest) GetSpan() *HashSpan {
 	return nil
 }
 
+func (x *ScanRequest) GetDuplicates() bool {
+	if x != nil {
+		return x.Duplicates
+	}
+	return false
+}
+
 // HashSpan holds the partitions whose hashes are from `first` to `last`, both included.
 type HashSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1585,7 +1603,9 @@ type ScanReply struct {
 	Count uint64  `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
 	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
-	Keys          [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Only if they were asked for. The keys of the last may go on in the first of the next page.
+	Duplicates    []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1685,13 @@ func (x *ScanReply) GetLagMs() uint32 {
 func (x *ScanReply) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *ScanReply) GetDuplicates() []*Duplicate {
+	if x != nil {
+		return x.Duplicates
 	}
 	return nil
 }
@@ -1912,9 +1939,11 @@ type QueryReply struct {
 	// The page has examined as much as one may, and is not full. It may be empty, and the cursor goes on.
 	StoppedEarly bool `protobuf:"varint,6,opt,name=stopped_early,json=stoppedEarly,proto3" json:"stopped_early,omitempty"`
 	// Only if it was asked for.
-	Count         uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Count uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
+	// As the cursor of the same query, this gives the page before, with its rows in the same order. Empty on the first.
+	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
@@ -1994,6 +2023,13 @@ func (x *QueryReply) GetCount() uint64 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *QueryReply) GetPreviousCursor() string {
+	if x != nil {
+		return x.PreviousCursor
+	}
+	return ""
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -2382,7 +2418,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\x8d\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xa4\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2398,7 +2434,8 @@ const file_api_data_proto_rawDesc = "" +
 	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
 	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
-	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\"\x8c\x02\n" +
+	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +
+	"\x05index\x18\x93\x02 \x01(\tR\x05index\"\x8c\x02\n" +
 	"\x04Code\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x13\n" +
@@ -2518,7 +2555,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xf3\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x94\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2532,10 +2569,13 @@ const file_api_data_proto_rawDesc = "" +
 	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
 	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12+\n" +
-	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\"4\n" +
+	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
+	"\n" +
+	"duplicates\x18\x93\x02 \x01(\bR\n" +
+	"duplicates\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xd8\x01\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\x93\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -2543,7 +2583,10 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
 	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
-	"\x04keys\x18\x16 \x03(\fR\x04keysB\t\n" +
+	"\x04keys\x18\x16 \x03(\fR\x04keys\x129\n" +
+	"\n" +
+	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
+	"duplicatesB\t\n" +
 	"\a_lag_ms\"\xcf\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -2567,7 +2610,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xdd\x01\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x87\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -2576,7 +2619,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x16\n" +
 	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
-	"\x05count\x18\x14 \x01(\x04R\x05countB\t\n" +
+	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
+	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursorB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +
@@ -2677,11 +2721,12 @@ var file_api_data_proto_goTypes = []any{
 	nil,                         // 28: ledgerline.v1.TransactReply.TokensEntry
 	(*Condition)(nil),           // 29: ledgerline.v1.Condition
 	(*Action)(nil),              // 30: ledgerline.v1.Action
-	(*ShardChangesRequest)(nil), // 31: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 32: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 33: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 34: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 35: ledgerline.v1.ChangesReply
+	(*Duplicate)(nil),           // 31: ledgerline.v1.Duplicate
+	(*ShardChangesRequest)(nil), // 32: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 33: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 34: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 35: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 36: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
@@ -2706,52 +2751,53 @@ var file_api_data_proto_depIdxs = []int32{
 	10, // 19: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
 	29, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
 	20, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	23, // 22: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	23, // 23: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	29, // 24: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 25: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 26: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	19, // 27: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	22, // 28: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	31, // 29: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	32, // 30: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	13, // 31: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
-	15, // 32: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	17, // 33: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	3,  // 34: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 35: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 36: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	21, // 37: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	24, // 38: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	33, // 39: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	12, // 40: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	16, // 41: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	18, // 42: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 43: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 44: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 45: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 46: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	15, // 47: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	17, // 48: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	19, // 49: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	22, // 50: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	34, // 51: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	34, // 52: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 53: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 54: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 55: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 56: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	16, // 57: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	18, // 58: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	21, // 59: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	24, // 60: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	35, // 61: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	35, // 62: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	53, // [53:63] is the sub-list for method output_type
-	43, // [43:53] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	31, // 22: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
+	23, // 23: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	23, // 24: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	29, // 25: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 26: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 27: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	19, // 28: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	22, // 29: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	32, // 30: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	33, // 31: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	13, // 32: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	15, // 33: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	17, // 34: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	3,  // 35: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 36: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 37: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	21, // 38: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	24, // 39: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	34, // 40: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	12, // 41: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	16, // 42: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	18, // 43: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 44: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 45: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 46: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 47: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	15, // 48: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	17, // 49: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	19, // 50: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	22, // 51: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	35, // 52: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	35, // 53: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 54: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 55: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 56: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 57: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 58: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	18, // 59: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	21, // 60: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	24, // 61: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	36, // 62: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	36, // 63: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	54, // [54:64] is the sub-list for method output_type
+	44, // [44:54] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -2759,6 +2805,7 @@ func file_api_data_proto_init() {
 	if File_api_data_proto != nil {
 		return
 	}
+	file_api_catalog_proto_init()
 	file_api_changes_proto_init()
 	file_api_expr_proto_init()
 	file_api_ids_proto_init()

@@ -90,14 +90,23 @@ func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 func (s Shop) Create(ctx context.Context, l Layout) error {
 	accounts, orders := l.tables()
 	for _, table := range []*api.CreateTable{accounts, orders} {
-		if err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}); err != nil {
-			return fmt.Errorf("creating table %s: %w", table.Name, err)
+		if err := s.CreateTable(ctx, table); err != nil {
+			return err
 		}
 	}
 	if err := s.Build(ctx, l.EmailIndex()); err != nil {
 		return err
 	}
 	return s.Build(ctx, l.MerchantIndex())
+}
+
+// CreateTable makes a table, unless it exists.
+func (s Shop) CreateTable(ctx context.Context, table *api.CreateTable) error {
+	err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}})
+	if err != nil {
+		return fmt.Errorf("creating table %s: %w", table.Name, err)
+	}
+	return nil
 }
 
 // Build makes an index, unless it exists, and returns once it is ready.
@@ -142,15 +151,21 @@ func (s Shop) alter(ctx context.Context, req *api.AlterRequest) error {
 
 // Doc returns the account as a record.
 func (a Account) Doc() record.Doc {
-	return make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)).
+	return a.appendTo(make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)))
+}
+
+func (a Account) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(a.ID)).
 		With("email", record.Text(a.Email)).
 		With("profile", record.Text(a.Profile))
 }
 
 // Doc returns the order as a record.
-func (o Order) Doc() record.Doc {
-	return make(record.Doc, 0, 152+len(o.Note)).
+func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 152+len(o.Note))) }
+
+func (o Order) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(o.ID)).
 		With("merchant_id", record.Int(o.Merchant)).
 		With("buyer_id", record.Int(o.Buyer)).

@@ -97,8 +97,20 @@ func (w *world) cutPower(dark ...*machine) {
 // The survivors of that shard have only logged the sign-up, or have applied it, or have trimmed it from their change log.
 func TestSignUpsGoOnBesideAStalledShardAndTakeNoneOfItsValues(t *testing.T) {
 	t.Parallel()
-	for _, age := range []time.Duration{0, 1200 * time.Millisecond, time.Minute} {
-		w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(fleetSize) })
+	signUpBesideAStalledShard(t, 1, 0, 1200*time.Millisecond, time.Minute)
+}
+
+// The power cut comes soon after the index was made. In some seeds it sets a replica's state back to before that.
+func TestSignUpsGoOnThoughAStalledShardHasOnlyLoggedTheIndex(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 10; seed++ {
+		signUpBesideAStalledShard(t, seed, 0)
+	}
+}
+
+func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration) {
+	for _, age := range ages {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(fleetSize) })
 		load := newWorkload(w)
 		load.byEmail.definition.Shards = 1
 		create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}

@@ -4,19 +4,23 @@ import (
 	"bytes"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // Testify makes a base shard a shard.Testifier. See index/unique/stalled.go for its use.
 func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
-	b := m.build(q.Build)
-	if b == nil || m.fenced {
+	b, feed := m.build(q.Build), &wire.Feed{}
+	if m.fenced {
 		return nil, false
 	}
-	feed := m.feed(b, to, q.Checkpoint, maxBytesRead)
+	if b != nil {
+		feed = m.feed(b, to, q.Checkpoint, maxBytesRead)
+	}
 	if feed.Trimmed || feed.More {
 		return nil, false
 	}
+	knowsBuild, version := b != nil, m.table.GetVersion()
 	list := func(mutations []*wire.Mutation) {
 		for _, e := range mutations {
 			if e.Shard == to && e.Op == wire.Mutation_PUT {
@@ -30,15 +34,32 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 	}
 	for _, command := range unapplied {
 		var c wire.BaseCommand
+		// A power cut can set the applied state back to before a recent definition. That changes no record, and every
+		// change from the build's start on has its mutations. So the testimony is the same as if it had been applied.
+		if wire.MustDecode(&c, command); m.stillServesBy(c.Define) {
+			if c.Define.Version > version {
+				hasBuild := kept(topology.Build(c.Define, q.Build))
+				if knowsBuild && !hasBuild {
+					return nil, false
+				}
+				knowsBuild, version = hasBuild, c.Define.Version
+			}
+			continue
+		}
 		// Any other kind of command, such as a fence, may lead to values that this log does not show.
-		if wire.MustDecode(&c, command); c.Commit == nil && c.Txn == nil && c.Vouch == nil && !isUpkeep(&c) {
+		if c.Commit == nil && c.Txn == nil && c.Vouch == nil && !isUpkeep(&c) {
 			return nil, false
 		}
 		list(c.Commit.GetMutations())
 		list(c.Txn.GetPrepare().GetChange().GetMutations())
 		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
-	return values, true
+	return values, knowsBuild
+}
+
+// stillServesBy reports whether a definition, which may be nil, leaves this shard its records.
+func (m *machine) stillServesBy(table *api.Table) bool {
+	return table != nil && !table.Dropping && topology.Has(table.Ranges, m.id)
 }
 
 // isUpkeep reports whether a command changes no record, and nothing that a request is judged by.

@@ -13,7 +13,9 @@ func (e *Error) OfPart(item int) *Error {
 }
 
 // Writes reports whether a request changes records, and so takes effect once under its request id.
-func (r *NativeRequest) Writes() bool { return r.Write != nil || r.Transact != nil || r.BulkWrite != nil }
+func (r *NativeRequest) Writes() bool {
+	return r.Write != nil || r.Transact != nil || r.BulkWrite != nil
+}
 
 // IsRetry reports whether a request is a write or a transaction of which an earlier try may have been sent.
 func (r *NativeRequest) IsRetry() bool {

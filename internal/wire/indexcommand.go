@@ -11,20 +11,17 @@ func AppendWithFeed(dst []byte, c *IndexCommand, feed []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(Append(dst, c), 2, protowire.BytesType), feed)
 }
 
-// A decoder keeps room for so many mutations. Only a fetch after a pause brings more.
-const keptMutations = 8
-
 // IndexCommandDecoder decodes one command after another into the same memory. Every replica of an index shard
 // decodes a command for each change, and the generated code alone would make five objects for it.
 type IndexCommandDecoder struct {
-	command   IndexCommand
-	feed      Feed
-	resolved  Attempt
-	list      [keptMutations]*Mutation
-	mutations [keptMutations]struct {
-		Mutation
-		attempt Attempt
-	}
+	command IndexCommand
+	feeds   FeedDecoder
+}
+
+// Reset lets go of the last command.
+func (d *IndexCommandDecoder) Reset() {
+	d.command = IndexCommand{}
+	d.feeds.Reset()
 }
 
 // Decode is MustDecode, in the manner of reuse.go. The command's feed is valid until the next call.
@@ -35,7 +32,7 @@ func (d *IndexCommandDecoder) Decode(data []byte) *IndexCommand {
 		case 1:
 			c.Source = uint32(f.value)
 		case 2:
-			c.Feed = d.decodeFeed(f.bytes)
+			c.Feed = d.feeds.Decode(f.bytes)
 		default:
 			f.mergeInto(c)
 		}
@@ -43,7 +40,32 @@ func (d *IndexCommandDecoder) Decode(data []byte) *IndexCommand {
 	return c
 }
 
-func (d *IndexCommandDecoder) decodeFeed(data []byte) *Feed {
+// A decoder keeps room for up to so many mutations. Only a fetch after a pause brings more.
+const keptMutations = 64
+
+// FeedDecoder does the same for feeds. The zero value is ready.
+type FeedDecoder struct {
+	feed      Feed
+	resolved  Attempt
+	list      [keptMutations]*Mutation
+	mutations []*mutationWithAttempt
+}
+
+type mutationWithAttempt struct {
+	Mutation
+	attempt Attempt
+}
+
+// Reset lets go of all that has been decoded.
+func (d *FeedDecoder) Reset() {
+	d.feed = Feed{}
+	for _, m := range d.mutations {
+		m.Mutation = Mutation{}
+	}
+}
+
+// Decode returns a feed that points into the data, and is valid until the next call.
+func (d *FeedDecoder) Decode(data []byte) *Feed {
 	feed, f := &d.feed, fieldReader{rest: data}
 	for *feed = (Feed{Mutations: d.list[:0]}); f.next(); {
 		switch f.number {
@@ -56,7 +78,10 @@ func (d *IndexCommandDecoder) decodeFeed(data []byte) *Feed {
 				f.mergeInto(feed)
 				continue
 			}
-			kept := &d.mutations[len(feed.Mutations)]
+			if len(feed.Mutations) == len(d.mutations) {
+				d.mutations = append(d.mutations, &mutationWithAttempt{})
+			}
+			kept := d.mutations[len(feed.Mutations)]
 			kept.Mutation, kept.attempt = Mutation{}, Attempt{}
 			decodeMutation(&kept.Mutation, &kept.attempt, f.bytes)
 			feed.Mutations = append(feed.Mutations, &kept.Mutation)

@@ -19,6 +19,9 @@ import (
 // SourceLeaseTime is how long the lease in a Feed lasts, from when its Fetch was sent.
 const SourceLeaseTime = 2 * time.Second
 
+// SubscriptionBytes is how much a source pushes to an index shard after each of its fetches.
+const SubscriptionBytes = 256 << 10
+
 // Message is any generated message.
 type Message interface {
 	SizeVT() int

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -18,9 +17,8 @@ import (
 // sees any gap, and stays in charge of its checkpoint and its pace.
 
 const (
-	// A subscription ends this long after its fetch, or once this much has been pushed.
-	subscriptionTime  = 2 * time.Second
-	subscriptionBytes = 256 << 10
+	// A subscription ends this long after its fetch, or once wire.SubscriptionBytes have been pushed.
+	subscriptionTime = 2 * time.Second
 	// An index shard that has asked for the present may be waiting for a claim to be decided, and one that has
 	// asked for a token's write may soon have to ask for the next. For so long its pushes are prompt.
 	promptFor = 50 * time.Millisecond
@@ -33,7 +31,8 @@ type feed struct {
 	subscriber   shard.Address // zero if there is none
 	fetchedAt    time.Duration
 	logEnd       uint64  // the bytes ever logged, as of that time
-	sent         api.LSN // the subscriber has been sent all up to this LSN, and nothing since concerns it
+	sent         api.LSN // the subscriber has been sent all up to this LSN, and all since that concerns it is gathered
+	lastChange   api.LSN // the last one that was pushed or gathered
 	promptUntil  time.Duration
 	invalidating api.LSN // the last change whose push was also its invalidation
 	pushed       int     // bytes, since the last fetch
@@ -49,6 +48,7 @@ type feed struct {
 	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.
 	heardWidths uint32
 	lease
+	gathering
 }
 
 // fetchForToken lets a follower serve a token holder. It holds only committed changes,
@@ -136,6 +136,9 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 		fetch = wire.Fetch{}
 		wire.MustReread(&fetch, encoded)
 		from, b := shard.Address{Node: all.Nodes[i], Shard: all.Shards[i]}, l.build(fetch.Build)
+		if b != nil {
+			l.sendGathered(l.feedOf(b, from.Shard)) // That may end the subscription.
+		}
 		if b == nil || l.inLimbo() || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) ||
 			l.txns.Unsettled(from.Shard) {
 			feeds.Add((*wire.Feed)(nil))
@@ -151,6 +154,8 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 // An answer that only renews a subscription is made in the given memory, and has the watermark itself and no copy.
 func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed) *wire.Feed {
 	f, now := l.feedOf(b, from.Shard), l.term.Now()
+	l.sendGathered(f)
+	f.decideOnGathering(fetch, now-f.fetchedAt)
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == from {
 		// The next push still follows on from the last, for it may overtake this reply.
@@ -201,53 +206,6 @@ func (l *leader) feedOf(b *build, to api.ShardID) *feed {
 		l.feeds[to] = f
 	}
 	return f
-}
-
-// outgoing is the memory of every push, which Tell copies.
-type outgoing struct {
-	request   wire.Request
-	op        wire.Request_Feed
-	feed      wire.Feed
-	mutations []*wire.Mutation
-}
-
-// push sends the change that was just applied to its subscribers. It keeps nothing of the mutations.
-func (l *leader) push(mutations []*wire.Mutation, endsMark bool) {
-	if len(mutations) == 0 {
-		return
-	}
-	out, now := &l.outgoing, l.term.Now()
-	for i, first := range mutations {
-		f := l.feeds[first.Shard]
-		if f == nil || f.subscriber.Node == 0 || f.sent == l.state.Lsn {
-			continue
-		}
-		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn, "a change is pushed as it is applied, and follows on from the last")
-		to, feed := f.subscriber, &out.feed
-		*feed = wire.Feed{After: f.sent, Through: l.state.Lsn, Resolved: l.watermarkFor(f.shard), Mutations: out.mutations}
-		for _, e := range mutations[i:] {
-			if e.Shard == first.Shard {
-				carry(e, l.read)
-				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
-			}
-		}
-		feed.Invalidates = feed.Invalidates && now < f.markUntil && !version.Behind(l.term.View().Format)
-		if feed.Invalidates {
-			feed.Leader, f.invalidating = l.timeline, l.state.Lsn
-		}
-		feed.Prompt = feed.Invalidates || endsMark || first.Large() || now < f.promptUntil
-		l.nameTimeline(feed)
-		f.sent = l.state.Lsn
-		f.pushed += feed.SizeVT()
-		if f.pushed > subscriptionBytes || now-f.fetchedAt > subscriptionTime {
-			feed.More = true
-			f.subscriber = shard.Address{}
-		}
-		out.request.Op, out.op.Feed = &out.op, feed
-		l.term.Tell(to, &out.request)
-		clear(feed.Mutations)
-		out.mutations = feed.Mutations[:0]
-	}
 }
 
 // watermarkFor returns the resolved watermark that an index shard is told. It is valid until the next command is applied.

@@ -22,7 +22,8 @@ func (l *leader) Idle() bool {
 			return false
 		}
 	}
-	if len(l.unacknowledged)+len(l.wakes.refused) > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
+	unsent := len(l.unacknowledged) + len(l.wakes.refused) + len(l.outgoing.gathering)
+	if unsent > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
 		return false
 	}
 	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls) + len(l.scanners)

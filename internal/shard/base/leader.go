@@ -171,6 +171,7 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.sendAllGathered()
 	l.vouchIfRebooted()
 	l.reconcile()
 	l.followCatalog()

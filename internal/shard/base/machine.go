@@ -39,7 +39,8 @@
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value
-//	feed.go      shipping changes to index shards
+//	feed.go      answering the fetches of index shards
+//	push.go      sending them changes unasked
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
 //	lease.go     leave marks, and the source leases that promise them
 //	wake.go      having index shards fetch that have stopped refreshing

@@ -61,7 +61,8 @@ func (m *Machine) Save() []byte {
 		m.tableUnsaved = false
 		m.space.Set([]byte{tablePrefix}, wire.Encode(m.Table))
 	}
-	m.value, m.decoder = wire.Emptied(m.value), wire.IndexCommandDecoder{} // The last command may have had megabytes.
+	m.value = wire.Emptied(m.value) // The last command may have had megabytes.
+	m.decoder.Reset()
 	m.saved.Intents = m.claims.asCommands()
 	encoded := wire.Encode(m.saved)
 	m.saved.Intents = nil

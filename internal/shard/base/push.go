@@ -1,0 +1,138 @@
+package base
+
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// As a rule each change is pushed to its subscribers as soon as it is applied. But a push costs both sides several
+// times what a further change in it does. So the changes for an index shard that gets many are gathered until the next
+// tick, if nobody waits for them: they end no mark, and that shard has said that its queries bring no tokens.
+// A change that cannot wait takes the gathered ones with it. journal/index-path.md has the measurements.
+
+const (
+	// Changes are gathered if the last subscription had at least so many, and at least one in each tick.
+	minChangesToGather = 8
+	// A push leaves before the tick once it has this size.
+	maxGatheredBytes = 2 << 10
+)
+
+// gathering is what a feed needs for that.
+type gathering struct {
+	gathers bool
+	changes int // since the last fetch
+	// gathered is an encoded wire.Feed with the mutations that have yet to be sent.
+	gathered []byte
+}
+
+// outgoing is the memory of every push, which Tell copies.
+type outgoing struct {
+	request   wire.Request
+	op        wire.Request_Feed
+	feed      wire.Feed
+	decoder   wire.FeedDecoder
+	mutations []*wire.Mutation
+	// gathering lists the feeds that have gathered changes since the last tick.
+	gathering []*feed
+}
+
+// push sends the change that was just applied to its subscribers. It keeps nothing of the mutations.
+func (l *leader) push(mutations []*wire.Mutation, marked bool) {
+	if len(mutations) == 0 {
+		return
+	}
+	out, now := &l.outgoing, l.term.Now()
+	for i, first := range mutations {
+		f := l.feeds[first.Shard]
+		if f == nil || f.subscriber.Node == 0 || f.lastChange == l.state.Lsn {
+			continue
+		}
+		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn,
+			"a change is pushed as it is applied, and follows on from the last")
+		f.lastChange, f.changes = l.state.Lsn, f.changes+1
+		feed := &out.feed
+		*feed = wire.Feed{Mutations: out.mutations, Prompt: now < f.promptUntil}
+		for _, e := range mutations[i:] {
+			if e.Shard == first.Shard {
+				feed.Prompt = feed.Prompt || e.Large() || marked && mayEndMark(e)
+				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
+				carry(e, l.read)
+			}
+		}
+		own := feed.Mutations
+		if f.gathers && !feed.Prompt && !feed.Invalidates && len(f.gathered) < maxGatheredBytes {
+			l.gather(f, feed)
+		} else {
+			l.send(f, feed, now)
+		}
+		clear(own)
+		out.mutations = own[:0]
+	}
+}
+
+// mayEndMark takes a mutation of a write that has marked first.
+func mayEndMark(e *wire.Mutation) bool {
+	return !e.MarkStands && (e.Op != wire.Mutation_PUT || e.Carries)
+}
+
+// gather takes a feed that has nothing but mutations.
+func (l *leader) gather(f *feed, feed *wire.Feed) {
+	if len(f.gathered) == 0 {
+		l.outgoing.gathering = append(l.outgoing.gathering, f)
+	}
+	f.gathered = wire.Append(f.gathered, feed)
+}
+
+// send completes a feed that has the latest change, if any, and pushes it with all that has been gathered before that.
+func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
+	out, to := &l.outgoing, f.subscriber
+	if len(f.gathered) > 0 {
+		feed.Mutations = append(out.decoder.Decode(f.gathered).Mutations, feed.Mutations...)
+		f.gathered = f.gathered[:0] // Its bytes stay as they are until Tell has copied them.
+	}
+	feed.After, feed.Through, feed.Resolved = f.sent, l.state.Lsn, l.watermarkFor(f.shard)
+	feed.Invalidates = feed.Invalidates && now < f.markUntil && !version.Behind(l.term.View().Format)
+	if feed.Invalidates {
+		feed.Leader, feed.Prompt, f.invalidating = l.timeline, true, l.state.Lsn
+	}
+	l.nameTimeline(feed)
+	f.sent = l.state.Lsn
+	f.pushed += feed.SizeVT()
+	if f.pushed > wire.SubscriptionBytes || now-f.fetchedAt > subscriptionTime {
+		feed.More = true
+		f.subscriber = shard.Address{}
+	}
+	out.request.Op, out.op.Feed = &out.op, feed
+	l.term.Tell(to, &out.request)
+	clear(feed.Mutations)
+}
+
+// sendGathered must be called before an index shard is told that it has been sent everything.
+func (l *leader) sendGathered(f *feed) {
+	if len(f.gathered) > 0 {
+		l.outgoing.feed = wire.Feed{}
+		l.send(f, &l.outgoing.feed, l.term.Now())
+	}
+}
+
+// sendAllGathered is called at each tick.
+func (l *leader) sendAllGathered() {
+	out := &l.outgoing
+	for _, f := range out.gathering {
+		l.sendGathered(f)
+	}
+	clear(out.gathering)
+	out.gathering = out.gathering[:0]
+}
+
+// decideOnGathering is called as a subscription that has lasted for some time is renewed, with nothing gathered.
+func (g *gathering) decideOnGathering(fetch *wire.Fetch, lasted time.Duration) {
+	g.gathers = fetch.Patient && g.changes >= max(minChangesToGather, int(lasted/shard.TickInterval))
+	if g.changes = 0; !g.gathers {
+		g.gathered = nil
+	}
+}

@@ -24,6 +24,8 @@ type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
+	// joined has, by epoch, the last fetch that has joined it and got a lease.
+	joined map[uint64]*wire.Fetch
 	// standing has, by record, the attempts whose changes here have left their marks standing.
 	standing map[string][]*wire.Attempt
 	// resolved is a base shard's watermark, as its commits have raised it.
@@ -81,6 +83,30 @@ func (w *watched) noteGrant(source api.ShardID, fetch *wire.Fetch, feed *wire.Fe
 			w.process.truths[source].show(version)
 		}
 		delete(w.truth.alsoHas, source)
+	}
+}
+
+func (w *watched) noteJoining(fetch *wire.Fetch, feed *wire.Feed) {
+	if feed.Epoch == 0 || !feed.Lease {
+		return
+	}
+	if w.truth.joined == nil {
+		w.truth.joined = map[uint64]*wire.Fetch{}
+	}
+	if w.truth.terms[fetch.Leader] >= w.truth.terms[w.truth.joined[feed.Epoch].GetLeader()] {
+		w.truth.joined[feed.Epoch] = fetch
+	}
+}
+
+// checkSummary takes the summary of a source that had reached some LSN when it was asked. It counts as a
+// lease for whoever has joined its epoch, whether or not that leader uses it.
+func (w *watched) checkSummary(source api.ShardID, summary wire.Summary, reached api.LSN, sent time.Duration) {
+	if summary.Epoch > wire.NoEpoch && summary.Through < reached {
+		w.process.fail("shard %d took a stale summary from shard %d: at LSN %d, after %d was committed",
+			w.id, source, summary.Through, reached)
+	}
+	if fetch := w.truth.joined[summary.Epoch]; fetch != nil {
+		w.noteGrant(source, fetch, &wire.Feed{Lease: true, Through: summary.Through}, sent)
 	}
 }
 

@@ -235,6 +235,8 @@ type settings struct {
 	grown       bool
 	spanSources int
 	markFirst   bool
+	// manyPairs is 1 where summaries stand for refreshes. It goes by the seed.
+	manyPairs int
 	// Where clocks are drifting, some run fast or slow. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
@@ -299,6 +301,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		maxChecked:         map[uint64]int{4: 1, 7: 3}[seed%11],
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
+		manyPairs:          min(int(seed%3), 1),
 		markFirst:          s.chance(30),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,

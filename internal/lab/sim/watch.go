@@ -115,7 +115,10 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 		}
 		w.Machine = base.Open(id, space, state, options)
 	case api.Shard_INDEX:
-		w.Machine = index.Open(id, space, state, index.Options{HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked, SpanSources: p.spanSources})
+		w.Machine = index.Open(id, space, state, index.Options{
+			HotRate: p.hotRate, HotReads: p.hotReads, MaxBucketRows: p.maxBucketRows, MaxChecked: p.maxChecked,
+			SpanSources: p.spanSources, ManyPairs: p.manyPairs,
+		})
 	}
 	return w
 }
@@ -393,7 +396,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		}
 	}
 	sent, spanReached := w.process.now, w.process.reachedBy(req.GetAggregate().GetShards())
-	losses := w.process.losses
+	losses, summarizedReached := w.process.losses, w.process.reachedBy(req.GetAggregate().GetSummarized())
 	return func(reply *wire.Reply) {
 		// Every copy of what was noted above may be gone.
 		lostSince := func(id api.ShardID) bool {
@@ -430,12 +433,19 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 		w.process.noteShown(to, reply)
 		w.checkCarried(reply.GetFeed())
 		w.noteGrant(to, req.GetFetch(), reply.GetFeed(), sent)
+		for i, id := range req.GetAggregate().GetSummarized() {
+			if lostSince(id) {
+				summarizedReached[i] = 0
+			}
+			w.checkSummary(id, reply.GetRefreshes().GetSummaries().At(i), summarizedReached[i], sent)
+		}
 		if all := req.GetAggregate(); all != nil {
 			for i, encoded := range reply.GetRefreshes().GetFeeds() {
 				fetch, feed := &wire.Fetch{}, &wire.Feed{}
 				wire.MustDecode(fetch, all.Fetches[i])
 				wire.MustDecode(feed, encoded)
 				w.noteGrant(all.Shards[i], fetch, feed, sent)
+				w.noteJoining(fetch, feed)
 				if feed.Current && feed.Through < spanReached[i] {
 					w.process.fail("shard %d took a stale proof from shard %d: at LSN %d, after %d was committed", w.id, all.Shards[i], feed.Through, spanReached[i])
 				}

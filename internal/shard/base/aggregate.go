@@ -1,6 +1,8 @@
 package base
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -16,16 +18,28 @@ import (
 // A round does not wait longer for a source. The index shards then ask that one themselves.
 const sourceTimeout = 2 * shard.TickInterval
 
+// Index shards that want summaries are too many to do that, so their round waits until the next is nearly due.
+const summaryTimeout = 7 * shard.TickInterval
+
 // round is one gathering of refreshes. Open requests bound it.
 type round struct {
 	callers []caller
 	sources []*source // in order of first mention
 	byShard map[api.ShardID]*source
+	// spans has each list of sources whose summaries some caller wants. There is more than one only around a cutover.
+	spans []*summarizedSpan
+}
+
+// summarizedSpan is the summaries of some sources. Their words are the same for all callers.
+type summarizedSpan struct {
+	sources []api.ShardID
+	words   []uint64
+	changes map[api.ShardID]*wire.Summaries // by the index shards that have called
 }
 
 type caller struct {
 	req   *shard.Request
-	feeds [][]byte
+	reply *wire.RefreshesReply
 }
 
 // source is a round's call to one base shard. Each of its answers has a place among some caller's feeds.
@@ -42,13 +56,13 @@ func (l *leader) aggregate(req *shard.Request, all *wire.Refreshes) {
 		l.term.After(wire.GatherTime, l.sendRound)
 	}
 	r, feeds := l.round, make([][]byte, len(all.Fetches))
-	r.callers = append(r.callers, caller{req, feeds})
+	reply := &wire.RefreshesReply{Feeds: feeds}
+	r.callers = append(r.callers, caller{req, reply})
+	if len(all.Summarized) > 0 {
+		reply.Summaries = r.summariesFor(req.From.Shard, all.Summarized)
+	}
 	for i, fetch := range all.Fetches {
-		s := r.byShard[all.Shards[i]]
-		if s == nil {
-			s = &source{shard: all.Shards[i]}
-			r.sources, r.byShard[s.shard] = append(r.sources, s), s
-		}
+		s := r.source(all.Shards[i])
 		s.refreshes.Shards = append(s.refreshes.Shards, req.From.Shard)
 		s.refreshes.Nodes = append(s.refreshes.Nodes, req.From.Node)
 		s.refreshes.Fetches = append(s.refreshes.Fetches, fetch)
@@ -56,12 +70,59 @@ func (l *leader) aggregate(req *shard.Request, all *wire.Refreshes) {
 	}
 }
 
+func (r *round) source(id api.ShardID) *source {
+	s := r.byShard[id]
+	if s == nil {
+		s = &source{shard: id}
+		r.sources, r.byShard[id] = append(r.sources, s), s
+	}
+	return s
+}
+
+// summariesFor returns an index shard's part of some sources' summaries, which is filled in as they answer.
+func (r *round) summariesFor(index api.ShardID, sources []api.ShardID) *wire.Summaries {
+	at := slices.IndexFunc(r.spans, func(sp *summarizedSpan) bool { return slices.Equal(sp.sources, sources) })
+	if at < 0 {
+		words := make([]uint64, wire.SummaryWords*len(sources))
+		at, r.spans = len(r.spans), append(r.spans, &summarizedSpan{sources, words, map[api.ShardID]*wire.Summaries{}})
+		for i, id := range sources {
+			r.source(id).refreshes.Summarized = sources[i : i+1]
+		}
+	}
+	sp := r.spans[at]
+	if sp.changes[index] == nil {
+		sp.changes[index] = &wire.Summaries{Words: sp.words}
+	}
+	return sp.changes[index]
+}
+
+// take deals out one source's summary, which is nil if that has not answered.
+func (sp *summarizedSpan) take(source api.ShardID, summary *wire.Summaries) {
+	at := slices.Index(sp.sources, source)
+	if at < 0 || summary == nil {
+		return
+	}
+	copy(sp.words[at*wire.SummaryWords:], summary.Words)
+	for i, index := range summary.ChangedShards {
+		if theirs := sp.changes[index]; theirs != nil {
+			theirs.AddChange(source, summary.ChangedLsns[i])
+		}
+	}
+}
+
 func (l *leader) sendRound() {
 	r := l.round
 	l.round = nil
-	left := len(r.sources)
+	left, timeout := len(r.sources), sourceTimeout
+	if len(r.spans) > 0 {
+		timeout = summaryTimeout
+	}
 	for _, s := range r.sources {
-		l.term.Call(s.shard, &wire.Request{Op: &wire.Request_Refreshes{Refreshes: &s.refreshes}}, sourceTimeout, func(reply *wire.Reply) {
+		call := &wire.Request{Op: &wire.Request_Refreshes{Refreshes: &s.refreshes}}
+		l.term.Call(s.shard, call, timeout, func(reply *wire.Reply) {
+			for _, sp := range r.spans {
+				sp.take(s.shard, reply.GetRefreshes().GetSummaries())
+			}
 			for i, feed := range reply.GetRefreshes().GetFeeds() {
 				*s.places[i] = feed
 			}
@@ -74,6 +135,6 @@ func (l *leader) sendRound() {
 
 func (r *round) answer() {
 	for _, c := range r.callers {
-		c.req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: &wire.RefreshesReply{Feeds: c.feeds}}})
+		c.req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: c.reply}})
 	}
 }

@@ -32,7 +32,7 @@ type feed struct {
 	fetchedAt    time.Duration
 	logEnd       uint64  // the bytes ever logged, as of that time
 	sent         api.LSN // the subscriber has been sent all up to this LSN, and all since that concerns it is gathered
-	lastChange   api.LSN // the last one that was pushed or gathered
+	lastChange   api.LSN // the last one that has a mutation for it
 	promptUntil  time.Duration
 	invalidating api.LSN // the last change whose push was also its invalidation
 	pushed       int     // bytes, since the last fetch
@@ -47,6 +47,8 @@ type feed struct {
 	spreads map[string]uint32
 	// heardWidths stands for the spreads that it last told of, so that it need not repeat them.
 	heardWidths uint32
+	// epoch is the last that it has joined, and listedIn the one that has it among its changed feeds. Either may be nil.
+	epoch, listedIn *summaryEpoch
 	lease
 	gathering
 }
@@ -132,6 +134,8 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 	}
 	var feeds wire.Pieces
 	var fetch wire.Fetch
+	now, summarizes := l.term.Now(), len(all.Summarized) > 0
+	mayJoin := summarizes && l.mayHaveEpoch(now)
 	for i, encoded := range all.Fetches {
 		fetch = wire.Fetch{}
 		wire.MustReread(&fetch, encoded)
@@ -145,9 +149,17 @@ func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 			continue
 		}
 		l.hear(b, from.Shard, &fetch)
-		feeds.Add(l.subscribe(b, from, &fetch, true, &l.outgoing.feed))
+		feed := l.subscribe(b, from, &fetch, true, &l.outgoing.feed)
+		if mayJoin && fetch.WantsSummaries && feed.Current && (feed.Lease || b.Definition.CheckOnRead) {
+			feed.Epoch = l.join(l.feedOf(b, from.Shard), now)
+		}
+		feeds.Add(feed)
 	}
-	req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: &wire.RefreshesReply{Feeds: feeds.All}}})
+	reply := &wire.RefreshesReply{Feeds: feeds.All}
+	if summarizes {
+		reply.Summaries = l.summarize(now)
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: reply}})
 }
 
 // subscribe returns the answer to a fetch, and has later changes pushed if that leaves none out.

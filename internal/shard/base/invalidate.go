@@ -112,7 +112,7 @@ func (l *leader) callForUnacknowledged(due func(unacknowledged) bool) {
 // so any later leader there was elected after the commit, and its first lease comes with the change.
 func (l *leader) invalidate(h *hidden) {
 	e, f := h.invalidation.mutation, h.invalidation.feed
-	if l.term.Now() >= f.markUntil {
+	if l.term.Now() >= f.marksUntil() {
 		l.reveal(h)
 		return
 	}

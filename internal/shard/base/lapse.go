@@ -46,6 +46,9 @@ func (l *leader) inheritLapses() {
 // stopGranting is called when a mark has failed, so that the index shard's lease runs out.
 func (l *leader) stopGranting(f *feed) {
 	f.noGrantUntil = l.term.Now() + noGrantTime
+	if f.epoch == l.epoch {
+		l.epoch = nil
+	}
 	if !slices.Contains(l.lapses.feeds, f) {
 		l.lapses.feeds = append(l.lapses.feeds, f)
 	}
@@ -80,7 +83,7 @@ func (l *leader) logLapses(now time.Duration) {
 	next := &wire.Lapses{}
 	for _, f := range s.feeds {
 		next.Shards = append(next.Shards, f.shard)
-		next.WithinMs = append(next.WithinMs, uint32(max(f.markUntil-now+time.Millisecond, 0).Milliseconds()))
+		next.WithinMs = append(next.WithinMs, uint32(max(f.marksUntil()-now+time.Millisecond, 0).Milliseconds()))
 	}
 	if slices.Equal(next.Shards, l.state.Lapses.GetShards()) && slices.Equal(next.WithinMs, l.state.Lapses.GetWithinMs()) {
 		return

@@ -178,7 +178,8 @@ func (l *leader) followLarge(w *write, mutations []*wire.Mutation) {
 // absent reports whether an index shard has stopped fetching, for longer than its entries may take to reach it. One that has
 // not had the time to find a new leader is waited for like any other. So is one that is being built, since its memory is at stake too.
 func (l *leader) absent(f *feed) bool {
-	return l.term.Now()-max(f.heardAt, l.electedAt) >= backlogTTL+time.Duration(f.unlogged.bytes)*slowestByte
+	silence := l.term.Now() - max(f.heardAt, f.summarizedAt(), l.electedAt)
+	return silence >= backlogTTL+time.Duration(f.unlogged.bytes)*slowestByte
 }
 
 // longestChase returns for how long a live index shard has been fetching without reaching the end of the log. It must read past

@@ -38,6 +38,7 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
+	epoch  *summaryEpoch                     // nil unless summaries renew some leases
 	lapses lapses
 	wakes  wakes
 	// unacknowledged is in order of LSN. Each of its changes holds a latch.

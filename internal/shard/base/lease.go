@@ -30,7 +30,7 @@ const (
 
 // lease is this leader's side of the source lease of one index shard.
 type lease struct {
-	// Marks are placed until then. It covers every grant, also an earlier leader's.
+	// Marks are placed at least until then. It covers every grant to a fetch, also an earlier leader's. See marksUntil.
 	markUntil    time.Duration
 	noGrantUntil time.Duration
 	// holder is the index shard's leader that was last heard of, or nil.
@@ -80,9 +80,8 @@ func (b *build) usesMarks() bool {
 	return b.State != api.Index_BUILDING && !b.Definition.CheckOnRead
 }
 
-// grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
-// either way, so that the unmarked attempts drain and the next fetch gets one.
-func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
+// mayLease reports whether any of a build's shards may get a lease now.
+func (l *leader) mayLease(b *build) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
 	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining {
 		return false
@@ -91,6 +90,15 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 		return false
 	}
 	if b.Replaces != 0 && !l.mayLeaseShadow() {
+		return false
+	}
+	return true
+}
+
+// grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
+// either way, so that the unmarked attempts drain and the next fetch gets one.
+func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
+	if !l.mayLease(b) {
 		return false
 	}
 	if now >= f.noGrantUntil {
@@ -117,7 +125,7 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 			continue
 		}
 		for _, r := range b.Ranges {
-			if l.term.Now() < l.feedOf(b, r.Shard).markUntil {
+			if l.term.Now() < l.feedOf(b, r.Shard).marksUntil() {
 				return true
 			}
 		}
@@ -130,7 +138,7 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 // The leader that acknowledges a mark has passed a barrier since it was sent, so any other that had been heard
 // of by then can answer no page. One that was first heard of meanwhile may be the later, and have a lease.
 func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
-	if l.term.Now() >= f.markUntil || w.req.Answered() {
+	if l.term.Now() >= f.marksUntil() || w.req.Answered() {
 		w.noteRemoval(f, nil)
 		done()
 		return
@@ -163,7 +171,7 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 // callWithMark sends a mark, and stops granting if that fails. It waits no longer than the lease lasts, for after
 // that the write needs no mark. A call that was cut short for this reason says nothing against the index shard.
 func (l *leader) callWithMark(f *feed, mark *wire.Request, done func(*wire.Reply)) {
-	timeout := min(markTimeout, f.markUntil-l.term.Now())
+	timeout := min(markTimeout, f.marksUntil()-l.term.Now())
 	l.term.Call(f.shard, mark, timeout, func(reply *wire.Reply) {
 		if reply.Error != nil && timeout == markTimeout {
 			l.stopGranting(f)

@@ -42,6 +42,7 @@
 //	feed.go      answering the fetches of index shards
 //	push.go      sending them changes unasked
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
+//	summary.go   one answer for all the refreshes that bring no news
 //	lease.go     leave marks, and the source leases that promise them
 //	wake.go      having index shards fetch that have stopped refreshing
 //	lapse.go     telling the next leader how soon those leases run out

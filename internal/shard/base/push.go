@@ -48,12 +48,15 @@ func (l *leader) push(mutations []*wire.Mutation, marked bool) {
 	out, now := &l.outgoing, l.term.Now()
 	for i, first := range mutations {
 		f := l.feeds[first.Shard]
-		if f == nil || f.subscriber.Node == 0 || f.lastChange == l.state.Lsn {
+		if f == nil || f.lastChange == l.state.Lsn {
+			continue
+		}
+		if f.noteChange(l.state.Lsn); f.subscriber.Node == 0 {
 			continue
 		}
 		invariant.Check(f.sent < l.state.Lsn && first.Version == l.state.Lsn,
 			"a change is pushed as it is applied, and follows on from the last")
-		f.lastChange, f.changes = l.state.Lsn, f.changes+1
+		f.changes++
 		feed := &out.feed
 		*feed = wire.Feed{Mutations: out.mutations, Prompt: now < f.promptUntil}
 		for _, e := range mutations[i:] {
@@ -95,14 +98,14 @@ func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
 		f.gathered = f.gathered[:0] // Its bytes stay as they are until Tell has copied them.
 	}
 	feed.After, feed.Through, feed.Resolved = f.sent, l.state.Lsn, l.watermarkFor(f.shard)
-	feed.Invalidates = feed.Invalidates && now < f.markUntil && !version.Behind(l.term.View().Format)
+	feed.Invalidates = feed.Invalidates && now < f.marksUntil() && !version.Behind(l.term.View().Format)
 	if feed.Invalidates {
 		feed.Leader, feed.Prompt, f.invalidating = l.timeline, true, l.state.Lsn
 	}
 	l.nameTimeline(feed)
 	f.sent = l.state.Lsn
 	f.pushed += feed.SizeVT()
-	if f.pushed > wire.SubscriptionBytes || now-f.fetchedAt > subscriptionTime {
+	if f.pushed > wire.SubscriptionBytes || now-max(f.fetchedAt, f.summarizedAt()) > subscriptionTime {
 		feed.More = true
 		f.subscriber = shard.Address{}
 	}

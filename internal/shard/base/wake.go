@@ -22,6 +22,8 @@ type wakes struct {
 	// logEnd is the bytes ever logged, as of the last look for silent index shards. The next is not before dueAt.
 	logEnd uint64
 	dueAt  time.Duration
+	// staggered says that the next look has already been put off by a random time.
+	staggered bool
 	// refused has the index shards that have asked for a lease in vain, for a reason that soon passes.
 	refused []*feed
 }
@@ -38,10 +40,15 @@ func (l *leader) wakeIndexShards(now time.Duration) {
 	if s.logEnd == l.state.LogEnd || now < s.dueAt {
 		return
 	}
+	// After a rest, every source of a large table would call every index shard at once. One call wakes a shard for all.
+	if s.staggered = l.epoch != nil && now-l.epoch.renewedAt >= wakeInterval && !s.staggered; s.staggered {
+		s.dueAt = now + wakeInterval/4 + time.Duration(l.term.Rand().Int64N(int64(wakeInterval)))
+		return
+	}
 	s.logEnd, s.dueAt = l.state.LogEnd, now+wakeInterval
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
-			if f := l.feedOf(b, r.Shard); f.heardAt == 0 || now-f.heardAt >= wakeInterval {
+			if f := l.feedOf(b, r.Shard); f.heardAt == 0 || now-max(f.heardAt, f.summarizedAt()) >= wakeInterval {
 				l.wakeIndexShard(f)
 			}
 		}

@@ -46,6 +46,8 @@ type Options struct {
 	CacheBytes cache.Size
 	// SpanSources may be set, so that even the few shards of a small table are refreshed through aggregators.
 	SpanSources int
+	// ManyPairs may be lowered, so that summaries stand for their refreshes too.
+	ManyPairs int
 }
 
 func (o Options) forQueries() query.Options {

@@ -9,7 +9,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -129,12 +128,13 @@ func (in *Ingester) cutOverIfReady(step *api.ReshardStep) {
 // cutOver follows the state, which has just applied the cutover.
 func (in *Ingester) cutOver(step *api.ReshardStep) {
 	failpoint.Hit("index-cut-over")
+	in.stirAll()
 	at, _ := in.state.Source(step.Children[0].Shard)
 	parents, writes := in.sources[at:at+len(step.Parents)], in.SourceWrites()
 	inherited := parents[0].proven
 	var catchUps []catchUp
 	for _, p := range parents {
-		inherited = proven{freshness.Earliest(inherited.current, p.proven.current), freshness.Earliest(inherited.granted, p.proven.granted)}
+		inherited.limitTo(&p.proven)
 		catchUps = append(catchUps, p.catchUps...)
 		p.refuteWaits(p.received, math.MaxUint64)
 	}
@@ -149,9 +149,9 @@ func (in *Ingester) cutOver(step *api.ReshardStep) {
 		s.position = position
 	}
 	in.marks.CutOver(at, step)
+	in.divide()
 	in.cutovers.writes += writes - in.SourceWrites()
 	in.cutovers.version, in.overallOutdated = 0, true
-	in.divide()
 
 	// A parent proves nothing after its fence, so whoever waits for its present now waits for its children's.
 	for _, c := range catchUps {

@@ -32,6 +32,11 @@ func (p *proven) leased(now freshness.Instant) bool {
 	return p.granted.Age(now) < freshness.Lag(wire.SourceLeaseTime)
 }
 
+// limitTo leaves what holds for another source too.
+func (p *proven) limitTo(other *proven) {
+	p.current, p.granted = freshness.Earliest(p.current, other.current), freshness.Earliest(p.granted, other.granted)
+}
+
 // prove must be called as the answer to a fetch becomes visible, and no sooner.
 func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	invariant.Check(!fetched.lease || in.usesLeases(), "only an index whose rows are marked is granted a lease")
@@ -48,10 +53,14 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 func (in *Ingester) provenForAll() *proven {
 	if in.overallOutdated {
 		in.overallOutdated = false
-		in.overall = in.sources[0].proven
-		for _, s := range in.sources {
-			in.overall.current = freshness.Earliest(in.overall.current, s.proven.current)
-			in.overall.granted = freshness.Earliest(in.overall.granted, s.proven.granted)
+		in.overall = *in.sources[0].proof()
+		for s := range in.active() {
+			in.overall.limitTo(&s.proven)
+		}
+		for _, sp := range in.spans {
+			if sp.quiet > 0 {
+				in.overall.limitTo(&sp.proven)
+			}
 		}
 	}
 	return &in.overall
@@ -97,5 +106,5 @@ func (in *Ingester) trusts(e state.Entry, l leases) bool {
 	if in.marks.In(e.RecordKey()) != nil {
 		return false
 	}
-	return l.all || in.sources[in.state.SourceOf(e.RecordKey())].proven.leased(l.now)
+	return l.all || in.sources[in.state.SourceOf(e.RecordKey())].proof().leased(l.now)
 }

@@ -26,6 +26,7 @@ func (in *Ingester) Mark(req *shard.Request, source int, mark *wire.Intent) {
 		req.Fail(in.state.TooManyIntents(in.term.Rand()))
 		return
 	default:
+		s.stir()
 		in.marks.Place(source, mark)
 	}
 	in.Acknowledge(req)

@@ -1,9 +1,12 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -27,16 +30,37 @@ const (
 	overtakenFor = 3 * shard.TickInterval
 
 	defaultSpanSources = 128
+
+	// An index with more pairs of shards than this is large. Its sources may be quiet (quiet.go), and it never passes
+	// by an aggregator or a source that is merely late, since a call for each pair would bring the cluster down.
+	manyPairs = 20_000
+	// It waits so long for an aggregator, and then turns to the span's last source for a while.
+	largeTimeout, deputyTime = 900 * time.Millisecond, time.Minute
+	// In each interval it refreshes so many quiet sources in full, in turn, so that they hear of its checkpoints.
+	quietRefreshes = 64
 )
 
 // span is some consecutive sources. The first is their aggregator.
 type span struct {
 	sources []*source
+	shards  []api.ShardID // theirs
+	first   int           // the position of the first
 	// direct says that there are too few pairs of shards for an aggregator to save many calls.
 	direct     bool
 	refreshing bool
 	refreshAt  time.Duration
 	questions  []asked // of the last call to the aggregator
+	// Until deputyUntil its last source is its aggregator.
+	deputyUntil time.Duration
+	// replaced says that a cutover has divided the sources anew.
+	replaced bool
+
+	// members has one for each source, of which so many are quiet. proven holds for all of those.
+	members []member
+	quiet   int
+	proven  proven
+	// turn is the next member to be refreshed in full even if it is quiet.
+	turn int
 }
 
 // early is the answer to a refresh, which has come before a push that it follows on from.
@@ -54,16 +78,29 @@ func (in *Ingester) divide() {
 		size = defaultSpanSources
 	}
 	count := (len(in.sources) + size - 1) / size
-	if len(in.spans) != count {
-		in.spans = nil
-		for range count {
-			in.spans = append(in.spans, &span{})
-		}
-	}
-	for i, sp := range in.spans {
-		sp.sources = in.sources[i*len(in.sources)/count : (i+1)*len(in.sources)/count]
+	old := in.spans
+	in.spans = nil
+	for i := range count {
+		from, to := i*len(in.sources)/count, (i+1)*len(in.sources)/count
+		sp := &span{sources: in.sources[from:to], first: from, members: make([]member, to-from), proven: nothingProven}
 		sp.direct = in.options.SpanSources == 0 && len(sp.sources)*shards < 2*(len(sp.sources)+shards)
+		for _, s := range sp.sources {
+			sp.shards = append(sp.shards, s.shard)
+		}
+		if len(old) == count {
+			sp.refreshAt = old[i].refreshAt
+		}
+		in.spans = append(in.spans, sp)
 	}
+	for _, sp := range old {
+		sp.replaced = true
+	}
+}
+
+// large reports whether the index has many pairs of shards, and all nodes know summaries.
+func (in *Ingester) large() bool {
+	pairs := len(in.sources) * len(in.state.Index.Ranges)
+	return pairs > cmp.Or(in.options.ManyPairs, manyPairs) && !version.Behind(in.term.View().Format)
 }
 
 // tickRefreshes sends those that are due. Each span has its own phase of the wall clock, at which all
@@ -90,38 +127,93 @@ func (in *Ingester) tickRefreshes(now time.Duration) {
 }
 
 func (in *Ingester) refreshSpan(sp *span) {
-	all, now := &wire.Refreshes{}, freshness.Now(in.term)
+	all, now, large := &wire.Refreshes{}, freshness.Now(in.term), !sp.direct && in.large()
+	mayBeQuiet := large && in.mayBeQuiet(now)
+	if mayBeQuiet {
+		in.stirInTurn(sp)
+	} else {
+		sp.stirAll()
+	}
 	var fetches wire.Pieces
 	var fetch wire.Fetch
 	questions := sp.questions[:0]
-	for _, s := range sp.sources {
-		if sp.direct || !s.inStep || s.fence != nil {
+	for i, s := range sp.sources {
+		if sp.members[i].quiet {
+			continue
+		}
+		if sp.members[i].epoch = 0; sp.direct || !s.inStep || s.fence != nil {
 			in.refresh(s)
 			continue
 		}
 		questions = append(questions, in.ask(s, &fetch, now))
+		fetch.WantsSummaries = mayBeQuiet
 		all.Shards = append(all.Shards, s.shard)
 		fetches.Add(&fetch)
 	}
-	if len(questions) == 0 {
+	if len(questions)+sp.quiet == 0 {
 		return
 	}
+
+	aggregator, timeout := sp.shards[0], aggregatorTimeout
+	if large {
+		all.Summarized, timeout = sp.shards, largeTimeout
+	}
+	if now.Monotonic < sp.deputyUntil {
+		aggregator = sp.shards[len(sp.shards)-1]
+	}
+	in.fetchesSent++
+	round := asked{number: in.fetchesSent, sent: now}
 	all.Fetches, sp.questions, sp.refreshing = fetches.All, questions, true
-	in.term.Call(sp.sources[0].shard, &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}, aggregatorTimeout, func(reply *wire.Reply) {
-		sp.refreshing = false
-		feeds := reply.GetRefreshes().GetFeeds()
-		var feed wire.Feed
-		var resolved wire.Attempt
-		for i, a := range questions {
-			if i < len(feeds) && len(feeds[i]) > 0 {
-				resolved, feed = wire.Attempt{}, wire.Feed{Resolved: &resolved}
-				wire.MustReread(&feed, feeds[i])
-				in.refreshed(a, &feed)
-			} else if in.term.Now() >= a.source.sparedUntil {
-				in.refresh(a.source)
-			}
+	in.term.Call(aggregator, &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}, timeout, func(reply *wire.Reply) {
+		if sp.refreshing = false; large && reply.Error != nil {
+			sp.changeAggregator(in.term.Now())
+		} else {
+			in.spanRefreshed(sp, round, reply.GetRefreshes())
 		}
 	})
+}
+
+// stirInTurn stirs a span's share of the quiet sources whose turn it is.
+func (in *Ingester) stirInTurn(sp *span) {
+	for range max(min(quietRefreshes/len(in.spans), len(sp.sources)/4), 1) {
+		s := sp.sources[sp.turn]
+		sp.turn = (sp.turn + 1) % len(sp.sources)
+		s.stir()
+		in.saveIfDue(s)
+	}
+}
+
+// changeAggregator has the round made again at once, through the other of the two.
+func (sp *span) changeAggregator(now time.Duration) {
+	if sp.refreshAt = now; now < sp.deputyUntil {
+		sp.deputyUntil = 0
+	} else {
+		sp.deputyUntil = now + deputyTime
+	}
+}
+
+// spanRefreshed takes an aggregator's answer, which is nil if it has given none.
+func (in *Ingester) spanRefreshed(sp *span, round asked, reply *wire.RefreshesReply) {
+	feeds, summaries := reply.GetFeeds(), reply.GetSummaries()
+	summarized := summaries != nil && !sp.replaced
+	if summarized {
+		in.takeSummaries(sp, round, summaries)
+	}
+	var feed wire.Feed
+	var resolved wire.Attempt
+	for i, a := range sp.questions {
+		switch s := a.source; {
+		case i < len(feeds) && len(feeds[i]) > 0:
+			resolved, feed = wire.Attempt{}, wire.Feed{Resolved: &resolved}
+			wire.MustReread(&feed, feeds[i])
+			if in.refreshed(a, &feed); summarized {
+				in.quietIfSettled(sp, s, &feed)
+			}
+		case summaries != nil && summaries.At(slices.Index(sp.sources, s)).Epoch == 0: // It is late, or down.
+		case in.term.Now() >= s.sparedUntil:
+			in.refresh(s)
+		}
+	}
 }
 
 // refresh asks one source directly.

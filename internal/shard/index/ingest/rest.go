@@ -36,6 +36,8 @@ type rest struct {
 	wakingUntil time.Duration
 }
 
+func (r *rest) isDue(now time.Duration) bool { return now-r.usedAt >= r.patience }
+
 // Resting reports whether the shard needs no ticks until it is used.
 func (in *Ingester) Resting() bool { return in.rest.resting }
 
@@ -52,6 +54,13 @@ func (in *Ingester) Use(forClient bool) {
 		r.patience = min(patienceGrowth*r.patience, maxPatience)
 	}
 	in.startedAt, in.queue.movedAt = now, now // So it asks for leases, as a new leader does.
+	if in.large() {                           // All its shards may be waking at once, so it goes through the aggregators.
+		for _, sp := range in.spans {
+			sp.refreshAt = now
+		}
+		in.tickRefreshes(now)
+		return
+	}
 	for _, s := range in.sources {
 		s.inStep = false // A push may have been lost, and to find that out would take another round trip.
 		in.fetch(s)
@@ -86,9 +95,10 @@ func (in *Ingester) tickRest(now time.Duration) {
 		r.tableVersion, in.advanced = tableVersion, false
 		in.Use(false)
 	}
-	if r.resting || now-r.usedAt < r.patience {
+	if r.resting || !r.isDue(now) {
 		return
 	}
+	in.stirAll()
 	if slices.ContainsFunc(in.sources, (*source).unsettled) {
 		in.saveAt = now // The sources cannot trim their logs until they have heard of the last checkpoints.
 	} else if lag := in.Lag(); lag < freshness.Lag(HealthyLag) {

@@ -139,9 +139,10 @@ func (in *Ingester) notCurrent() *api.Error {
 
 // awaitLSN adds a source's LSN to a wait, unless it is visible already.
 func (in *Ingester) awaitLSN(s *source, lsn api.LSN, w *wait) {
-	if lsn <= s.visible {
+	if lsn <= s.visibleThrough() {
 		return
 	}
+	s.stir()
 	w.sources++
 	at, _ := slices.BinarySearchFunc(s.waiters, lsn, compareLSN)
 	s.waiters = slices.Insert(s.waiters, at, waiter{lsn, in.fetchesSent, w})
@@ -173,6 +174,7 @@ func (in *Ingester) CatchUpWith(source api.ShardID, done func()) {
 }
 
 func (in *Ingester) awaitPresent(s *source, w *wait) {
+	s.stir()
 	s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})
 	// Only a fetch that is sent at a later reading of the clock is known to have been sent after this call.
 	in.term.After(time.Microsecond, func() { in.fetchIfNeeded(s) })

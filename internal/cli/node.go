@@ -71,7 +71,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				}
 				cores = min(cores, len(cpus))
 			}
-			cfg.Lanes = cmp.Or(cfg.Lanes, defaultLanes(cores))
+			cfg.Cores, cfg.Lanes = cores, cmp.Or(cfg.Lanes, defaultLanes(cores))
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
 			restartToRepair(cmd.Context(), cfg.Log, err, began)

@@ -46,8 +46,8 @@ type Config struct {
 	CertsDir string
 	Insecure bool
 
-	Lanes       int
-	MemoryBytes int64
+	Cores, Lanes int
+	MemoryBytes  int64
 
 	// NoAutoReshard leaves the number of shards to operators, while this node leads the catalog.
 	NoAutoReshard bool

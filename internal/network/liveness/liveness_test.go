@@ -37,6 +37,8 @@ func (n *node) Sync(done func(time.Duration))    { n.syncs = append(n.syncs, don
 
 func (n *node) Retransmissions() int64 { return 0 }
 
+func (n *node) CPUShare() float64 { return 0 }
+
 // live ticks for a while, hearing a heartbeat from node 2 each time unless it is nil.
 func (n *node) live(d time.Duration, heartbeat *wire.PeerHeartbeat) {
 	for end := n.now + d; n.now < end; {

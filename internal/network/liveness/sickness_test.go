@@ -25,6 +25,7 @@ type patient struct {
 	delay, sync time.Duration
 	starved     time.Duration
 	losses      int64
+	cpuShare    float64
 	// skew is added to its clock, which no other knows.
 	skew time.Duration
 }
@@ -53,6 +54,8 @@ func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.e
 func (p *patient) Changed(api.NodeID, Peer) {}
 
 func (p *patient) Retransmissions() int64 { return 1 + p.losses }
+
+func (p *patient) CPUShare() float64 { return p.cpuShare }
 
 func (p *patient) Sync(done func(time.Duration)) {
 	p.ward.after(p.sync, func() { done(p.ward.now + p.skew) })
@@ -113,6 +116,16 @@ func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
 			w.expect(t, 10*time.Second)
 		})
 	}
+}
+
+func TestANodeThatWaitsOnlyForItsOwnWorkIsNotSick(t *testing.T) {
+	w := newWard(3)
+	w.run(time.Second)
+	busy := w.nodes[1]
+	busy.cpuShare, busy.starved, busy.delay = 0.9, 5*time.Millisecond, 10*time.Millisecond
+	w.expect(t, 10*time.Second)
+	busy.delay += 40 * time.Millisecond
+	w.expect(t, 2*time.Second, 2)
 }
 
 func TestASlownessThatAllShareAndASingleStallAreNoSickness(t *testing.T) {

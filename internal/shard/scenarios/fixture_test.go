@@ -36,6 +36,8 @@ type scenario struct {
 	table     *api.Table
 	lastShard api.ShardID
 	scanned   int // bytes that index shards have scanned
+	// moreStarts gives the table further shards, at the end of the hashes.
+	moreStarts []uint64
 	// Shards that start from now on get these.
 	baseOptions  base.Options
 	indexOptions index.Options
@@ -69,7 +71,7 @@ func begin(t *testing.T, options ...func(*scenario)) *scenario {
 	})
 	starts := []uint64{s.hash("ann"), s.hash("bob"), s.hash("cat")}
 	slices.Sort(starts)
-	s.table.Ranges = s.ranges(0, starts[1], starts[2])
+	s.table.Ranges = s.ranges(append([]uint64{0, starts[1], starts[2]}, s.moreStarts...)...)
 	s.Publish(s.table)
 	s.Run(moment)
 	return s

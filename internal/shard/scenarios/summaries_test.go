@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,12 +10,18 @@ import (
 )
 
 // summarized begins a scenario whose index counts as large, and ends when its sources are quiet.
-// Of the three, one is refreshed in full in each round. So a test that turns on that runs once for each turn.
+// Of the seven, one is refreshed in full in each round. So a test that turns on that runs once for each turn.
 func summarized(t *testing.T, test func(s *scenario, orders build)) {
 	t.Parallel()
-	for turn := range time.Duration(3) {
+	const sources = 7
+	for turn := range time.Duration(sources) {
 		t.Run("", func(t *testing.T) {
-			s := begin(t, func(s *scenario) { s.indexOptions.SpanSources, s.indexOptions.ManyPairs = 3, 1 })
+			s := begin(t, func(s *scenario) {
+				s.indexOptions.SpanSources, s.indexOptions.ManyPairs = sources, 1
+				for i := range uint64(sources - 3) {
+					s.moreStarts = append(s.moreStarts, math.MaxUint64-sources+i)
+				}
+			})
 			s.open("ann", 1).succeeds()
 			s.open("bob", 2).succeeds()
 			orders := s.ready(openOrders())
@@ -51,14 +58,17 @@ func TestAQuietSourceStillMarksAndTrims(t *testing.T) {
 
 // A page may lack a match only if its lag says so.
 func TestASummaryProvesNothingBeyondALostPush(t *testing.T) {
-	for _, missed := range []time.Duration{0, 3 * time.Second} {
+	for _, missed := range []time.Duration{0, 2500 * time.Millisecond} {
 		t.Run(missed.String(), func(t *testing.T) {
 			summarized(t, func(s *scenario, orders build) {
+				s.ready(&api.IndexDefinition{Partition: []string{"tag"}}) // It keeps the summaries going.
+				s.Run(2 * tick)
 				id, written := s.neighbours("ann", 1)[0], s.Now()
-				pushes, fetches, answers := s.Hold(sent(push)), s.Hold(sent(fetch)), s.Hold(answered(aggregate))
+				pushes, fetches := s.Hold(sent(push)), s.Hold(sent(fetch))
+				rounds := s.Hold(of(orders.shard(), sent(aggregate)))
 				s.open(id, 3).succeeds()
 				s.Run(missed)
-				answers.Steal()
+				rounds.Release()
 				for range 20 {
 					s.Run(100 * time.Millisecond)
 					s.expect(orders.list().lag() >= s.Now()-written, "the lag hides a change")
@@ -111,7 +121,14 @@ func TestALargeIndexCallsNoSourceBecauseItsAggregatorIsLate(t *testing.T) {
 
 func TestALargeIndexRestsAndWakes(t *testing.T) {
 	summarized(t, func(s *scenario, orders build) {
-		s.Run(15 * time.Second)
+		orders.staysFresh("ann", "bob")
+		orders.staysFresh("ann", "bob") // By now its checkpoints have been told, so it rests without another round.
+		last := s.Now()
+		s.Run(9400 * time.Millisecond)
+		late := s.Hold(answered(aggregate))
+		s.Run(last + 10100*time.Millisecond - s.Now())
+		late.Release()
+		s.Run(5 * time.Second)
 		s.expect(s.quiet(10*time.Second), "an unused index still refreshes")
 		direct := s.tally(sent(fetch))
 		s.expect(orders.list().lag() < 200*time.Millisecond, "the page that woke the index is not fresh")

@@ -21,15 +21,14 @@ type member struct {
 	epoch uint64
 	// Every change up to this LSN is visible.
 	through api.LSN
-	quiet   bool
 }
 
 // active visits the sources that are not quiet.
 func (in *Ingester) active() iter.Seq[*source] {
 	return func(yield func(*source) bool) {
 		for _, sp := range in.spans {
-			for i := range sp.members {
-				if !sp.members[i].quiet && !yield(sp.sources[i]) {
+			for i, quiet := range sp.isQuiet {
+				if !quiet && !yield(sp.sources[i]) {
 					return
 				}
 			}
@@ -59,9 +58,9 @@ func (s *source) stir() {
 	if sp == nil {
 		return
 	}
-	st := &sp.members[s.position-sp.first]
-	s.received, s.visible, s.proven = st.through, st.through, sp.proven
-	s.quietIn, st.quiet = nil, false
+	m := &sp.members[s.position-sp.first]
+	s.received, s.visible, s.proven = m.through, m.through, sp.proven
+	s.quietIn, sp.isQuiet[s.position-sp.first] = nil, false
 	sp.quiet--
 }
 
@@ -95,8 +94,8 @@ func (in *Ingester) quietIfSettled(sp *span, s *source, feed *wire.Feed) {
 	if feed.Epoch == 0 || s.proven != sp.proven || s.visible != feed.Through || !in.settled(s) {
 		return
 	}
-	sp.members[s.position-sp.first] = member{epoch: feed.Epoch, through: feed.Through, quiet: true}
-	s.quietIn = sp
+	sp.members[s.position-sp.first] = member{epoch: feed.Epoch, through: feed.Through}
+	s.quietIn, sp.isQuiet[s.position-sp.first] = sp, true
 	sp.quiet++
 }
 
@@ -110,18 +109,18 @@ func (in *Ingester) takeSummaries(sp *span, round asked, all *wire.Summaries) {
 	in.lastChanges = lastChanges
 
 	for i := range sp.members {
-		s, st, summary := sp.sources[i], &sp.members[i], all.At(i)
+		s, m, summary := sp.sources[i], &sp.members[i], all.At(i)
 		switch {
-		case st.epoch == 0:
-		case summary.Epoch != st.epoch || summary.Since > st.through || lastChanges[i] > summary.Through:
+		case m.epoch == 0:
+		case summary.Epoch != m.epoch || summary.Since > m.through || lastChanges[i] > summary.Through:
 			s.stir()
-		case st.quiet && lastChanges[i] <= st.through:
-			st.through, in.advanced = summary.Through, in.advanced || summary.Through > st.through
+		case sp.isQuiet[i] && lastChanges[i] <= m.through:
+			m.through, in.advanced = summary.Through, in.advanced || summary.Through > m.through
 		default:
 			s.stir()
 			round.source = s
 			in.refreshed(round, &wire.Feed{
-				After: max(st.through, lastChanges[i]), Through: summary.Through,
+				After: max(m.through, lastChanges[i]), Through: summary.Through,
 				Current: true, Lease: in.usesLeases(), HeardWidths: s.heardWidths,
 			})
 		}

@@ -55,7 +55,8 @@ type span struct {
 	// replaced says that a cutover has divided the sources anew.
 	replaced bool
 
-	// members has one for each source, of which so many are quiet. proven holds for all of those.
+	// members and isQuiet have a place for each source. So many are quiet, and proven holds for all of those.
+	isQuiet []bool
 	members []member
 	quiet   int
 	proven  proven
@@ -82,7 +83,8 @@ func (in *Ingester) divide() {
 	in.spans = nil
 	for i := range count {
 		from, to := i*len(in.sources)/count, (i+1)*len(in.sources)/count
-		sp := &span{sources: in.sources[from:to], first: from, members: make([]member, to-from), proven: nothingProven}
+		sp := &span{sources: in.sources[from:to], first: from, proven: nothingProven}
+		sp.members, sp.isQuiet = make([]member, to-from), make([]bool, to-from)
 		sp.direct = in.options.SpanSources == 0 && len(sp.sources)*shards < 2*(len(sp.sources)+shards)
 		for _, s := range sp.sources {
 			sp.shards = append(sp.shards, s.shard)
@@ -138,7 +140,7 @@ func (in *Ingester) refreshSpan(sp *span) {
 	var fetch wire.Fetch
 	questions := sp.questions[:0]
 	for i, s := range sp.sources {
-		if sp.members[i].quiet {
+		if sp.isQuiet[i] {
 			continue
 		}
 		if sp.members[i].epoch = 0; sp.direct || !s.inStep || s.fence != nil {

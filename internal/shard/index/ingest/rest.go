@@ -56,6 +56,7 @@ func (in *Ingester) Use(forClient bool) {
 	in.startedAt, in.queue.movedAt = now, now // So it asks for leases, as a new leader does.
 	if in.large() {                           // All its shards may be waking at once, so it goes through the aggregators.
 		for _, sp := range in.spans {
+			sp.stirAll() // An answer that came during the rest may have left some quiet, in an epoch that has ended since.
 			sp.refreshAt = now
 		}
 		in.tickRefreshes(now)

@@ -14,12 +14,13 @@ import (
 //
 // It keeps nothing between rounds and reads neither the fetches nor their answers. Each still reaches its
 // source after it was sent, so to the rules of freshness and leases the aggregator is only a slow stretch of network.
+// It also collects the summaries of the sources (summary.go), and gives each index shard the changes listed for it.
 
 // A round does not wait longer for a source. The index shards then ask that one themselves.
 const sourceTimeout = 2 * shard.TickInterval
 
 // Index shards that want summaries are too many to do that, so their round waits until the next is nearly due.
-const summaryTimeout = 7 * shard.TickInterval
+const summaryTimeout = 6 * shard.TickInterval
 
 // round is one gathering of refreshes. Open requests bound it.
 type round struct {

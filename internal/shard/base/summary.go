@@ -14,13 +14,15 @@ import (
 // An index shard joins by a refresh in full that is granted a lease. index/ingest/quiet.go is the other side.
 //
 // A lease may be renewed unasked because this shard has marked for its holder without a break since that refresh.
-// Whatever might break that, or needs an answer of its own, ends the epoch for all: a mark that fails, a new definition,
-// timeline or era, or so long without a summary that the leases have run out. model/summaries.pml checks this.
+// Whatever might break that, or needs an answer of its own, ends the epoch for all: a mark that fails, a new
+// definition, timeline or era, or so long without a summary that the leases have run out.
+// model/summaries.pml checks this, and journal/summaries.md has the measurements.
 
 const (
 	// A summary lists the changes of at least this long, so that an index shard may miss one or two.
 	summaryReach = 1200 * time.Millisecond
-	// Quiet pairs seldom tell of their checkpoints. So there are no summaries while the change log has this part of its bound.
+	// Quiet pairs seldom tell of their checkpoints. So there are no summaries while the change log has more than
+	// this part of its bound.
 	crowdedLogPart = 32
 	// A log of this size is never crowded, however small its bound.
 	uncrowdedLogBytes = 1 << 10

@@ -13,7 +13,7 @@ import (
 // tick touches its memory here, so a shard's work follows its changes, and hardly the number of its sources.
 //
 // A quiet source's span keeps how far it has got, and what has been proved of it. Whoever has any other business with
-// the source first stirs it, which hands those back. It turns quiet again after a refresh in full that leaves it settled.
+// the source first stirs it, which hands those back. It turns quiet again once a refresh in full leaves it settled.
 
 // member is what a span keeps of one of its sources.
 type member struct {

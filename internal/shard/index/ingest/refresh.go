@@ -166,7 +166,8 @@ func (in *Ingester) refreshSpan(sp *span) {
 	in.fetchesSent++
 	round := asked{number: in.fetchesSent, sent: now}
 	all.Fetches, sp.questions, sp.refreshing = fetches.All, questions, true
-	in.term.Call(aggregator, &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}, timeout, func(reply *wire.Reply) {
+	call := &wire.Request{Op: &wire.Request_Aggregate{Aggregate: all}}
+	in.term.Call(aggregator, call, timeout, func(reply *wire.Reply) {
 		if sp.refreshing = false; large && reply.Error != nil {
 			sp.changeAggregator(in.term.Now())
 		} else {

@@ -54,9 +54,12 @@ func (in *Ingester) Use(forClient bool) {
 		r.patience = min(patienceGrowth*r.patience, maxPatience)
 	}
 	in.startedAt, in.queue.movedAt = now, now // So it asks for leases, as a new leader does.
-	if in.large() {                           // All its shards may be waking at once, so it goes through the aggregators.
+
+	// All the shards of a large index may be waking at once, so they go through the aggregators. An answer that came
+	// during the rest may have left some sources quiet, in epochs that have ended since.
+	if in.large() {
 		for _, sp := range in.spans {
-			sp.stirAll() // An answer that came during the rest may have left some quiet, in an epoch that has ended since.
+			sp.stirAll()
 			sp.refreshAt = now
 		}
 		in.tickRefreshes(now)

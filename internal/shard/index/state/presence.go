@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -82,9 +81,7 @@ func hashValues(r kv.Reader, from []byte, count int) (hashes []uint64, next []by
 			next = bytes.Clone(key[1:])
 			return false
 		}
-		_, n := binary.Uvarint(stored)
-		recordAt, _ := binary.Uvarint(stored[n:])
-		hashes = append(hashes, xxhash.Sum64(key[1:][:recordAt]))
+		hashes = append(hashes, xxhash.Sum64(storedValue(key, stored)))
 		return true
 	})
 	return hashes, next

@@ -9,14 +9,18 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 )
 
 // A unique build is not ready while any value has two holders. Once the shard covers every source,
 // claims see every holder, so no value can gain a second one. That is why one walk over the entries
 // is enough, though it goes in steps and writes go on meanwhile.
+//
+// A step looks at the claims on the lane, and then at the entries beside it. That order matters: a claim can turn
+// into an entry between the two looks, and the second then sees it.
 
-// validateStep is how many entries are walked before the lane gets to do other work.
+// validateStep is how many entries are walked in one job of the lane.
 const validateStep = 1024
 
 // mendingPause is how often a rebuild looks whether its duplicates are still there.
@@ -24,11 +28,15 @@ const mendingPause = 250 * time.Millisecond
 
 type validation struct {
 	state  *state.State
-	env    shard.Env
+	env    shard.Term
 	ingest Ingest
 	done   func(listed []*api.Duplicate, count uint64)
 
-	next  []byte // the first value not yet walked
+	next []byte // the first value not yet walked
+	// suspects are the values that the last step found, and that have yet to be examined. atEnd says that it was the last.
+	suspects [][]byte
+	atEnd    bool
+
 	found []*api.Duplicate
 	// shared has the value of each that was found.
 	shared [][]byte
@@ -38,30 +46,30 @@ type validation struct {
 
 // Validate looks for values that two records hold, and calls done with up to api.MaxListed of them, and their number.
 // A rebuild does not fail, so for that it calls done again whenever the list has changed, until it is empty.
-func Validate(s *state.State, env shard.Env, ingest Ingest, done func([]*api.Duplicate, uint64)) {
+func Validate(s *state.State, env shard.Term, ingest Ingest, done func([]*api.Duplicate, uint64)) {
 	invariant.Check(s.CoversAll(), "a unique build is validated only once its claims see every holder")
 	v := &validation{state: s, env: env, ingest: ingest, done: done}
 	v.walk()
 }
 
 func (v *validation) walk() {
-	suspect, atEnd := v.step()
 	// Only a build that is going to fail walks on to count. Any other has applications waiting for its list.
 	mayFail := !v.state.Index.Rebuild && !v.state.Validated()
+	if v.listIsFull() && mayFail { // The build's fate is settled, so these are not worth calls to the holders' shards.
+		v.unlisted, v.suspects = v.unlisted+uint64(len(v.suspects)), nil
+	}
 	switch {
-	case atEnd || v.listIsFull() && !mayFail:
+	case v.atEnd && len(v.suspects) == 0 || v.listIsFull() && !mayFail:
 		v.done(v.found, uint64(len(v.found))+v.unlisted)
 		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Validated() {
 			v.awaitMending()
 		}
-	case suspect != nil && v.listIsFull():
-		// The build's fate is settled, so this is not worth a call to the holders' shards.
-		v.unlisted++
-		v.env.After(0, v.walk)
-	case suspect != nil:
+	case len(v.suspects) > 0:
+		suspect := v.suspects[0]
+		v.suspects = v.suspects[1:]
 		v.examine(suspect)
 	default:
-		v.env.After(0, v.walk)
+		v.env.Build(v.step)
 	}
 }
 
@@ -80,29 +88,18 @@ func (v *validation) awaitMending() {
 	})
 }
 
-// step walks on, and stops early at a value that has two holders.
-func (v *validation) step() (suspect []byte, atEnd bool) {
-	var previous []byte
-	seen := 0
-	atEnd = true
-	v.state.Scan(v.next, nil, false, func(e state.Entry) bool {
-		value := e.Key[:e.RecordAt]
-		claim := v.state.ClaimOn(value)
-		seen++
-		switch {
-		case bytes.Equal(value, previous) || claim != nil && !bytes.Equal(claim.Key, e.Key):
-			suspect = value
-			v.next = keys.PrefixEnd(value)
-		case seen > validateStep:
-			v.next = value
-		default:
-			previous = value
-			return true
+// step walks on, at most as far as the next value whose claim has a rival.
+func (v *validation) step(finish func()) {
+	from, contested := v.next, v.state.FirstContested(v.next)
+	var shared [][]byte
+	var next []byte
+	v.env.ReadAside(func(r kv.Reader) { shared, next = state.SharedValues(r, from, contested, validateStep) }, func() {
+		if finish(); next == nil && contested != nil {
+			shared, next = append(shared, contested), keys.PrefixEnd(contested)
 		}
-		atEnd = false
-		return false
+		v.suspects, v.next, v.atEnd = shared, next, next == nil
+		v.walk()
 	})
-	return suspect, atEnd
 }
 
 // examine looks at a value until it has one holder, or two that both really hold it:

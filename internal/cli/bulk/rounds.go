@@ -17,6 +17,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -40,9 +41,9 @@ const (
 )
 
 // write deals with every line of a batch. It gives up on rounds that have long settled nothing.
-func (r *importer) write(ctx context.Context, lines []*line) error {
-	for slices.ContainsFunc(lines, (*line).open) {
-		if err := persist(ctx, func() error { return r.round(ctx, lines) }); err != nil {
+func (r *importer) write(ctx context.Context, b *batch) error {
+	for slices.ContainsFunc(b.lines, (*line).open) {
+		if err := persist(ctx, func() error { return r.round(ctx, b) }); err != nil {
 			return err
 		}
 	}
@@ -52,11 +53,11 @@ func (r *importer) write(ctx context.Context, lines []*line) error {
 func (l *line) open() bool { return l.mark == unwritten || l.mark == sent }
 
 // round settles the lines that have been sent, if there are any, and otherwise sends the unwritten ones.
-func (r *importer) round(ctx context.Context, lines []*line) error {
+func (r *importer) round(ctx context.Context, b *batch) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	due, ahead := sent, r.at
+	lines, due, ahead := b.lines, sent, r.at
 	if !slices.ContainsFunc(lines, func(l *line) bool { return l.mark == sent }) {
 		due = unwritten
 		marks := marksOf(lines)
@@ -73,7 +74,11 @@ func (r *importer) round(ctx context.Context, lines []*line) error {
 	r.at = ahead
 
 	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
-	setback, err := r.send(ctx, runsOf(open, due))
+	runs := b.firstRuns
+	if b.firstRuns = nil; runs == nil {
+		runs = runsOf(open, due)
+	}
+	setback, err := r.send(ctx, runs)
 	for _, l := range open {
 		r.count(l)
 	}
@@ -227,14 +232,19 @@ func (r *importer) sendFirstLines(ctx context.Context, runs [][]*line) (unfinish
 		return runs
 	}
 	writes := make([]*api.WriteRequest, len(runs))
-	for i, run := range runs {
-		writes[i] = r.request(run[0], false)
-	}
-	for i, answer := range r.Cluster.BulkWrite(context.WithoutCancel(ctx), writes, ctx.Done()) {
-		if run := runs[i]; len(run) == 1 && answer.GetReply() != nil && !r.strayed(answer.Reply) {
-			run[0].mark = written
+	parallel.For(len(runs), func(i int) { writes[i] = r.request(runs[i][0], false) })
+	answers, finished := r.Cluster.BulkWrite(context.WithoutCancel(ctx), writes, ctx.Done()), make([]bool, len(runs))
+	parallel.For(len(runs), func(i int) {
+		first, answer := runs[i][0], answers[i]
+		if finished[i] = len(runs[i]) == 1 && answer.GetReply() != nil && !r.strayed(answer.Reply); finished[i] {
+			first.mark = written
 		} else {
-			run[0].answer, unfinished = answer, append(unfinished, run)
+			first.answer = answer
+		}
+	})
+	for i, run := range runs {
+		if !finished[i] {
+			unfinished = append(unfinished, run)
 		}
 	}
 	return unfinished

@@ -5,13 +5,14 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/parallel"
 )
 
 // Bulk writes go to each shard in groups, which saves a call for each write. That is only the first try. Whatever it
@@ -31,6 +32,9 @@ type bulkWriter struct {
 	view    *topology.View
 	writes  []*api.WriteRequest
 	results []*api.WriteResult
+	stop    <-chan struct{}
+	// answered counts the groups that their shards have made.
+	answered atomic.Int64
 }
 
 // writeGroup is some writes to one shard.
@@ -48,20 +52,13 @@ type writeGroup struct {
 // it is sent. Once stop is closed no further write is sent, and those that were left have nil results.
 func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult {
 	b := &bulkWriter{Dispatcher: d, view: d.View(), writes: writes, results: make([]*api.WriteResult, len(writes))}
-	stopped := func() bool {
-		select {
-		case <-stop:
-			return true
-		default:
-			return false
-		}
-	}
+	b.stop = stop
 	var calls errgroup.Group
 	calls.SetLimit(bulkGroups)
 	groups, alone := b.group()
 	for _, g := range groups {
 		calls.Go(func() error {
-			if g.slots <- struct{}{}; !stopped() {
+			if g.slots <- struct{}{}; !b.stopped() {
 				b.sendGroup(ctx, g)
 			}
 			<-g.slots
@@ -72,7 +69,7 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 	calls.SetLimit(bulkSingles)
 	for _, at := range alone {
 		calls.Go(func() error {
-			if !stopped() {
+			if !b.stopped() {
 				b.sendSingle(ctx, at, writes[at])
 			}
 			return nil
@@ -85,14 +82,24 @@ func (d *Dispatcher) BulkWrite(ctx context.Context, writes []*api.WriteRequest, 
 // group returns the groups in an order in which the shards take turns, and the places of the writes that suit none.
 func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 	const idBytes = 18 // A write grows by this when it is given a request id.
+	// A write that suits no group gets no shard.
+	placed := make([]struct {
+		shard api.ShardID
+		bytes int
+	}, len(b.writes))
+	parallel.For(len(b.writes), func(at int) {
+		w := b.writes[at]
+		if to, err := writeLocator(w)(b.view); err == nil && w.SuitsBulk() && !version.Behind(b.view.Format) {
+			placed[at].shard, placed[at].bytes = to.shard, w.SizeVT()+idBytes
+		}
+	})
 	open := map[api.ShardID]*writeGroup{}
-	for at, w := range b.writes {
-		to, err := writeLocator(w)(b.view)
-		if err != nil || !w.SuitsBulk() || version.Behind(b.view.Format) {
+	for at, to := range placed {
+		if to.shard == 0 {
 			alone = append(alone, at)
 			continue
 		}
-		g, size := open[to.shard], w.SizeVT()+idBytes
+		g, size := open[to.shard], to.bytes
 		if g == nil {
 			g = &writeGroup{shard: to.shard, slots: make(chan struct{}, groupsPerShard)}
 		} else if len(g.places) == api.MaxBulkWrites || g.bytes+size > api.MaxBulkBytes {
@@ -108,25 +115,13 @@ func (b *bulkWriter) group() (groups []*writeGroup, alone []int) {
 }
 
 func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
-	ctx, cancel := context.WithDeadline(ctx, b.Deadline(ctx, time.Now()))
-	defer cancel()
 	req, now := &api.BulkWriteRequest{Writes: make([]*api.WriteRequest, len(g.places))}, b.TimeForIDs()
 	for i, at := range g.places {
 		if req.Writes[i] = b.writes[at]; len(req.Writes[i].RequestId) == 0 {
 			req.Writes[i] = copyWrite(new(api.WriteRequest), b.writes[at], drawID(now).Bytes())
 		}
 	}
-	k := b.newCall()
-	k.request.BulkWrite = req
-	// A shard keeps its range for life, so where the first write still goes, they all do.
-	reply, err := k.do(ctx, func(view *topology.View) (target, error) {
-		to, err := writeLocator(req.Writes[0])(view)
-		if err == nil && to.shard != g.shard {
-			err = errResharded
-		}
-		return to, err
-	})
-
+	reply, err := b.call(ctx, g.shard, req)
 	var retries sync.WaitGroup
 	defer retries.Wait()
 	for i, at := range g.places {
@@ -137,15 +132,51 @@ func (b *bulkWriter) sendGroup(ctx context.Context, g *writeGroup) {
 		}
 		refusal := b.results[at].Error
 		switch inDoubt := req.Retry || refusal.GetCode() == api.Error_OUTCOME_UNKNOWN; {
-		case refusal == nil:
+		case refusal == nil, refusal.Logged && refusal.Code != api.Error_INVALID:
 		case inDoubt:
 			retry := copyWrite(new(api.WriteRequest), req.Writes[i], req.Writes[i].RequestId)
 			retry.Retry = true
 			retries.Go(func() { b.sendSingle(ctx, at, retry) })
 		case refusal.Code == api.Error_OVERLOADED, refusal.Final() && refusal.Code != api.Error_INVALID:
+		case b.stopped():
+			b.results[at] = nil
 		default: // The write has not taken effect. It may need another leader, another shard or another id.
 			retries.Go(func() { b.sendSingle(ctx, at, b.writes[at]) })
 		}
+	}
+}
+
+// call sends a group. A busy shard may not get round to it in time. If other groups have been answered meanwhile the
+// cluster is only slow, so it is sent again: as single writes it would take the time of other clients.
+func (b *bulkWriter) call(ctx context.Context, shard api.ShardID, req *api.BulkWriteRequest) (*api.NativeReply, error) {
+	for {
+		answered, k := b.answered.Load(), b.newCall()
+		k.request.BulkWrite = req
+		// A shard keeps its range for life, so where the first write still goes, they all do.
+		reply, err := k.do(ctx, func(view *topology.View) (target, error) {
+			to, err := writeLocator(req.Writes[0])(view)
+			if err == nil && to.shard != shard {
+				err = errResharded
+			}
+			return to, err
+		})
+		if err == nil {
+			b.answered.Add(1)
+			return reply, nil
+		}
+		notBegun := asError(err).Code == api.Error_UNAVAILABLE && asError(err) != errResharded
+		if !notBegun || ctx.Err() != nil || b.stopped() || b.answered.Load() == answered {
+			return nil, err
+		}
+	}
+}
+
+func (b *bulkWriter) stopped() bool {
+	select {
+	case <-b.stop:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -208,7 +208,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	k.request.Shard, k.request.CatalogVersion = to.shard, k.view.Version
 	k.routed = router.Call{
 		Request: k, Shard: to.shard, Margin: k.deadline.Sub(k.lastSend), Hedge: to.anyReplica,
-		Write: k.request.Writes(), Retry: retry, Dwell: time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond,
+		Write: k.request.Writes(), Retry: retry, Dwell: k.dwell(),
 	}
 	if to.pick != 0 {
 		if members := k.view.Shard(to.shard).Members; len(members) > 0 {
@@ -230,6 +230,14 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 		k.err = Closed()
 	}
 	return k.stripe
+}
+
+// dwell returns how long the shard may hold the call without that being a sign of trouble.
+func (k *call) dwell() time.Duration {
+	if k.request.BulkWrite != nil || k.request.Load != nil {
+		return time.Second // These wait for the time that other clients leave over.
+	}
+	return time.Duration(k.request.Changes.GetWaitMs()) * time.Millisecond
 }
 
 // take gives the router the end of a try, unless that has been withdrawn.

@@ -37,8 +37,9 @@ const (
 	maxPartEntries = 512
 	// Further parts wait while so many entries are on their way, for each job that the lane can spare.
 	// All parts at once would stop every lane of a small cluster at the same moment.
-	entriesInFlight = 1024
-	chunkTimeout    = 3 * time.Second
+	// With fewer than the least, small parts would each take a round of their own, to nobody's gain.
+	entriesInFlight, leastInFlight = 1024, 256
+	chunkTimeout                   = 3 * time.Second
 )
 
 // chunk is one step of a scan. While a slice is being read, only that goroutine touches it.
@@ -242,7 +243,7 @@ func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, 
 	waiting, entries := 0, 0 // the parts that are on their way, and their entries
 	var send func()
 	send = func() {
-		for ; len(unsent) > 0 && float64(entries) < entriesInFlight*l.term.Spare() && !d.failed; unsent = unsent[1:] {
+		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*l.term.Spare(), leastInFlight) && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
 			if part.Chunk == nil {
 				continue

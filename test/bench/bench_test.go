@@ -47,6 +47,11 @@ func TestSteadyOnItsOwnCluster(t *testing.T) {
 	}
 }
 
+func TestAShopThatIsLoadedAsByARestoreTakesAUniqueIndexUnderLoad(t *testing.T) {
+	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
+	expectRight(t, bench(t, "backfill --restore-load --runs load --index unique"+flags))
+}
+
 func TestLoadOnceAndRunManyTimes(t *testing.T) {
 	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
 	bench(t, "load --part 1/2"+flags)

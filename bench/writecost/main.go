@@ -23,6 +23,7 @@ import (
 var (
 	binary      = flag.String("binary", "bin/ledgerline", "the program that the nodes run")
 	nodes       = flag.Int("nodes", 3, "how many nodes to start")
+	memory      = flag.String("memory", "8GiB", "the memory of each")
 	rate        = flag.Float64("rate", 1e6, "inserts a second, at most")
 	maxOpen     = flag.Int("open", 2000, "inserts under way at once, at most")
 	duration    = flag.Duration("duration", 2*time.Second, "the length of a table's turn")
@@ -60,7 +61,10 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	cluster, err := local.Start(ctx, local.Config{Binary: *binary, Nodes: *nodes, Dir: dir, OwnCPUs: true})
+	cluster, err := local.Start(ctx, local.Config{
+		Binary: *binary, Nodes: *nodes, Dir: dir, OwnCPUs: true,
+		Args: func(int) []string { return []string{"--memory", *memory} },
+	})
 	if err != nil {
 		return err
 	}
@@ -75,6 +79,7 @@ func run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	awaitCalm(cluster)
 	for round := range 1 + max(*rounds, 1) {
 		for _, t := range tables {
 			before := cpuSeconds(cluster)
@@ -91,6 +96,17 @@ func run(ctx context.Context) (err error) {
 		t.report(tables[0])
 	}
 	return nil
+}
+
+// awaitCalm waits until the nodes have warmed their memory, which takes each a core for some seconds after its start.
+func awaitCalm(cluster *local.Cluster) {
+	const look, looks, calmCores = 250 * time.Millisecond, 120, 0.25
+	for range looks {
+		before := cpuSeconds(cluster)
+		if time.Sleep(look); cpuSeconds(cluster)-before < calmCores*float64(*nodes)*look.Seconds() {
+			return
+		}
+	}
 }
 
 func cpuSeconds(cluster *local.Cluster) (sum float64) {

@@ -33,9 +33,9 @@ type hidden struct {
 	revealed func()
 }
 
-// preferInvalidation puts an attempt's mark after its commit, if it may be, unless that is standing already.
+// preferInvalidation puts an attempt's mark after its commit, if it may be, unless it is to be a standing one.
 func (l *leader) preferInvalidation(w *write) {
-	if len(w.leaves) != 1 || w.standing.covers(w.leaves[0].feed) {
+	if len(w.leaves) != 1 || l.sharesMark(w, w.leaves[0].feed) {
 		return
 	}
 	leave := w.leaves[0].mutation

@@ -41,6 +41,13 @@ type standingMarks struct {
 // covers reports whether the leader of an index shard is known to have one of the marks. A nil standing has none.
 func (s *standing) covers(f *feed) bool { return s != nil && slices.Contains(s.holders, f.holder) }
 
+// sharesMark reports whether a write that could commit first had better mark first. That is so if its mark is standing
+// already, or if so many writes wait behind it that one mark saves the lane as many acknowledgements.
+func (l *leader) sharesMark(w *write, f *feed) bool {
+	waiters, _ := w.guard.Waiters()
+	return w.standing.covers(f) || waiters >= minWaiters && !version.Behind(l.term.View().Format)
+}
+
 // heir returns the write that is to have the marks next, or nil. It must be the very next in the line, since
 // the change of anything in between would end them.
 func (l *leader) heir(w *write) *write {

@@ -54,6 +54,17 @@ func TestRowsStayInTheirBucketWhenAValueIsSpread(t *testing.T) {
 	s.expect(slices.Max(orders.entries()) == 0, "the buckets still have %v", orders.entries())
 }
 
+func TestASpreadValueIsReportedCoolOnlyOnceItsWritesHaveStopped(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.indexOptions.HotRate = 400 })
+	orders := s.ready(fourShards())
+	orders.spread(4).succeeds()
+	cool := func() int { return len(orders.bucket(doc(`"merchant":1`), 0).Report().Index.Cool) }
+	s.openSteadily(s.neighbours("ann", 200))
+	s.expect(cool() == 0, "a value is cool at a hot rate")
+	s.Run(time.Minute)
+	s.expect(cool() == 1, "the value has not cooled")
+}
+
 func TestNoWriterUsesASpreadBeforeItIsLogged(t *testing.T) {
 	s := begin(t)
 	orders := s.ready(fourShards())

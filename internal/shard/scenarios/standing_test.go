@@ -63,6 +63,17 @@ func TestAHotKeysWritesShareTheirMarks(t *testing.T) {
 	c.expect(c.isUnmarked(), "the last write has left its marks standing")
 }
 
+func TestAnOverloadedKeyWithOneIndexSharesAMarkToo(t *testing.T) {
+	s := begin(t)
+	emails := s.ready(unique("email"))
+	s.put("ann", `"email":"a@x","n":0`).succeeds()
+	acknowledged := s.tally(marksAnswered)
+	_, calls := s.incrementAnn(1000)
+	calls[len(calls)-1].succeeds()
+	s.expect(*acknowledged < 200, "the index shard acknowledged %d marks", *acknowledged)
+	s.expect(countOf(emails.lookUp("a@x").succeeds().reply.GetQuery().Records[0]) == len(calls), "a login is stale")
+}
+
 func TestAStandingMarkOutlastsTheChangeThatPlacedIt(t *testing.T) {
 	for name, logged := range map[string]bool{"which is logged": true, "which has only arrived": false} {
 		t.Run(name, func(t *testing.T) {

@@ -140,3 +140,12 @@ Now at most 16 shards are doubted at a tick, by one call each.
 
 **What to try next:** let a node open its links before it gets leadership back; let followers answer pages, so that the top merchant has three machines; place replicas on fewer
 partners, since at 30 machines a nearly idle node has 2,000 packets a second.
+
+## The new data path on eight-core machines
+
+### The questions, written before the machines were borrowed
+
+On one machine of 32 cores the new data path keeps its limits to about 100,000 operations a second. There three nodes share one disk and one kernel, and a packet costs no network. So it cannot answer these:
+
+1. **What does a machine carry when its packets cross a network,** and do pinned loops and side links suit that? Six servers of eight cores are the fewest with two copysets.
+2. **Do four times the machines give 3.2 times the rate?** That needs 24 servers. A rate holds if the lookups' p99 is within twice the floor's or 10 ms, and at most 0.01% fail.

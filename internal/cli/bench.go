@@ -33,7 +33,7 @@ A wrong answer fails the run.`,
 		newScenario("sweep", "Run the mix at each of --rates").command((*bench.Cluster).Sweep),
 		capacityCommand(), failoverCommand(), slowCommand(), hotCommand(), backfillCommand(), reshardScenario(),
 		newScenario("backup", "Back up and restore, idle and under the mix, and time a change feed").command((*bench.Cluster).Backup),
-		checkoutCommand(),
+		checkoutCommand(), worstHourCommand(),
 		churnCommand(), overloadCommand(), largeCommand(), indexesCommand(), loadCommand(), auditCommand(), mergeCommand(), bench.EchoCommand(),
 	)
 	return cmd
@@ -93,6 +93,18 @@ func failoverCommand() *cobra.Command {
 	flags.DurationVar(&f.At, "fault-at", 10*time.Second, "when the fault comes, from the start of the measured time")
 	flags.DurationVar(&f.Away, "away", 15*time.Second, "when the node returns, from the fault; 0 leaves the return unmeasured")
 	flags.IntVar(&f.TokenHolders, "token-holders", 5000, "users who write and then query with their token, once a second")
+	return cmd
+}
+
+func worstHourCommand() *cobra.Command {
+	var h bench.Hour
+	s := newScenario("worst-hour", "Run Quillmart's peak on your cluster, and build by_status, while you cause faults")
+	s.options.Rate, s.options.Duration = 200_000, 10*time.Minute
+	cmd := s.command(func(c *bench.Cluster, ctx context.Context) (*report.Result, error) { return c.WorstHour(ctx, h) })
+	flags := cmd.Flags()
+	flags.DurationVar(&h.BuildAt, "build-at", 20*time.Second, "when the build begins, from the start of the measured time")
+	flags.StringSliceVar(&h.Dying, "lost", nil, "the names of the nodes that you will kill")
+	flags.DurationVar(&h.DeathAt, "fault-at", time.Minute, "when you will kill them, from the start of the measured time")
 	return cmd
 }
 
@@ -216,12 +228,13 @@ func (s *scenario) nothing(*bench.Cluster, context.Context) (*report.Result, err
 func mergeCommand() *cobra.Command {
 	var json string
 	var seconds bool
+	var faults []int64
 	cmd := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Join the results that the parts of a run wrote",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			result, err := bench.Merge(files, cmd.OutOrStdout(), json, seconds)
+			result, err := bench.Merge(files, faults, cmd.OutOrStdout(), json, seconds)
 			if result == nil {
 				return err
 			}
@@ -229,6 +242,8 @@ func mergeCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&json, "json", "", "write the joined results to this file")
+	cmd.Flags().Int64SliceVar(&faults, "faults-at", nil,
+		"when you caused faults, in seconds since 1970; the limits do not apply in those seconds and the next")
 	// --seconds shows when a fault struck, and for how long. The gain was not measured. It is off since it is long. Turn it on when you
 	// cause faults yourself. No journal entry treats it.
 	cmd.Flags().BoolVar(&seconds, "seconds", false, "also print the p99s of each second")

@@ -70,3 +70,9 @@ func (r *routes) lostRecord(table *api.Table, id int64) bool {
 	key, _ := schema.Key(table, record.Doc{}.With(table.Key[0], record.Int(id)))
 	return id != 0 && r.lost[schema.RecordShard(table, key)]
 }
+
+// ledOrder reports whether a lost node led an order's shard.
+func (b *bystanders) ledOrder(order int64) bool {
+	r := b.Load()
+	return r != nil && r.lostRecord(r.orders, order)
+}

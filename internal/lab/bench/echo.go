@@ -19,7 +19,7 @@ func EchoCommand() *cobra.Command {
 		Short: "Answer the floor's round trips; run it on each node's machine while you measure, and name it in --floor",
 		Args:  cobra.NoArgs,
 	}
-	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the address to listen on; whoever reaches it gets their own bytes back")
+	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the address to listen on; whoever reaches it can learn how busy the machine is")
 	// --attached: the echo then cannot outlive the benchmark that started it. The gain was not measured. It is off since one that is
 	// started by hand may have no input. The benchmark turns it on for its own. No journal entry treats it.
 	attached := cmd.Flags().Bool("attached", false, "end when standard input does")
@@ -68,6 +68,8 @@ func (r *Runner) DialFloor(echo ...string) (stop func(), err error) {
 		end()
 		return nil, err
 	}
-	r.roundTrip = prober.RoundTrip
+	if r.roundTrip = prober.RoundTrip; len(r.Floor) > 0 {
+		r.machines = prober.Machines()
+	}
 	return func() { prober.Close(); end() }, nil
 }

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/lab/bench/report"
 )
@@ -10,15 +12,23 @@ import (
 // The scenarios whose figures follow from the seconds alone.
 var figures = map[string]func(*report.Result){
 	"failover": failoverFigures, "slow": slowFigures, "overload": overloadFigures, "churn": churnFigures,
+	"worst-hour": hourFigures,
 }
 
 // Merge joins the files that the parts of a run wrote, and prints and saves the result.
-func Merge(paths []string, out io.Writer, json string, seconds bool) (*report.Result, error) {
+// Faults has the times, in seconds since 1970, of faults that the parts were not told of.
+func Merge(paths []string, faults []int64, out io.Writer, json string, seconds bool) (*report.Result, error) {
 	var parts []*report.Result
 	for _, path := range paths {
 		part, err := report.Read(path)
 		if err != nil {
 			return nil, err
+		}
+		for _, at := range faults {
+			if at -= part.Start; at < 0 || at >= int64(len(part.Series)) || len(part.Runs) > 0 {
+				return nil, fmt.Errorf("%s must be of one run, within which all of --faults-at lie", path)
+			}
+			part.Faults = append(part.Faults, int(at))
 		}
 		parts = append(parts, part)
 	}
@@ -41,6 +51,7 @@ func merge(parts []*report.Result) (*report.Result, error) {
 	if len(parts[0].Runs) == 0 {
 		result, err := report.Merge(parts)
 		if err == nil && figures[result.Scenario] != nil {
+			result.Figures = slices.DeleteFunc(parts[0].Figures, func(f report.Figure) bool { return f.Name != buildFigure })
 			figures[result.Scenario](result)
 		}
 		return result, err

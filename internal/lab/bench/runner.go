@@ -42,6 +42,8 @@ type Runner struct {
 
 	// roundTrip is nil if the floor is not timed.
 	roundTrip func() error
+	// machines has a reader for each machine of --floor.
+	machines []func() usage.Machine
 	// ownCPUs is empty if the generator may use any.
 	ownCPUs []int
 
@@ -131,6 +133,9 @@ type trial struct {
 	phases         []traffic.Phase
 	giant          float64
 	bystanders     traffic.Bystanders
+	// dying, unless nil, is that of traffic.Plan, for a node that dies at deathAt from the start.
+	dying   func(order int64) bool
+	deathAt time.Duration
 	// during, unless nil, runs from the start of the measured time. Its context ends with the load.
 	during func(ctx context.Context, start time.Time) error
 	// untilDone ends the load as soon as during returns.
@@ -180,6 +185,11 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 		stop()
 		return nil
 	})
+	var machines []report.Machines
+	group.Go(func() error {
+		machines = r.watchMachines(loading, start, seconds)
+		return nil
+	})
 	group.Go(func() error { return r.profile(loading, start, length, t) })
 	group.Go(func() error {
 		if t.during == nil || !sleepUntil(loading, start) {
@@ -194,7 +204,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	})
 	errs := r.generator.Run(loading, traffic.Plan{
 		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder,
-		Bystanders: t.bystanders, RoundTrip: r.roundTrip,
+		Bystanders: t.bystanders, RoundTrip: r.roundTrip, Dying: t.dying, Death: start.Add(t.deathAt),
 	})
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err
@@ -202,7 +212,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 
 	for i := range used {
 		result.Series = append(result.Series, recorder.Pack(i))
-		result.Series[i].Usage = used[i]
+		result.Series[i].Usage, result.Series[i].Machines = used[i], machines[i]
 	}
 	result.ErrorsByCode, result.ErrorExamples = errs.Counts, errs.Examples
 	result.AddWrong(r.generator.Oracle.TakeWrong())

@@ -128,6 +128,15 @@ func (d *Data) NewOrder(id, merchant int64) Order {
 	return order
 }
 
+// LastOrderBy returns the highest id that an order created by some time can have. Loaded orders have their times
+// in the shop's first year, which has room for thirty billion.
+func LastOrderBy(createdAt int64) int64 {
+	if since := createdAt - opening; since < (365 * 24 * time.Hour).Microseconds() {
+		return since / 1000
+	}
+	return createdAt
+}
+
 // Merchant turns a uniform number in [0, 1) into a merchant.
 func (d *Data) Merchant(u float64) int64 { return d.merchants.Rank(u) }
 

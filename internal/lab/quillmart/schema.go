@@ -90,7 +90,8 @@ func (s Shop) Create(ctx context.Context, l Layout) error {
 // Build makes an index, unless it exists, and returns once it is ready.
 func (s Shop) Build(ctx context.Context, index *api.CreateIndex) error {
 	err := s.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: index}})
-	for ; err == nil; time.Sleep(pollInterval) {
+	// Each look asks every shard of the index and its table, so a long build is looked at less often.
+	for began := time.Now(); err == nil; time.Sleep(min(pollInterval+time.Since(began)/100, time.Second)) {
 		var status *api.IndexStatusReply
 		err = Persist(ctx, func() (err error) {
 			status, err = s.Cluster.IndexStatus(ctx, index.Name)

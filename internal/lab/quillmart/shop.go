@@ -14,8 +14,6 @@ const (
 	AnyMerchant = 0
 	// UnknownLag is the lag of a page that promises nothing about what it lacks.
 	UnknownLag time.Duration = -1
-
-	scanRows = 1000
 )
 
 // Query asks for the newest open orders of a merchant.
@@ -126,49 +124,4 @@ func openOrders(merchant int64) *api.QueryRequest {
 		return &api.QueryRequest{Table: Orders, Index: ByStatus, Match: statusDoc(Open)}
 	}
 	return &api.QueryRequest{Table: Orders, Index: OpenByMerchant, Match: intDoc("merchant_id", merchant)}
-}
-
-// EachListed visits all of a merchant's open orders as the index has them, oldest first.
-func (s Shop) EachListed(ctx context.Context, merchant int64, visit func(Order)) error {
-	for cursor := ""; ; {
-		var reply *api.QueryReply
-		err := Persist(ctx, func() (err error) {
-			req := openOrders(merchant)
-			req.Limit, req.Cursor = scanRows, cursor
-			reply, err = s.Cluster.Query(ctx, req)
-			return err
-		})
-		for _, doc := range reply.GetRecords() {
-			visit(parseOrder(doc))
-		}
-		if cursor = reply.GetCursor(); cursor == "" {
-			return err
-		}
-	}
-}
-
-// EachAccount visits every account in the table.
-func (s Shop) EachAccount(ctx context.Context, visit func(Account)) error {
-	return s.scan(ctx, Accounts, func(doc []byte) { visit(parseAccount(doc)) })
-}
-
-// EachOrder visits every order in the table.
-func (s Shop) EachOrder(ctx context.Context, visit func(Order)) error {
-	return s.scan(ctx, Orders, func(doc []byte) { visit(parseOrder(doc)) })
-}
-
-func (s Shop) scan(ctx context.Context, table string, visit func(doc []byte)) error {
-	for cursor := []byte(nil); ; {
-		var reply *api.ScanReply
-		err := Persist(ctx, func() (err error) {
-			reply, err = s.Cluster.Scan(ctx, &api.ScanRequest{Table: table, Limit: scanRows, Cursor: cursor})
-			return err
-		})
-		for _, doc := range reply.GetRecords() {
-			visit(doc)
-		}
-		if cursor = reply.GetCursor(); len(cursor) == 0 {
-			return err
-		}
-	}
 }

@@ -74,7 +74,8 @@ func (t Till) CheckOut(ctx context.Context, p Purchase) error {
 func (t Till) Totals(ctx context.Context) (Totals, error) {
 	sums := map[string]int64{}
 	for _, table := range []string{stockTable, walletTable, purchaseTable} {
-		err := Shop{Cluster: t.Clients[0]}.scan(ctx, table, func(doc []byte) {
+		whole := func(doc record.Doc) []byte { return doc }
+		err := scan(ctx, t.Clients[0], table, nil, whole, func(doc []byte) {
 			value, _ := record.Doc(doc).Get("n")
 			n, _ := value.Int()
 			sums[table] += n

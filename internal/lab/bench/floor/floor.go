@@ -3,11 +3,13 @@
 //
 // That process is not a node and shares nothing with one. So the round trip
 // waits for the network and the two machines, but for no node's work.
+// On request it also tells how busy its machine is.
 package floor
 
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 )
 
 const (
@@ -30,6 +34,8 @@ const (
 	minIdle, maxIdle = 4, 32
 	// An echo serves at most so many connections at once.
 	maxConnections = 4096
+	// A message that begins with this byte is answered with the machine's counters.
+	askCounters = 1
 )
 
 // Echo sends back what it gets, until the context ends. It first prints its address.
@@ -63,6 +69,9 @@ func echo(ctx context.Context, conn net.Conn) {
 	for {
 		if _, err := io.ReadFull(conn, message); err != nil {
 			return
+		}
+		if message[0] == askCounters {
+			_, _ = binary.Encode(message, binary.BigEndian, usage.ThisMachine()) // They fit.
 		}
 		if _, err := conn.Write(message); err != nil {
 			return
@@ -120,12 +129,32 @@ func Dial(addresses []string) (*Prober, error) {
 
 // RoundTrip makes one to a random machine, on a connection that carries no other.
 func (p *Prober) RoundTrip() error {
-	m := p.machines[rand.IntN(len(p.machines))]
+	return p.machines[rand.IntN(len(p.machines))].call(make([]byte, messageBytes))
+}
+
+// Machines returns a function for each echo, which reads its machine's counters. They are zero if it does not answer.
+func (p *Prober) Machines() (readers []func() usage.Machine) {
+	for _, m := range p.machines {
+		readers = append(readers, m.counters)
+	}
+	return readers
+}
+
+func (m machine) counters() (counters usage.Machine) {
+	message := make([]byte, messageBytes)
+	if message[0] = askCounters; m.call(message) == nil {
+		_, _ = binary.Decode(message, binary.BigEndian, &counters)
+	}
+	return counters
+}
+
+// call sends a message, and overwrites it with the answer.
+func (m machine) call(message []byte) error {
 	conn, err := m.take()
 	if err != nil {
 		return err
 	}
-	if err := exchange(conn); err != nil {
+	if err := exchange(conn, message); err != nil {
 		return errors.Join(err, conn.Close())
 	}
 	select {
@@ -145,11 +174,10 @@ func (m machine) take() (net.Conn, error) {
 	}
 }
 
-func exchange(conn net.Conn) error {
+func exchange(conn net.Conn, message []byte) error {
 	if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
-	message := make([]byte, messageBytes)
 	if _, err := conn.Write(message); err != nil {
 		return err
 	}

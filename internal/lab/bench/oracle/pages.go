@@ -30,7 +30,7 @@ func (o *Oracle) CheckPage(l Listing, page *quillmart.Page) {
 	defer b.Unlock()
 	i := len(b.entries) - 1
 	if l.Until != 0 {
-		i = b.search(l.Until+1) - 1 // only new orders are asked for so, and their ids are their times
+		i = b.search(quillmart.LastOrderBy(l.Until)+1) - 1
 	}
 	checkAbsent := func(above int64) {
 		for ; i >= 0 && b.entries[i].id > above; i-- {
@@ -87,10 +87,8 @@ func (o *Oracle) RightRow(merchant int64, row *quillmart.Order) bool {
 		row.Merchant == merchant && row.Buyer == want.Buyer && row.Total == want.Total
 }
 
-// Differing walks two rising lists of a merchant's orders, and returns the ids
-// that only one has. It leaves out those that a write of unknown outcome may
-// have changed in between.
-func (o *Oracle) Differing(merchant int64, a, b []int64) (ids []int64) {
+// Difference walks two rising lists, and returns the ids that only one has.
+func Difference(a, b []int64) (ids []int64) {
 	for len(a)+len(b) > 0 {
 		switch {
 		case len(b) == 0 || (len(a) > 0 && a[0] < b[0]):
@@ -101,20 +99,19 @@ func (o *Oracle) Differing(merchant int64, a, b []int64) (ids []int64) {
 			a, b = a[1:], b[1:]
 		}
 	}
-	books := o.books[merchant : merchant+1]
-	if merchant == quillmart.AnyMerchant {
-		books = o.books[1:]
-	}
-	for i := 0; i < len(books) && len(ids) > 0; i++ {
-		b := &books[i]
-		b.Lock()
-		ids = slices.DeleteFunc(ids, func(id int64) bool {
-			e := b.find(id)
-			return b.unsure[id] || (e != nil && e.unsure)
-		})
-		b.Unlock()
-	}
 	return ids
+}
+
+// Differing is the Difference of two lists of a merchant's orders, without those
+// that a write of unknown outcome may have changed in between.
+func (o *Oracle) Differing(merchant int64, one, other []int64) []int64 {
+	b := &o.books[merchant]
+	b.Lock()
+	defer b.Unlock()
+	return slices.DeleteFunc(Difference(one, other), func(id int64) bool {
+		e := b.find(id)
+		return b.unsure[id] || (e != nil && e.unsure)
+	})
 }
 
 // OpenOrders returns, in order, a merchant's orders that are surely open.

@@ -1,6 +1,10 @@
 package report
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+	"slices"
+)
 
 // The limits of docs/workloads.md, in milliseconds.
 const (
@@ -9,16 +13,38 @@ const (
 	VisibleLimit = 2000.0
 
 	errorLimit = 0.0001
+	// Between machines a lookup may take so many times as long as a bare round trip.
+	timesFloor = 2
+	// The limits do not apply for so many seconds from a fault on.
+	faultSeconds = 2
 )
 
 // Broken names the limits that these seconds break, taken together. Each operation has its own p99.
-func (s Series) Broken() []string {
+func (s Series) Broken() []string { return s.broken(LookupLimit, WriteLimit) }
+
+// BrokenOnMachines is Broken for a network whose own waits we do not choose. Lookups may take twice the floor,
+// and writes need only succeed. Round trips that failed are left out, or a dead machine would excuse everything.
+func (s Series) BrokenOnMachines() []string {
+	return s.broken(max(LookupLimit, timesFloor*s.Waits(Floor).Answered().P99), math.Inf(1))
+}
+
+// Judged returns the seconds to which the limits apply.
+func (r *Result) Judged() (judged Series) {
+	for i, second := range r.Series {
+		if !slices.ContainsFunc(r.Faults, func(at int) bool { return at <= i && i < at+faultSeconds }) {
+			judged = append(judged, second)
+		}
+	}
+	return judged
+}
+
+func (s Series) broken(lookupLimit, writeLimit float64) []string {
 	broken := []string{}
 	var count, failed int64
 	for kind := range Operations {
-		w, limit := s.Waits(kind), WriteLimit
+		w, limit := s.Waits(kind), writeLimit
 		if kind == Login || kind == List {
-			limit = LookupLimit
+			limit = lookupLimit
 		}
 		if w.P99 > limit {
 			broken = append(broken, kind.String()+" p99")

@@ -66,16 +66,25 @@ func (r *Result) Line() string {
 	for _, kind := range Writes {
 		writes = max(writes, r.Ops[kind.String()].P99)
 	}
-	verdict := "limits hold"
-	if len(r.Broken) > 3 {
-		verdict = fmt.Sprintf("%d limits broken", len(r.Broken))
-	} else if len(r.Broken) > 0 {
-		verdict = "broken: " + strings.Join(r.Broken, ", ")
+	verdict := verdictOf(r.Broken)
+	if r.ServerLoad != nil && r.GeneratorLoad != nil && r.Floor != nil {
+		verdict += fmt.Sprintf("; on machines: %s; floor %s ms; servers %v; generators %v",
+			verdictOf(r.BrokenOnMachines), ms(r.Floor.P99), r.ServerLoad, r.GeneratorLoad)
 	}
 	p99 := func(kind Kind) string { return ms(r.Ops[kind.String()].P99) }
 	return fmt.Sprintf("%s: %.0f ops/s, p99 login %s list %s token %s write %s ms, sent late %s ms, visible <= %s ms, %.0f us/op (generator %.0f), %d wrong, %s",
 		strings.TrimSpace(r.Scenario+" "+r.Name), r.Rate, p99(Login), p99(List), p99(TokenList), ms(writes),
 		ms(r.Other[Late.String()].P99), ms(r.MaxVisible), r.ServerCPU, r.GeneratorCPU, r.WrongAnswers, verdict)
+}
+
+func verdictOf(broken []string) string {
+	switch {
+	case len(broken) == 0:
+		return "limits hold"
+	case len(broken) > 3:
+		return fmt.Sprintf("%d limits broken", len(broken))
+	}
+	return "broken: " + strings.Join(broken, ", ")
 }
 
 // PrintSeconds writes the p99 of some kinds for each second in [from, to).

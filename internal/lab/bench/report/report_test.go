@@ -60,3 +60,25 @@ func TestRecoveryIsAfterTheLastBadSecond(t *testing.T) {
 		t.Errorf("recovered after %d s, want 3", got)
 	}
 }
+
+func TestLimitsOnMachines(t *testing.T) {
+	// Every lookup takes 30 ms, and in seconds 1 and 2 some fail. So do the round trips to a dead machine.
+	broken := func(floor time.Duration, faults ...int) []string {
+		r := NewRecorder(4)
+		for i := range 4000 {
+			from := time.Duration(i) * time.Millisecond
+			r.Record(List, from, from+30*time.Millisecond, i == 1500 || i == 2500)
+			r.Record(Floor, from, from+floor, i%10 == 0)
+		}
+		return (&Result{Series: pack(r), Faults: faults}).Judged().BrokenOnMachines()
+	}
+	for name, c := range map[string]struct{ got, want []string }{
+		"a slow network":    {broken(16*time.Millisecond, 1), nil},
+		"a quicker network": {broken(14*time.Millisecond, 1), []string{"list p99"}},
+		"an earlier fault":  {broken(16*time.Millisecond, 0), []string{"0.05% errors"}},
+	} {
+		if !slices.Equal(c.got, c.want) {
+			t.Errorf("%s: broken %q, want %q", name, c.got, c.want)
+		}
+	}
+}

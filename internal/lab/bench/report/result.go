@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 )
 
 // Result is what a scenario found.
@@ -23,6 +25,8 @@ type Result struct {
 	// ReturnAt, unless 0, is the second at which the lost node came back.
 	ReturnAt int       `json:"return_at,omitempty"`
 	Episodes []Episode `json:"episodes,omitempty"`
+	// Faults are the seconds in which faults struck. The limits do not apply in each of those and the next.
+	Faults []int `json:"faults,omitempty"`
 
 	// Operations per second: as scheduled, and as answered.
 	Offered float64 `json:"offered_rate"`
@@ -47,6 +51,10 @@ type Result struct {
 	Other      map[string]Waits `json:"other_waits"`
 	// Floor is there if bare round trips were timed.
 	Floor *FloorWaits `json:"floor,omitempty"`
+	// These are there if the servers had machines of their own.
+	ServerLoad       *Load    `json:"server_load,omitempty"`
+	GeneratorLoad    *Load    `json:"generator_load,omitempty"`
+	BrokenOnMachines []string `json:"limits_broken_on_machines,omitzero"`
 	// Broken names the limits that did not hold.
 	Broken []string `json:"limits_broken"`
 
@@ -79,7 +87,7 @@ type Ratio struct {
 }
 
 func floorOf(s Series) *FloorWaits {
-	bare := s.Waits(Floor)
+	bare := s.Waits(Floor).Answered()
 	if bare.P50 == 0 {
 		return nil
 	}
@@ -162,7 +170,12 @@ func (r *Result) Summarize() {
 	seconds := float64(max(len(r.Series), 1))
 	r.Offered, r.Rate = float64(scheduled)/seconds, r.Series.Rate()
 	r.MaxVisible = r.Series.Waits(Visible, StatusVisible).Max
-	r.Broken = r.Series.Broken()
+	r.ServerLoad = r.Series.load(func(s Second) []usage.Machine { return s.Servers })
+	r.GeneratorLoad = r.Series.load(func(s Second) []usage.Machine { return s.Generators })
+	r.Broken = r.Judged().Broken()
+	if r.ServerLoad != nil {
+		r.BrokenOnMachines = r.Judged().BrokenOnMachines()
+	}
 	r.Floor = floorOf(r.Series)
 
 	r.ServerCPU, r.GeneratorCPU = 0, 0
@@ -179,7 +192,7 @@ func Merge(parts []*Result) (*Result, error) {
 	first := parts[0]
 	r := &Result{
 		Scenario: first.Scenario, Name: first.Name, Settings: first.Settings, Seed: first.Seed, Start: first.Start,
-		EventAt: first.EventAt, ReturnAt: first.ReturnAt, Episodes: first.Episodes,
+		EventAt: first.EventAt, ReturnAt: first.ReturnAt, Episodes: first.Episodes, Faults: first.Faults,
 		Audited: true, ErrorExamples: map[string]string{},
 	}
 	for _, part := range parts {

@@ -13,6 +13,7 @@ type Second struct {
 	// Waits, by the name of their kind, are of what was scheduled in this second.
 	Waits map[string]Waits `json:"waits"`
 	Usage
+	Machines
 }
 
 // Usage is what the processes took: CPU since the last figure, and bytes at the second's end.
@@ -79,6 +80,8 @@ func (s *Second) merge(other Second) {
 	s.ServerCPU = max(s.ServerCPU, other.ServerCPU)
 	s.ServerRSS = max(s.ServerRSS, other.ServerRSS)
 	s.ServerDisk = max(s.ServerDisk, other.ServerDisk)
+	s.Servers = append(s.Servers, other.Servers...)
+	s.Generators = append(s.Generators, other.Generators...)
 	for name, w := range other.Waits {
 		var t tally
 		t.merge(s.Waits[name])

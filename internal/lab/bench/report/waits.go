@@ -45,6 +45,8 @@ const (
 	FirstLogin
 	// Bare TCP round trips to the servers' machines.
 	Floor
+	// The queries with a token that was held across the death of the node that gave it.
+	HeldToken
 
 	kinds
 	// Operations is how many kinds are operations.
@@ -61,7 +63,7 @@ var (
 var names = [kinds]string{
 	"login", "list", "token_list", "status_list", "create", "close", "update", "signup", "change_email", "update_account",
 	"visible", "status_visible", "late", "refusal", "token_outcome", "login_apart", "list_apart", "token_list_apart",
-	"first_login", "floor",
+	"first_login", "floor", "held_token",
 }
 
 func (k Kind) String() string { return names[k] }
@@ -134,4 +136,15 @@ func (w Waits) Over(limit time.Duration) (n int64) {
 		}
 	}
 	return n
+}
+
+// Answered returns the waits without the errors.
+func (w Waits) Answered() Waits {
+	var t tally
+	for _, bar := range w.Histogram {
+		if int64(bar[0]) < Failed.Microseconds() {
+			t.add(int64(bar[0]), int64(bar[1]))
+		}
+	}
+	return t.waits()
 }

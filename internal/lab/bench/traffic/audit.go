@@ -98,7 +98,11 @@ func (g *Generator) auditAccounts(ctx context.Context) error {
 
 func (g *Generator) auditOrders(ctx context.Context, byStatus bool) error {
 	open := make([][]int64, g.Data.Merchants+1)
+	statuses := stripes{}
 	err := g.Store.EachOrder(ctx, func(o quillmart.Order) {
+		if byStatus {
+			statuses.add(o, g.Part)
+		}
 		if o.Merchant < 1 || o.Merchant > g.Data.Merchants {
 			g.Oracle.Wrong(oracle.LostWrite, "order %d has merchant %d", o.ID, o.Merchant)
 		} else if o.Open && g.Part.Owns(o.ID) {
@@ -118,14 +122,11 @@ func (g *Generator) auditOrders(ctx context.Context, byStatus bool) error {
 	if err != nil || !byStatus {
 		return err
 	}
-	all := slices.Concat(open...)
-	slices.Sort(all)
-	return g.auditListing(ctx, quillmart.AnyMerchant, all)
+	return g.auditStatuses(ctx, statuses)
 }
 
-// auditListing looks again at an index that differs, since it may only be behind.
 func (g *Generator) auditListing(ctx context.Context, merchant int64, table []int64) error {
-	for look := 1; ; look++ {
+	return g.awaitAgreement(fmt.Sprint("of merchant ", merchant), func() ([]int64, error) {
 		var listed []int64
 		err := g.Store.EachListed(ctx, merchant, func(o quillmart.Order) {
 			if g.Part.Owns(o.ID) {
@@ -135,13 +136,20 @@ func (g *Generator) auditListing(ctx context.Context, merchant int64, table []in
 				g.Oracle.Wrong(oracle.IndexDiverged, "merchant %d lists %+v", merchant, o)
 			}
 		})
-		ids := g.Oracle.Differing(merchant, table, listed)
+		return g.Oracle.Differing(merchant, table, listed), err
+	})
+}
+
+// awaitAgreement looks again at an index that differs from its table in some orders, since it may only be behind.
+func (g *Generator) awaitAgreement(which string, differing func() ([]int64, error)) error {
+	for look := 1; ; look++ {
+		ids, err := differing()
 		if err != nil || len(ids) == 0 {
 			return err
 		}
 		if look == looks || g.diverged.Load() {
 			g.diverged.Store(true)
-			g.Oracle.Wrong(oracle.IndexDiverged, "%d orders of merchant %d differ, such as %d", len(ids), merchant, ids[0])
+			g.Oracle.Wrong(oracle.IndexDiverged, "%d orders %s differ, such as %d", len(ids), which, ids[0])
 			return nil
 		}
 		time.Sleep(lookPause)

@@ -12,6 +12,9 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
+// everyOrder names the listing that keeps closed orders too, as the index by status does.
+const everyOrder = -1
+
 // memory is a store that keeps every promise, unless it has a bug.
 type memory struct {
 	sync.Mutex
@@ -82,12 +85,15 @@ func (m *memory) PutOrder(_ context.Context, o quillmart.Order) (string, error) 
 		if m.bug != "loses closes" || o.Open {
 			m.orders[o.ID] = o
 		}
-		for _, merchant := range []int64{o.Merchant, quillmart.AnyMerchant} {
+		for _, merchant := range []int64{o.Merchant, quillmart.AnyMerchant, everyOrder} {
 			rows := m.listings[merchant]
 			i, found := slices.BinarySearchFunc(rows, o.ID, func(row quillmart.Order, id int64) int { return cmp.Compare(row.ID, id) })
-			if o.Open && !found && m.bug != "never indexes" {
+			switch {
+			case merchant == everyOrder && found:
+				rows[i] = o
+			case (o.Open || merchant == everyOrder) && !found && m.bug != "never indexes":
 				m.listings[merchant] = slices.Insert(rows, i, o)
-			} else if !o.Open && found && m.bug != "lists closed" {
+			case !o.Open && found && m.bug != "lists closed":
 				m.listings[merchant] = slices.Delete(rows, i, i+1)
 			}
 		}
@@ -145,4 +151,18 @@ func (m *memory) EachAccount(_ context.Context, visit func(quillmart.Account)) e
 
 func (m *memory) EachOrder(_ context.Context, visit func(quillmart.Order)) error {
 	return each(m, func() []quillmart.Order { return slices.Collect(maps.Values(m.orders)) }, visit)
+}
+
+func (m *memory) EachWithStatus(ctx context.Context, status string, p quillmart.Period, visit func(quillmart.Order)) error {
+	return m.EachListed(ctx, everyOrder, func(o quillmart.Order) {
+		if o.Status() == status && p.From <= o.CreatedAt && o.CreatedAt < p.To && (m.bug != "builds a gap" || o.ID != 7) {
+			visit(o)
+		}
+	})
+}
+
+func (m *memory) Order(_ context.Context, id int64) (quillmart.Order, error) {
+	m.Lock()
+	defer m.Unlock()
+	return m.orders[id], nil
 }

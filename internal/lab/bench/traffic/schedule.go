@@ -86,6 +86,10 @@ type Plan struct {
 	Giant float64
 	// Bystanders may be nil.
 	Bystanders Bystanders
+	// Dying, unless nil, reports whether an order's shard is led by a node that will die at Death.
+	// The run must go on for HoldTime and a timeout after that.
+	Dying func(order int64) bool
+	Death time.Time
 	// RoundTrip, unless nil, makes a bare one. It is scheduled and timed like an operation.
 	RoundTrip func() error
 }

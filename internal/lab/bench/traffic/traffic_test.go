@@ -80,6 +80,7 @@ func TestBugsAreCaught(t *testing.T) {
 		"shares emails":    oracle.TwoOwners,
 		"refuses emails":   oracle.FalseRefusal,
 		"loses closes":     oracle.LostWrite,
+		"builds a gap":     oracle.IndexDiverged,
 		"never indexes":    oracle.IndexDiverged,
 	} {
 		t.Run(bug, func(t *testing.T) {
@@ -105,5 +106,32 @@ func TestTheMixIsKept(t *testing.T) {
 		if got := 100 * float64(w.Count) / testOps; w.Errors > 0 || (kind != report.TokenList && math.Abs(got-Quillmart[kind]) > 2.5) {
 			t.Errorf("%v: %.1f%% of the operations with %d errors, want %v%%", kind, got, w.Errors, Quillmart[kind])
 		}
+	}
+}
+
+func TestHeldTokensAreChecked(t *testing.T) {
+	for _, bug := range []string{"none", "ignores tokens"} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			store := newMemory()
+			g, start := load(t, store, quillmart.Whole), time.Now()
+			store.bug = bug
+			r := &run{Generator: g, start: g.time(start)}
+			r.Plan = Plan{Recorder: report.NewRecorder(600), Death: start, Dying: func(int64) bool { return true }}
+			w := &worker{run: r, ctx: background, client: client{Store: store}}
+
+			created := g.Oracle.BeginCreate(1, false, g.now())
+			token, _, _ := w.create(created)
+			w.hold(created, token, r.start)
+			loaded, _ := g.Oracle.BeginClose(1, false, 0, g.now())
+			token, _, _ = w.close(loaded)
+			w.hold(loaded, token, r.start)
+			r.finished.Wait()
+
+			counts, examples := g.Oracle.TakeWrong()
+			if want := bug != "none"; (counts[oracle.TokenIgnored] == 1) != want || (len(counts) > 0) != want {
+				t.Errorf("found %v: %q", counts, examples)
+			}
+		})
 	}
 }

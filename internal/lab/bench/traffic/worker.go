@@ -161,6 +161,9 @@ func (w *worker) expectFound(order quillmart.Order, err error) {
 // wrote records a create or a close, and sometimes follows it with a token list.
 func (w *worker) wrote(j job, order quillmart.Order, token string, now oracle.Time, err error) {
 	w.finish(j.kind, j.due, now, err)
+	if err == nil {
+		w.hold(order, token, now)
+	}
 	if err == nil && w.rng.Float64() < w.followed {
 		w.lookUp(report.TokenList, now, oracle.Listing{Query: quillmart.Query{Merchant: order.Merchant, Token: token}, Follows: order.ID})
 	}

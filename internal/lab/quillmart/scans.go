@@ -1,0 +1,106 @@
+package quillmart
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// The calls in this file read whole tables and indexes, for audits.
+
+const (
+	scanRows = 1000
+	// A table is scanned in so many segments at once.
+	scanSegments = 48
+)
+
+// EachListed visits all of a merchant's open orders as the index has them, oldest first.
+func (s Shop) EachListed(ctx context.Context, merchant int64, visit func(Order)) error {
+	return s.eachRow(ctx, openOrders(merchant), visit)
+}
+
+// Period holds the orders that were created at From or later, and before To.
+type Period struct{ From, To int64 }
+
+// EachWithStatus visits a period's orders of one status as the index by status has them, oldest first.
+func (s Shop) EachWithStatus(ctx context.Context, status string, p Period, visit func(Order)) error {
+	return s.eachRow(ctx, &api.QueryRequest{
+		Table: Orders, Index: ByStatus, Match: statusDoc(status),
+		Lower: &api.Bound{Fields: intDoc("created_at", p.From)},
+		Upper: &api.Bound{Fields: intDoc("created_at", p.To), Exclusive: true},
+	}, visit)
+}
+
+func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, visit func(Order)) error {
+	for cursor := ""; ; {
+		var reply *api.QueryReply
+		err := Persist(ctx, func() (err error) {
+			req := query.CloneVT()
+			req.Limit, req.Cursor = scanRows, cursor
+			reply, err = s.Cluster.Query(ctx, req)
+			return err
+		})
+		for _, doc := range reply.GetRecords() {
+			visit(parseOrder(doc))
+		}
+		if cursor = reply.GetCursor(); cursor == "" {
+			return err
+		}
+	}
+}
+
+// Order returns an order as the table has it, or one with id 0.
+func (s Shop) Order(ctx context.Context, id int64) (found Order, err error) {
+	err = s.eachRow(ctx, &api.QueryRequest{Table: Orders, Match: intDoc("id", id)}, func(o Order) { found = o })
+	return found, err
+}
+
+// EachAccount visits every account in the table, one at a time and in no order. Each has its id and its email.
+func (s Shop) EachAccount(ctx context.Context, visit func(Account)) error {
+	return scan(ctx, s.Cluster, Accounts, []string{"id", "email"}, parseAccount, visit)
+}
+
+// EachOrder is EachAccount for orders. Each has its id, its merchant and its status.
+func (s Shop) EachOrder(ctx context.Context, visit func(Order)) error {
+	return scan(ctx, s.Cluster, Orders, []string{"id", "merchant_id", "status"}, parseOrder, visit)
+}
+
+// scan reads some fields of a table's records, or all if none are named. It parses many pages at once, but visits
+// one record at a time.
+func scan[T any](
+	ctx context.Context, cluster Cluster, table string, fields []string, parse func(record.Doc) T, visit func(T),
+) error {
+	var visiting sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for segment := range uint32(scanSegments) {
+		group.Go(func() error {
+			var page []T
+			for cursor := []byte(nil); ; page = page[:0] {
+				var reply *api.ScanReply
+				err := Persist(ctx, func() (err error) {
+					reply, err = cluster.Scan(ctx, &api.ScanRequest{
+						Table: table, Project: fields, Segment: segment, Segments: scanSegments,
+						Limit: scanRows, Cursor: cursor,
+					})
+					return err
+				})
+				for _, doc := range reply.GetRecords() {
+					page = append(page, parse(doc))
+				}
+				visiting.Lock()
+				for _, row := range page {
+					visit(row)
+				}
+				visiting.Unlock()
+				if cursor = reply.GetCursor(); len(cursor) == 0 {
+					return err
+				}
+			}
+		})
+	}
+	return group.Wait()
+}

@@ -74,6 +74,8 @@ type Dispatcher struct {
 	timer   timer
 	catalog catalog
 	stripes []stripe
+	// patience is shared by all links.
+	patience patience
 	// started counts the asynchronous calls whose callbacks have yet to run.
 	started atomic.Int64
 
@@ -98,6 +100,7 @@ func New(config Config) *Dispatcher {
 	} else {
 		d.stripes = make([]stripe, 1) // One goroutine makes nearly all the calls, and more routers would only miss its cache.
 	}
+	d.patience.least = config.Silence / 2
 	d.timer.init(d)
 	d.catalog.view.Store(&topology.View{})
 	for i := range d.stripes {

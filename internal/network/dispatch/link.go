@@ -38,6 +38,7 @@ var errSilent = errors.New("it does not answer")
 // half until it says anything. A node that is merely slow with some requests
 // answers the ping, and is left in peace. So is one whose answers this process
 // has been too busy to read: asking other replicas too would make it busier yet.
+// False alarms make both halves longer for a while: see patience.go.
 type link struct {
 	owner *Dispatcher
 	node  api.NodeID
@@ -119,7 +120,7 @@ func (l *link) expect() {
 	l.unheard = true
 	if !l.watching {
 		l.watching = true
-		l.owner.timer.watch(l, now, l.quietSince+l.owner.config.Silence/2)
+		l.owner.timer.watch(l, now, l.quietSince+l.owner.patience.at(now))
 	}
 }
 
@@ -167,7 +168,8 @@ func (l *link) watch() {
 func (l *link) check() (suspected bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, half := l.owner.timer.now(), l.owner.config.Silence/2
+	now := l.owner.timer.now()
+	half := l.owner.patience.at(now)
 	quiet, next := now-l.quietSince, now+half
 	l.watching = l.hangUp != nil && l.owes()
 	l.behind.Store(l.watching && quiet >= half && l.hasUnread())
@@ -272,6 +274,9 @@ func (l *link) receive(conn *framed.Conn) error {
 		}
 		now := l.owner.timer.now()
 		l.mu.Lock()
+		if l.pinged && l.suspect.Load() {
+			l.owner.patience.falseAlarm(now)
+		}
 		l.quietSince, l.pinged, l.unheard = now, false, false
 		if l.suspect.Load() {
 			l.suspect.Store(false)

@@ -27,6 +27,6 @@ func (w *worker) hold(order quillmart.Order, token string, now oracle.Time) {
 		time.Sleep(HoldTime)
 		sent := r.now()
 		_, replied, err := r.list(background, store, oracle.Listing{Query: query, Follows: order.ID}, 0)
-		r.record(report.HeldToken, sent, replied, err != nil)
+		w.record(report.HeldToken, sent, replied, err != nil)
 	})
 }

@@ -118,7 +118,7 @@ func TestHeldTokensAreChecked(t *testing.T) {
 			store.bug = bug
 			r := &run{Generator: g, start: g.time(start)}
 			r.Plan = Plan{Recorder: report.NewRecorder(600), Death: start, Dying: func(int64) bool { return true }}
-			w := &worker{run: r, ctx: background, client: client{Store: store}}
+			w := &worker{dispatcher: &dispatcher{run: r, recorder: r.Recorder}, ctx: background, client: client{Store: store}}
 
 			created := g.Oracle.BeginCreate(1, false, g.now())
 			token, _, _ := w.create(created)

@@ -46,9 +46,12 @@ type Runner struct {
 	// machines has a reader for each machine of --floor.
 	machines []func() usage.Machine
 	// ownCPUs is empty if the generator may use any.
-	ownCPUs []int
+	ownCPUs             []int
+	garbagePerOperation float64
 
 	generator *traffic.Generator
+	// restored says that the store has just been given all the data, in some way of its own.
+	restored bool
 	// byStatus says that the audit is to cover that index.
 	byStatus bool
 }
@@ -59,7 +62,7 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 		return nil, err
 	}
 	prepareHeap()
-	return &Runner{Options: options, Log: log}, nil
+	return &Runner{Options: options, Log: log, garbagePerOperation: usualGarbage}, nil
 }
 
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
@@ -86,6 +89,10 @@ func (r *Runner) load(ctx context.Context) error {
 	if r.Loaded {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()
 		return r.generator.Resume(ctx)
+	}
+	if r.restored {
+		r.generator.NoteLoaded()
+		return nil
 	}
 	logged := began
 	return r.generator.Load(ctx, func(done, total int64) {
@@ -168,7 +175,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	for _, phase := range t.phases {
 		length, rate = length+phase.Duration, max(rate, phase.Rate)
 	}
-	makeRoomForGarbage(rate/float64(r.Part.Count), r.Warmup+length)
+	makeRoomForGarbage(r.garbagePerOperation*rate/float64(r.Part.Count), r.Warmup+length)
 	start, err := r.nextStart(length)
 	if err != nil {
 		return nil, err

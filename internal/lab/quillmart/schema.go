@@ -60,6 +60,21 @@ func (l Layout) BuyerIndex(number int) *api.CreateIndex {
 	return l.ordersBy(fmt.Sprint("by_buyer", number), "buyer_id", l.StatusShards)
 }
 
+// ReceiptIndex defines a unique index of the orders, whose values come in no order.
+func (l Layout) ReceiptIndex() *api.CreateIndex {
+	return &api.CreateIndex{
+		Name: &api.IndexName{Table: Orders, Index: "by_receipt"},
+		Definition: &api.IndexDefinition{
+			Partition: []string{"buyer_id", "created_at"}, Unique: true, Shards: l.StatusShards,
+		},
+	}
+}
+
+func (l Layout) tables() (accounts, orders *api.CreateTable) {
+	return &api.CreateTable{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
+		&api.CreateTable{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards}
+}
+
 func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 	return &api.CreateIndex{
 		Name: &api.IndexName{Table: Orders, Index: name},
@@ -73,10 +88,8 @@ func (l Layout) ordersBy(name, field string, shards uint32) *api.CreateIndex {
 // Create makes both tables and the indexes by email and by merchant, unless
 // they exist, and returns once they are ready.
 func (s Shop) Create(ctx context.Context, l Layout) error {
-	for _, table := range []*api.CreateTable{
-		{Name: Accounts, Key: []string{"id"}, Shards: l.AccountShards},
-		{Name: Orders, Key: []string{"id"}, Shards: l.OrderShards},
-	} {
+	accounts, orders := l.tables()
+	for _, table := range []*api.CreateTable{accounts, orders} {
 		if err := s.CreateTable(ctx, table); err != nil {
 			return err
 		}
@@ -139,15 +152,21 @@ func (s Shop) alter(ctx context.Context, req *api.AlterRequest) error {
 
 // Doc returns the account as a record.
 func (a Account) Doc() record.Doc {
-	return make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)).
+	return a.appendTo(make(record.Doc, 0, 64+len(a.Email)+len(a.Profile)))
+}
+
+func (a Account) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(a.ID)).
 		With("email", record.Text(a.Email)).
 		With("profile", record.Text(a.Profile))
 }
 
 // Doc returns the order as a record.
-func (o Order) Doc() record.Doc {
-	return make(record.Doc, 0, 152+len(o.Note)).
+func (o Order) Doc() record.Doc { return o.appendTo(make(record.Doc, 0, 152+len(o.Note))) }
+
+func (o Order) appendTo(doc record.Doc) record.Doc {
+	return doc.
 		With("id", record.Int(o.ID)).
 		With("merchant_id", record.Int(o.Merchant)).
 		With("buyer_id", record.Int(o.Buyer)).

@@ -28,6 +28,7 @@ type Options struct {
 	Timeout     time.Duration  `json:"timeout_ns"`
 	MaxInFlight int            `json:"max_in_flight"`
 	Loaded      bool           `json:"loaded"`
+	Unchanged   bool           `json:"-"`
 	Audit       bool           `json:"-"`
 	Part        quillmart.Part `json:"-"`
 	StartAt     int64          `json:"-"`
@@ -72,6 +73,9 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	// --loaded saves loading the data again. The gain was not measured. It is off since a new cluster has none. Turn it on after "bench
 	// load", or an earlier run with the same seed. See journal/benchmark-generator.md.
 	f.BoolVar(&o.Loaded, "loaded", o.Loaded, "go on with the data of earlier runs; give their --seed and sizes")
+	// --unchanged spares each part reading every open order, which is 5 GB among 100 million records. It is off since after any
+	// run the generator would take right answers for wrong ones. Turn it on straight after "bench load". See journal/scale.md.
+	f.BoolVar(&o.Unchanged, "unchanged", o.Unchanged, "with --loaded: no run has followed the load, so read nothing first")
 	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
 
 	f.Var(&o.Part, "part", "this generator's share of the data and the rate; all parts need the same --seed and --start-at")
@@ -97,6 +101,8 @@ func (o *Options) settle() error {
 		return errors.New("--duration and --hold must be whole seconds")
 	case o.Rate < 0 || o.Capacity < 0 || slices.ContainsFunc(o.Rates, func(rate float64) bool { return rate <= 0 }):
 		return errors.New("rates must be above zero")
+	case o.Unchanged && !o.Loaded:
+		return errors.New("--unchanged needs --loaded")
 	case o.Clients < 1:
 		return errors.New("--clients must be 1 or more")
 	case o.Size.Accounts < o.Part.Count:

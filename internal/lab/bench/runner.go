@@ -86,11 +86,11 @@ func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...tr
 
 func (r *Runner) load(ctx context.Context) error {
 	began := time.Now()
-	if r.Loaded {
+	if r.Loaded && !r.Unchanged {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()
 		return r.generator.Resume(ctx)
 	}
-	if r.restored {
+	if r.restored || r.Unchanged {
 		r.generator.NoteLoaded()
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// So many merchants are listed at once.
-	listers = 32
+	listers = 96
 	// An index may differ from its table for so many looks, a pause apart, before that is wrong.
 	looks     = 10
 	lookPause = time.Second

@@ -17,8 +17,12 @@ import (
 // too long. So its audit divides the orders into stripes of neighbouring ids, which are also neighbours in time.
 // Each part takes every nth stripe, whoever wrote its orders, and lists several at once.
 
-// stripeIDs is how many ids a stripe has.
-const stripeIDs = 1 << 17
+const (
+	// stripeIDs is how many ids a stripe has.
+	stripeIDs = 1 << 17
+	// Each of their pages is gathered from many shards, so only a few stripes are listed at once.
+	stripesAtOnce = 8
+)
 
 // StatusStore is a Store that has the index by status. quillmart.Shop describes the calls.
 type StatusStore interface {
@@ -55,7 +59,7 @@ func (g *Generator) auditStatuses(ctx context.Context, table stripes) error {
 	}
 	numbers := slices.Sorted(maps.Keys(table))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(listers)
+	group.SetLimit(stripesAtOnce)
 	from := int64(0)
 	for i, number := range numbers {
 		period := quillmart.Period{From: from, To: math.MaxInt64}

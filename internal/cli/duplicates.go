@@ -3,7 +3,10 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -23,6 +26,8 @@ INDEX.duplicates, which is the same but not unique, and drops that at the end.`,
 		Args:    argsFrom(2, 2),
 	}
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		// A reader such as `head` may leave early. The signal for that would end the command before it drops its index.
+		signal.Ignore(syscall.SIGPIPE)
 		var last []byte
 		values := 0
 		for d, err := range r.Table(args[0]).Index(args[1]).Duplicates(ctx) {
@@ -32,14 +37,24 @@ INDEX.duplicates, which is the same but not unique, and drops that at the end.`,
 			if !bytes.Equal(last, d.Match) { // A value with thousands of records takes several lines.
 				last, values = d.Match, values+1
 			}
-			shown := describe.NewDuplicates(d)[0]
-			if err := r.show(shown, func() { r.say("%s  %s", plain(shown.Match.String()), keysOf(shown)) }); err != nil {
+			if err := r.duplicate(describe.NewDuplicates(d)[0]); errors.Is(err, syscall.EPIPE) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 		}
 		_, err := fmt.Fprintf(r.notes, "(%s)\n", english.Plural(values, "shared value", ""))
 		return err
 	})
+}
+
+// duplicate prints one line, and unlike most printing reports whether that worked.
+func (p printer) duplicate(d describe.Duplicate) error {
+	if p.json {
+		return p.show(d, nil)
+	}
+	_, err := fmt.Fprintf(p.out, "%s  %s\n", plain(d.Match.String()), keysOf(d))
+	return err
 }
 
 func (p printer) duplicates(duplicates []describe.Duplicate) {

@@ -56,7 +56,7 @@ func TestCommands(t *testing.T) {
 	for name, scenario := range map[string]func(shell){
 		"records": records, "indexes": indexes, "unique": unique, "unindexable": unindexable,
 		"transfer": transfer, "killedImport": killedImport, "importOnAFullDisk": importOnAFullDisk,
-		"messages": messages, "reshard": reshard,
+		"messages": messages, "reshard": reshard, "lists": lists,
 	} {
 		t.Run(name, func(t *testing.T) { scenario(newShell(t, cluster)) })
 	}

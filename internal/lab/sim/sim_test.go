@@ -79,7 +79,7 @@ func TestSchedules(t *testing.T) {
 		t.Errorf("something never happened to a change feed: %+v", f)
 	}
 	if x := total.Transactions; failed == 0 && played >= 200 && *stride == 1 && *kind == "" &&
-		min(x.Committed, x.Refused, x.Snapshots, x.Swaps) == 0 {
+		min(x.Committed, x.Refused, x.Snapshots, x.Swaps, x.Deals) == 0 {
 		t.Errorf("something never happened to a transaction: %+v", x)
 	}
 	if failed == 0 && played >= 50 && total.Forwarded == 0 {

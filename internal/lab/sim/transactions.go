@@ -17,28 +17,33 @@ import (
 // that is dropped and created again.
 
 const (
-	accounts = "accounts" // id, balance, entries
+	accounts = "accounts" // id, balance, entries, cards
 	// The history leaves out the parts that write to this table.
 	drafts = "drafts"
 )
 
-// TransactionStats counts the transactions that had an answer. Swaps are those that passed emails on.
-type TransactionStats struct{ Committed, Refused, Snapshots, Swaps int }
+// TransactionStats counts the transactions that had an answer. Swaps are those that passed emails on,
+// and deals those that dealt cards.
+type TransactionStats struct{ Committed, Refused, Snapshots, Swaps, Deals int }
 
 func (s TransactionStats) plus(t TransactionStats) TransactionStats {
-	return TransactionStats{s.Committed + t.Committed, s.Refused + t.Refused, s.Snapshots + t.Snapshots, s.Swaps + t.Swaps}
+	return TransactionStats{
+		s.Committed + t.Committed, s.Refused + t.Refused, s.Snapshots + t.Snapshots, s.Swaps + t.Swaps, s.Deals + t.Deals,
+	}
 }
 
 func (l *workload) createAccounts() {
 	l.accountCount = between(l.schedule, 2, 6)
 	table := history.Table{Name: accounts, Key: []string{"id"}, Conserved: randgen.Balance}
 	l.history.Tables = append(l.history.Tables, table)
-	l.createPlainTable(accounts, l.retentionOfShop())
+	l.history.Indexes = append(l.history.Indexes, history.Definition(accounts, cards, byCard().Definition))
+	l.createPlainTable(accounts, l.retentionOfShop(), byCard())
 	l.createPlainTable(drafts, nil)
 }
 
-func (l *workload) createPlainTable(name string, changes *api.ChangeRetention) {
+func (l *workload) createPlainTable(name string, changes *api.ChangeRetention, indexes ...*api.CreateIndex) {
 	table := &api.CreateTable{Name: name, Key: []string{"id"}, Shards: uint32(between(l.schedule, 1, 3)), Changes: changes}
+	table.Indexes = indexes
 	l.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: table}}, nil)
 }
 
@@ -62,7 +67,7 @@ func (l *workload) transactOften(c *client) {
 	}
 	next := func() { l.after(l.upTo(4*l.pause), func() { l.transactOften(c) }) }
 	ended := func(*api.TransactReply) { next() }
-	switch n := l.rand.IntN(100); {
+	switch n := l.rand.IntN(112); {
 	case n < 25:
 		l.transact(c, l.transfer(), ended)
 	case n < 50:
@@ -76,8 +81,10 @@ func (l *workload) transactOften(c *client) {
 	case n < 90:
 		c.write(l.newWrite(api.WriteRequest_UPDATE, accounts, numbered(l.rand.IntN(l.accountCount)), fields{}),
 			func(*api.WriteReply) { next() })
-	default:
+	case n < 100:
 		l.getInTurn(c, l.rand.Perm(l.accountCount), next)
+	default:
+		l.dealCards(c, next)
 	}
 }
 

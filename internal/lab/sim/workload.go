@@ -376,6 +376,9 @@ func (l *workload) audit() {
 		c.scan(table, finish)
 	}
 	l.auditClocks(c)
+	if l.transacting {
+		l.auditCards(c)
+	}
 	for _, t := range l.random {
 		t.audit(c)
 	}

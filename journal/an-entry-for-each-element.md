@@ -30,10 +30,17 @@ No alternative below was built, so the figures are arithmetic and not measuremen
 ## How it is checked
 
 `model/each.pml` holds in 11,091 states, and breaks without the order of claims, without every claim, and without marking first. Rich tables in the simulation and in `chaos` are
-created with two such indexes and build more. There are three planted bugs, named `each-*`.
+created with two such indexes and build more. The simulation's transactions move elements between records (`cards.go`). Three planted bugs, named `each-*`, are caught: by seeds 14 and 20, and by a scenario.
 
 The scenario that moves an email in a transaction first failed with a login that showed the giver. That looked like a wrong answer. The test had held back the release of
 an earlier, refused transaction, so the move had not committed. It now asserts that the move is decided before it logs in.
+
+## What it costs
+
+One round of `BenchmarkWrite` before and after, on a busy machine, had the same allocations and logged bytes in all 18 cases. CPU times differed by −17% to +40%, and as much in cases
+that touch no index, so that round cannot show a small change.
+
+Single writes on three local nodes, on the same busy machine: 256 new unique elements took 0.63 s, an update of that record 27 ms, and 256 UUIDs as tags 29 ms.
 
 ## What is left
 

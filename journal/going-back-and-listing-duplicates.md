@@ -27,3 +27,5 @@ count may include a value that was just changing hands. The catalog waits for ev
 | Keep the failed build's shards | They would take their disk until somebody noticed, and would not follow the mending. |
 | Scan the table in the client, with a set of values | Its memory grows with the table, and each client would need the rules for case and numbers. |
 | Scan an index that is not unique, and keep the neighbours that share a value (chosen) | It needs no state, follows the mending, and works by every protocol. It costs a second build, which the clients make and drop. |
+
+The first try of `ledgerline index duplicates … | head` left its index behind, since the broken pipe killed the command. It now ignores that signal.

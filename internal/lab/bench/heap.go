@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -30,6 +31,7 @@ var prepareHeap = sync.OnceFunc(func() {
 	memory.UseHugePages(maxGarbage())
 	garbageRoom.Store(minGarbage)
 	paceCollector(struct{}{})
+	go memory.CollectEarly(context.Background()) // It ends with the process.
 })
 
 // paceCollector sets the goal of the next collection, and runs again after it.

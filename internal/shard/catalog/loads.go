@@ -14,10 +14,13 @@ import (
 
 const (
 	weighInterval = time.Second
-	// The record is far out if it misjudges a node's part of all load by this much of the mean node's.
+	// The record is far out if it misjudges a lane's part of all load by this much of the mean lane's.
 	misjudgedBy = 0.2
 	// So many comparisons take two minutes. A placement that suits a short import is far worse for what follows than an even one.
 	misjudgedTimes = 120
+	// An import loads the shards of each table alike. Thus so few comparisons are enough if the record misjudges how the
+	// load is shared within tables and indexes, as when a key has become hot.
+	misjudgedSkewTimes = 6
 	// leastMisjudged is in requests and commands a second, and is about a hundredth of what a core can do.
 	leastMisjudged = 200
 )
@@ -30,19 +33,25 @@ func (l *leader) recordLoads(e *edit) {
 	}
 	l.weighedAt = now
 	loads, ok := l.reportedLoads()
-	switch {
-	case !ok:
-	case !l.misjudged(loads):
-		l.misjudgements = 0
-	case l.misjudgements+l.stride() < misjudgedTimes:
-		l.misjudgements += l.stride()
-	default:
-		l.misjudgements = 0
-		l.term.Log().Info("the load has shifted; placing leaders by the new one")
-		for _, s := range l.ahead.Shards() {
-			if s.Load != loads[s.Id] {
-				e.shard(s.Id).Load = loads[s.Id]
-			}
+	if !ok {
+		return
+	}
+	count := func(times int, wholeOf func(*api.Shard) uint64) int {
+		if l.misjudged(loads, wholeOf) {
+			return times + l.stride()
+		}
+		return 0
+	}
+	m := &l.misjudgements
+	m.any, m.skew = count(m.any, func(*api.Shard) uint64 { return 0 }), count(m.skew, groupOf)
+	if m.any < misjudgedTimes && m.skew < misjudgedSkewTimes {
+		return
+	}
+	m.any, m.skew = 0, 0
+	l.term.Log().Info("the load has shifted; placing leaders by the new one")
+	for _, s := range l.ahead.Shards() {
+		if s.Load != loads[s.Id] {
+			e.shard(s.Id).Load = loads[s.Id]
 		}
 	}
 }
@@ -62,31 +71,44 @@ func (l *leader) reportedLoads() (loads map[api.ShardID]uint32, ok bool) {
 	return loads, true
 }
 
-// misjudged compares parts of the whole, so that more or less of the same traffic changes nothing.
-// Until loads are first recorded, all shards count alike.
-func (l *leader) misjudged(loads map[api.ShardID]uint32) bool {
+// misjudged compares each shard's part of some whole, so that more or less of the same traffic changes nothing.
+// Until a whole's loads are first recorded, all its shards count alike.
+func (l *leader) misjudged(loads map[api.ShardID]uint32, wholeOf func(*api.Shard) uint64) bool {
 	type sums struct{ reported, recorded, shards float64 }
-	var all sums
-	nodes := map[api.NodeID]sums{}
+	wholes, all := map[uint64]sums{}, 0.0
 	for _, s := range l.ahead.Shards() {
 		if load, ok := loads[s.Id]; ok {
-			add := func(to sums) sums {
-				return sums{to.reported + float64(load), to.recorded + float64(s.Load), to.shards + 1}
-			}
-			all, nodes[s.PreferredLeader] = add(all), add(nodes[s.PreferredLeader])
+			w := wholes[wholeOf(s)]
+			wholes[wholeOf(s)] = sums{w.reported + float64(load), w.recorded + float64(s.Load), w.shards + 1}
+			all += float64(load)
 		}
 	}
-	for _, n := range nodes {
-		part := n.shards / all.shards
-		if all.recorded > 0 {
-			part = n.recorded / all.recorded
+	type lane struct {
+		node   api.NodeID
+		number int
+	}
+	errors := map[lane]float64{}
+	for _, s := range l.ahead.Shards() {
+		if load, ok := loads[s.Id]; ok {
+			w := wholes[wholeOf(s)]
+			part := 1 / w.shards
+			if w.recorded > 0 {
+				part = float64(s.Load) / w.recorded
+			}
+			lanes := max(l.roll.heard[s.PreferredLeader].Lanes, 1)
+			errors[lane{s.PreferredLeader, api.LaneOf(s.Id, lanes)}] += float64(load) - part*w.reported
 		}
-		if math.Abs(n.reported-part*all.reported) > max(misjudgedBy*all.reported/float64(len(nodes)), leastMisjudged) {
+	}
+	for _, by := range errors {
+		if math.Abs(by) > max(misjudgedBy*all/float64(len(errors)), leastMisjudged) {
 			return true
 		}
 	}
 	return false
 }
+
+// groupOf is the same for the shards of one table, or of one index.
+func groupOf(s *api.Shard) uint64 { return uint64(s.Table)<<32 | uint64(s.Build) }
 
 // size is how many lanes a node can keep busy, given a GiB for each. It is 0 if the node does not say.
 func (h Heard) size() int {

@@ -114,8 +114,16 @@ func pace(ended cycle) {
 	runtime.AddCleanup(new(*byte), pace, c)
 }
 
-func metric(name string) int64 {
-	sample := []metrics.Sample{{Name: name}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
+func metric(name string) int64 { return metricsOf(name)[0] }
+
+func metricsOf(names ...string) []int64 {
+	samples, values := make([]metrics.Sample, len(names)), make([]int64, len(names))
+	for i, name := range names {
+		samples[i].Name = name
+	}
+	metrics.Read(samples)
+	for i, sample := range samples {
+		values[i] = int64(sample.Value.Uint64())
+	}
+	return values
 }

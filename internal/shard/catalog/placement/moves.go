@@ -123,7 +123,7 @@ func (p *Plan) unseat(s *shard) (Change, bool) {
 // heaviest node that can give, so that no node gives what it must get back.
 func (p *Plan) levelReplicas(g *group, worth func(g *group, from, to *node) bool) (changes []Change) {
 	gains := func(from, to *node) bool { return worth(g, from, to) }
-	for givers := p.givers(g.compareReplicas, gains); len(givers) > 0; {
+	for givers := givers(p.open, g.compareReplicas, gains); len(givers) > 0; {
 		from := slices.MaxFunc(givers, g.compareReplicas)
 		o := p.bestOffer(g, from, gains)
 		if o.shard != nil && p.ready(o) {
@@ -169,18 +169,18 @@ func (p *Plan) ready(o offer) bool { return o.shard.steady && p.hasRoom(o.shard,
 
 // givers returns the open nodes that have too much beside the lightest one,
 // heaviest first.
-func (p *Plan) givers(compare func(a, b *node) int, gains func(from, to *node) bool) []*node {
-	if len(p.open) == 0 {
+func givers[T any](open []T, compare func(a, b T) int, gains func(from, to T) bool) []T {
+	if len(open) == 0 {
 		return nil
 	}
-	lightest := slices.MinFunc(p.open, compare)
-	var givers []*node
-	for _, n := range p.open {
+	lightest := slices.MinFunc(open, compare)
+	var givers []T
+	for _, n := range open {
 		if gains(n, lightest) {
 			givers = append(givers, n)
 		}
 	}
-	slices.SortStableFunc(givers, func(a, b *node) int { return compare(b, a) })
+	slices.SortStableFunc(givers, func(a, b T) int { return compare(b, a) })
 	return givers
 }
 

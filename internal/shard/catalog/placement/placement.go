@@ -5,7 +5,7 @@
 // being emptied; as few of them in one zone as can be; each table and index
 // spread evenly, since load is even only within one of those; all replicas
 // spread evenly; shards gathered on few links (copysets.go); and leaders
-// spread evenly, by their load or else as replicas are (leaders.go). Evenly
+// spread evenly over lanes, by their load or else as replicas are (leaders.go). Evenly
 // means in proportion to the nodes' sizes. Every move that is not a repair
 // improves the first of these measures that it changes, so moves come to an end.
 //
@@ -53,6 +53,8 @@ type Node struct {
 	Gone bool
 	// Size is from 1 to MaxSize, and a node's share of replicas and leaders is in proportion. Zero stands for the smallest of the others.
 	Size int
+	// Lanes is how many lanes share its shards. Zero stands for one.
+	Lanes int
 }
 
 // Shard is where a shard is now, and how it is doing.
@@ -77,6 +79,7 @@ type Shard struct {
 type Plan struct {
 	nodes []*node
 	open  []*node // up, and neither emptying nor reserved
+	lanes []*lane // of the open nodes
 	zones int     // among the open nodes
 	// The sum of the open nodes' sizes, in all and by zone.
 	size   int
@@ -94,7 +97,8 @@ type node struct {
 	// reserved nodes are to hold only the catalog.
 	reserved bool
 	// What it holds of all groups.
-	replicas, leaders, load int
+	replicas, leaders int
+	lanes             []*lane
 	// copies counts the copies under way that it sends or receives.
 	copies int
 	// shared counts the shards that it has in common with each other node.
@@ -138,6 +142,7 @@ type group struct {
 	shards   []*shard
 	// By node index.
 	replicas, leaders []int
+	laneLeaders       map[*lane]int
 }
 
 // New starts a plan. The order of nodes and shards must not depend on chance.
@@ -177,6 +182,7 @@ func New(nodes []Node, shards []Shard) *Plan {
 	p.inZone = make([]int, len(p.nodes))
 	for _, n := range p.open {
 		p.size, p.inZone[n.zone] = p.size+n.Size, p.inZone[n.zone]+n.Size
+		p.lanes = append(p.lanes, n.lanes...)
 	}
 	p.findCopysets()
 	return p
@@ -212,6 +218,9 @@ func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 			zones[in.Zone] = len(zones)
 		}
 		n := &node{Node: in, index: i, zone: zones[in.Zone], shared: map[*node]int{}}
+		for range max(in.Lanes, 1) {
+			n.lanes = append(n.lanes, &lane{node: n})
+		}
 		byID[n.ID] = n
 		p.nodes = append(p.nodes, n)
 		if n.open() {
@@ -225,6 +234,7 @@ func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 
 func (p *Plan) addGroup(catalog bool) *group {
 	g := &group{catalog: catalog, replicas: make([]int, len(p.nodes)), leaders: make([]int, len(p.nodes))}
+	g.laneLeaders = map[*lane]int{}
 	p.groups = append(p.groups, g)
 	return g
 }
@@ -253,6 +263,7 @@ func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 	// Choosing one at a time can leave the last few shards a poor choice.
 	for len(p.levelReplicas(g, (*group).evensReplicas)) > 0 || len(p.gather(g.shards)) > 0 {
 	}
+	p.dealToLanes(g)
 	for len(p.levelLeaders(g)) > 0 {
 	}
 	placed := make([]Shard, count)
@@ -306,7 +317,8 @@ func (p *Plan) fairShare(s *shard, n *node) int {
 // breakTie orders two nodes that are equally light. A shard's first node is to lead it.
 func (s *shard) breakTie(a, b, from *node) int {
 	if len(s.staying) == 0 {
-		return cmp.Or(s.group.compareLeaders(a, b), cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
+		byLeaders := s.group.compareLeaders(a.laneOf(s), b.laneOf(s))
+		return cmp.Or(byLeaders, cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
 	}
 	return cmp.Or(s.pull(b, from).compare(s.pull(a, from)), s.group.compareReplicas(a, b), a.copies-b.copies,
 		cmp.Compare(scatter(s.id, a.ID), scatter(s.id, b.ID)))
@@ -354,14 +366,17 @@ func (s *shard) count(n *node, by int) {
 }
 
 func (s *shard) prefer(n *node) {
-	if old := s.preferred; old != nil {
-		s.group.leaders[old.index]--
-		old.leaders, old.load = old.leaders-1, old.load-s.load
-	}
+	s.countLeader(-1)
 	s.preferred = n
-	if n != nil {
-		s.group.leaders[n.index]++
-		n.leaders, n.load = n.leaders+1, n.load+s.load
+	s.countLeader(1)
+}
+
+func (s *shard) countLeader(by int) {
+	if n := s.preferred; n != nil {
+		l := n.laneOf(s)
+		s.group.leaders[n.index] += by
+		s.group.laneLeaders[l] += by
+		n.leaders, l.leaders, l.load = n.leaders+by, l.leaders+by, l.load+by*s.load
 	}
 }
 
@@ -369,13 +384,11 @@ func (g *group) compareReplicas(a, b *node) int {
 	return cmp.Or(a.weigh(g.replicas[a.index])-b.weigh(g.replicas[b.index]), a.weigh(a.replicas)-b.weigh(b.replicas))
 }
 
-func (g *group) compareLeaders(a, b *node) int {
-	return cmp.Or(a.weigh(g.leaders[a.index])-b.weigh(g.leaders[b.index]), a.weigh(a.leaders)-b.weigh(b.leaders))
-}
-
 // relief is by how much passing one thing between two nodes lessens the measure of unevenness, given how many each has.
 // The measure is the sum of n(n-1)/size. A node's first costs nothing, so that small tables do not all go to the largest nodes.
-func relief(from, to *node, has, otherHas int) int { return from.weigh(has-1) - to.weigh(otherHas) }
+func relief(from, to interface{ weigh(int) int }, has, otherHas int) int {
+	return from.weigh(has-1) - to.weigh(otherHas)
+}
 
 // evens reports whether a move makes two nodes more alike, given its relief to the group and to all.
 func evens(inGroup, inAll int) bool { return inGroup > 0 || inGroup == 0 && inAll > 0 }

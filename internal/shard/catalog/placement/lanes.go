@@ -11,10 +11,13 @@ import (
 // lane is, and leaders are spread over lanes and not only over nodes. A shard's id decides its lane on every node.
 // journal/busiest-lane.md has the measurements.
 
+// groupWeight is shared by a group's shards. Until loads are known, a shard of few is thus taken to be the busier.
+const groupWeight = 1 << 16
+
 type lane struct {
 	node *node
-	// These count what the lane leads, of all groups.
-	leaders, load int
+	// These sum the shards that the lane leads, of all groups: by their loads, and by their weights.
+	load, weight int
 }
 
 // laneOf returns the lane on which a node serves a shard.
@@ -28,7 +31,7 @@ func (g *group) compareLeaders(a, b *lane) int {
 	return cmp.Or(
 		a.weigh(g.laneLeaders[a])-b.weigh(g.laneLeaders[b]),
 		a.node.weigh(g.leaders[a.node.index])-b.node.weigh(g.leaders[b.node.index]),
-		a.weigh(a.leaders)-b.weigh(b.leaders),
+		a.weigh(a.weight)-b.weigh(b.weight),
 		a.node.weigh(a.node.leaders)-b.node.weigh(b.node.leaders))
 }
 
@@ -36,7 +39,7 @@ func (g *group) compareLeaders(a, b *lane) int {
 // measures that it changes.
 func (g *group) evensLeaders(from, to *lane) bool {
 	inLanes := relief(from, to, g.laneLeaders[from], g.laneLeaders[to])
-	allInLanes := relief(from, to, from.leaders, to.leaders)
+	allInLanes := from.weigh(from.weight-g.shardWeight) - to.weigh(to.weight)
 	a, b := from.node, to.node
 	if a == b {
 		return cmp.Or(inLanes, allInLanes) > 0
@@ -51,13 +54,13 @@ const dealWindow = 64
 // dealToLanes exchanges the places of a new group's shards, so that each node's lanes get about equally many.
 // New shards are all alike but for their lanes, so nothing else about the placement changes.
 func (p *Plan) dealToLanes(g *group) {
-	// These count replicas: of the group, and then of all groups.
+	// These have the number of the group's replicas, and the weight of all replicas.
 	onLane, onNode := map[*lane][2]int{}, map[*node][2]int{}
 	count := func(s *shard, inGroup int) {
 		for _, n := range s.staying {
 			l := n.laneOf(s)
-			onLane[l] = [2]int{onLane[l][0] + inGroup, onLane[l][1] + 1}
-			onNode[n] = [2]int{onNode[n][0] + inGroup, onNode[n][1] + 1}
+			onLane[l] = [2]int{onLane[l][0] + inGroup, onLane[l][1] + s.group.shardWeight}
+			onNode[n] = [2]int{onNode[n][0] + inGroup, onNode[n][1] + s.group.shardWeight}
 		}
 	}
 	for _, s := range p.shards {

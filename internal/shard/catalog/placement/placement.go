@@ -381,7 +381,7 @@ func (s *shard) countLeader(by int) {
 		l := n.laneOf(s)
 		s.group.leaders[n.index] += by
 		s.group.laneLeaders[l] += by
-		n.leaders, l.leaders, l.load = n.leaders+by, l.leaders+by, l.load+by*s.load
+		n.leaders, l.weight, l.load = n.leaders+by, l.weight+by*s.group.shardWeight, l.load+by*s.load
 	}
 }
 

@@ -16,8 +16,8 @@ const groupWeight = 1 << 16
 
 type lane struct {
 	node *node
-	// These sum the shards that the lane leads, of all groups: by their loads, and by their weights.
-	load, weight int
+	// load is that of all the shards that the lane leads.
+	load int
 }
 
 // laneOf returns the lane on which a node serves a shard.
@@ -31,7 +31,6 @@ func (g *group) compareLeaders(a, b *lane) int {
 	return cmp.Or(
 		a.weigh(g.laneLeaders[a])-b.weigh(g.laneLeaders[b]),
 		a.node.weigh(g.leaders[a.node.index])-b.node.weigh(g.leaders[b.node.index]),
-		a.weigh(a.weight)-b.weigh(b.weight),
 		a.node.weigh(a.node.leaders)-b.node.weigh(b.node.leaders))
 }
 
@@ -39,13 +38,12 @@ func (g *group) compareLeaders(a, b *lane) int {
 // measures that it changes.
 func (g *group) evensLeaders(from, to *lane) bool {
 	inLanes := relief(from, to, g.laneLeaders[from], g.laneLeaders[to])
-	allInLanes := from.weigh(from.weight-g.shardWeight) - to.weigh(to.weight)
 	a, b := from.node, to.node
 	if a == b {
-		return cmp.Or(inLanes, allInLanes) > 0
+		return inLanes > 0
 	}
 	inNodes := relief(a, b, g.leaders[a.index], g.leaders[b.index])
-	return cmp.Or(inLanes, inNodes, allInLanes, relief(a, b, a.leaders, b.leaders)) > 0
+	return cmp.Or(inLanes, inNodes, relief(a, b, a.leaders, b.leaders)) > 0
 }
 
 // dealWindow is how many places dealToLanes compares for each shard.
@@ -54,13 +52,13 @@ const dealWindow = 64
 // dealToLanes exchanges the places of a new group's shards, so that each node's lanes get about equally many.
 // New shards are all alike but for their lanes, so nothing else about the placement changes.
 func (p *Plan) dealToLanes(g *group) {
-	// These have the number of the group's replicas, and the weight of all replicas.
+	// These have the work of the group's replicas, and that of all replicas by their groups' weights.
 	onLane, onNode := map[*lane][2]int{}, map[*node][2]int{}
 	count := func(s *shard, inGroup int) {
 		for _, n := range s.staying {
-			l := n.laneOf(s)
-			onLane[l] = [2]int{onLane[l][0] + inGroup, onLane[l][1] + s.group.shardWeight}
-			onNode[n] = [2]int{onNode[n][0] + inGroup, onNode[n][1] + s.group.shardWeight}
+			l, work, weight := n.laneOf(s), s.workOn(n), groupWeight/len(s.group.shards)
+			onLane[l] = [2]int{onLane[l][0] + work*inGroup, onLane[l][1] + work*weight}
+			onNode[n] = [2]int{onNode[n][0] + work*inGroup, onNode[n][1] + work*weight}
 		}
 	}
 	for _, s := range p.shards {
@@ -73,7 +71,7 @@ func (p *Plan) dealToLanes(g *group) {
 		excess := func(other *shard) (sum [2]int) {
 			for _, n := range other.staying {
 				for k := range sum {
-					sum[k] += onLane[n.laneOf(s)][k]*len(n.lanes) - onNode[n][k]
+					sum[k] += other.workOn(n) * (onLane[n.laneOf(s)][k]*len(n.lanes) - onNode[n][k])
 				}
 			}
 			return sum
@@ -87,6 +85,14 @@ func (p *Plan) dealToLanes(g *group) {
 		s.exchangePlaces(best)
 		count(s, 1)
 	}
+}
+
+// workOn says how much a node does for its replica of a shard, where a follower does 1.
+func (s *shard) workOn(n *node) int {
+	if n == s.preferred {
+		return 6
+	}
+	return 1
 }
 
 func (s *shard) exchangePlaces(other *shard) {

@@ -140,8 +140,6 @@ type group struct {
 	// measured groups have some load.
 	measured bool
 	shards   []*shard
-	// shardWeight is each shard's part of groupWeight.
-	shardWeight int
 	// By node index.
 	replicas, leaders []int
 	laneLeaders       map[*lane]int
@@ -157,13 +155,10 @@ func New(nodes []Node, shards []Shard) *Plan {
 		}
 		return found
 	}
-	groups, sizes := map[uint64]*group{}, map[uint64]int{}
-	for _, in := range shards {
-		sizes[in.Group]++
-	}
+	groups := map[uint64]*group{}
 	for _, in := range shards {
 		if groups[in.Group] == nil {
-			groups[in.Group] = p.addGroup(in.Group == 0, sizes[in.Group])
+			groups[in.Group] = p.addGroup(in.Group == 0)
 		}
 		s := p.addShard(in.ID, groups[in.Group], in.Replicas)
 		for _, n := range find(in.Staying) {
@@ -237,9 +232,9 @@ func (p *Plan) addNodes(nodes []Node) map[api.NodeID]*node {
 	return byID
 }
 
-func (p *Plan) addGroup(catalog bool, shards int) *group {
+func (p *Plan) addGroup(catalog bool) *group {
 	g := &group{catalog: catalog, replicas: make([]int, len(p.nodes)), leaders: make([]int, len(p.nodes))}
-	g.laneLeaders, g.shardWeight = map[*lane]int{}, groupWeight/max(shards, 1)
+	g.laneLeaders = map[*lane]int{}
 	p.groups = append(p.groups, g)
 	return g
 }
@@ -254,7 +249,7 @@ func (p *Plan) addShard(id api.ShardID, g *group, replicas int) *shard {
 // Place finds nodes for a new group of shards, numbered from first. It needs
 // one node that is up and not emptying, and uses fewer than it is asked for if it must.
 func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
-	g := p.addGroup(false, count)
+	g := p.addGroup(false)
 	for i := range count {
 		p.addShard(first+api.ShardID(i), g, replicas)
 	}
@@ -381,7 +376,7 @@ func (s *shard) countLeader(by int) {
 		l := n.laneOf(s)
 		s.group.leaders[n.index] += by
 		s.group.laneLeaders[l] += by
-		n.leaders, l.weight, l.load = n.leaders+by, l.weight+by*s.group.shardWeight, l.load+by*s.load
+		n.leaders, l.leaders, l.load = n.leaders+by, l.leaders+by, l.load+by*s.load
 	}
 }
 

@@ -474,6 +474,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.IncludeAll = m.IncludeAll
 	r.Local = m.Local
 	r.Normalized = m.Normalized
+	r.Each = m.Each
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -526,6 +527,7 @@ func (m *Index) CloneVT() *Index {
 	r.Incomplete = m.Incomplete
 	r.Unfinished = m.Unfinished
 	r.Failure = m.Failure
+	r.DuplicateCount = m.DuplicateCount
 	r.Replaces = m.Replaces
 	r.Superseded = m.Superseded
 	r.CreatedShards = m.CreatedShards
@@ -1640,6 +1642,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 	if this.Normalized != that.Normalized {
 		return false
 	}
+	if this.Each != that.Each {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1807,6 +1812,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.MinShards != that.MinShards {
+		return false
+	}
+	if this.DuplicateCount != that.DuplicateCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3403,6 +3411,15 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Each) > 0 {
+		i -= len(m.Each)
+		copy(dAtA[i:], m.Each)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Each)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
+	}
 	if m.Normalized {
 		i--
 		if m.Normalized {
@@ -3564,6 +3581,13 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DuplicateCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DuplicateCount))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.MinShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
@@ -4926,6 +4950,10 @@ func (m *IndexDefinition) SizeVT() (n int) {
 	if m.Normalized {
 		n += 3
 	}
+	l = len(m.Each)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5022,6 +5050,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.MinShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShards))
+	}
+	if m.DuplicateCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8806,6 +8837,42 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Normalized = bool(v != 0)
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Each", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Each = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9410,6 +9477,25 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinShards |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateCount", wireType)
+			}
+			m.DuplicateCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DuplicateCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,7 +44,8 @@ type Runner struct {
 	// roundTrip is nil if the floor is not timed.
 	roundTrip func() error
 	// ownCPUs is empty if the generator may use any.
-	ownCPUs []int
+	ownCPUs             []int
+	garbagePerOperation float64
 
 	generator *traffic.Generator
 	// byStatus says that the audit is to cover that index.
@@ -56,7 +58,7 @@ func NewRunner(options Options, log io.Writer) (*Runner, error) {
 		return nil, err
 	}
 	prepareHeap()
-	return &Runner{Options: options, Log: log}, nil
+	return &Runner{Options: options, Log: log, garbagePerOperation: usualGarbage}, nil
 }
 
 func (r *Runner) logf(format string, args ...any) { fmt.Fprintf(r.Log, format+"\n", args...) }
@@ -162,7 +164,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	for _, phase := range t.phases {
 		length, rate = length+phase.Duration, max(rate, phase.Rate)
 	}
-	makeRoomForGarbage(rate/float64(r.Part.Count), r.Warmup+length)
+	makeRoomForGarbage(r.garbagePerOperation*rate/float64(r.Part.Count), r.Warmup+length)
 	start, err := r.nextStart(length)
 	if err != nil {
 		return nil, err
@@ -210,8 +212,19 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	if r.Seconds {
 		result.PrintTimeline(r.Log)
 	}
+	r.logMinutes(result)
 	r.logf("%s", result.Line())
 	return result, nil
+}
+
+// logMinutes shows whether the speed of a long run lasts.
+func (r *Runner) logMinutes(whole *report.Result) {
+	for at := 0; len(whole.Series) >= 120 && at+60 <= len(whole.Series); at += 60 {
+		minute := &report.Result{Scenario: fmt.Sprint("minute ", at/60+1), Series: whole.Series.Cut(at, at+60)}
+		minute.Summarize()
+		line, _, _ := strings.Cut(minute.Line(), ", 0 wrong") // Only the whole run knows its wrong answers.
+		r.logf("%s", line)
+	}
 }
 
 // watch meters each second, and packs the older ones. It returns a moment after

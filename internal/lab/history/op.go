@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
 // Kind says what an operation asked for.
@@ -198,6 +200,10 @@ func Query(call Call, req *api.QueryRequest, reply *api.QueryReply, err error) *
 		op.Rows, op.Cursor, op.LagMs = rows(reply.Records, reply.Versions), reply.Cursor, reply.LagMs
 		op.StoppedEarly = reply.StoppedEarly
 	}
+	if schema.GoesBack(req.Cursor) { // Such a page must keep the promises of its mirror image, which goes forward.
+		op.Search.Descending, op.Cursor = !req.Descending, reply.GetPreviousCursor()
+		slices.Reverse(op.Rows)
+	}
 	return op
 }
 
@@ -228,7 +234,7 @@ func Drop(call Call, table, index string, err error) *Op {
 // Definition describes an index by its definition in the API.
 func Definition(table, name string, def *api.IndexDefinition) Index {
 	return Index{
-		Table: table, Name: name, Partition: def.Partition, Sort: def.Sort, Where: Decode(def.Where),
+		Table: table, Name: name, Partition: def.Partition, Each: def.Each, Sort: def.Sort, Where: Decode(def.Where),
 		Include: def.Include, Unique: def.Unique, CaseInsensitive: def.CaseInsensitive, Local: def.Local,
 	}
 }

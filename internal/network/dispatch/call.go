@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
@@ -43,6 +44,7 @@ type event struct {
 	node  api.NodeID
 	id    uint64
 	reply *api.NativeReply
+	lent  *loan // the reply's, if it has one
 	lost  *api.Error
 	// With lost: the node may have received the try.
 	received bool
@@ -69,13 +71,18 @@ type call struct {
 	stripe *stripe
 
 	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
-	callback   func(*api.NativeReply, error)
+	callback   func(*api.NativeReply, *loan, error)
 	unattended atomic.Bool
 
 	// While a router has the call, these are under its stripe's lock.
-	routed     router.Call
-	request    api.NativeRequest
+	routed  router.Call
+	request api.NativeRequest
+	// write is the memory of request.Write, and id that of an id which the call drew. Every try is
+	// serialized or copied as it is sent, so nothing points to either once the call has ended.
+	write      api.WriteRequest
+	id         schema.RequestID
 	reply      *api.NativeReply
+	lent       *loan
 	err        *api.Error
 	done       bool
 	localTries uint64
@@ -173,10 +180,15 @@ func (k *call) await(ctx context.Context, done bool) *api.Error {
 			done = k.relocate(ctx)
 			continue
 		}
+		interrupted := deadline.Interrupted(ctx) // The router ends the call at its deadline.
+		if interrupted == nil {
+			done = k.take(<-k.events)
+			continue
+		}
 		select {
 		case e := <-k.events:
 			done = k.take(e)
-		case <-deadline.Interrupted(ctx): // The router ends the call at its deadline.
+		case <-interrupted:
 			done = k.giveUp(ctx)
 		}
 	}
@@ -231,7 +243,7 @@ func (k *call) take(e event) (done bool) {
 	case e.lost != nil:
 		k.stripe.router.Lost(&k.routed, tries[at], e.lost, e.received, now)
 	default:
-		k.reply = e.reply
+		k.reply, k.lent = e.reply, e.lent
 		answer := router.Answer{Node: tries[at].Node, Via: tries[at].Via, Err: e.reply.Error, Follower: k.target.anyReplica, Leader: e.reply.Leader}
 		k.stripe.router.Answered(&k.routed, answer, now)
 	}

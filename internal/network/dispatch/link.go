@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,6 @@ type link struct {
 	// main is nil unless this is a side link, and side is then 0: see lanes.go.
 	main *link
 	side uint64
-	lanes
 
 	suspect atomic.Bool
 	// behind says that at the last check the node had seemed silent, but its answers lay unread.
@@ -72,6 +70,9 @@ type link struct {
 	// unheard says that something has been sent since the node last spoke, be it only a try that is now withdrawn.
 	// So a connection that a partition has swallowed is always ended, and is not found in TCP's back-off once it is needed again.
 	unheard bool
+
+	// This is large, and comes last so that the fields which every call uses share their cache lines.
+	lanes
 }
 
 // connection is a connection with its own queue, so that a late flush cannot lose the next one's requests.
@@ -222,9 +223,14 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	var pump sync.WaitGroup
 	defer pump.Wait()
 	conn, lanes, err := l.owner.openFramed(ctx, address, hello)
-	read := func(context.Context) error { return l.receive(conn) }
-	if loop := l.owner.config.Loop; err == nil && loop != nil {
-		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(conn) })
+	if err != nil {
+		hangUp(err)
+		return context.Cause(ctx)
+	}
+	replies := newReplyReader(conn, l.owner.config.LendReplies)
+	read := func(context.Context) error { return l.receive(replies) }
+	if loop := l.owner.config.Loop; loop != nil {
+		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
@@ -258,18 +264,12 @@ func (d *Dispatcher) openFramed(ctx context.Context, address string, hello *api.
 	return conn, max(int(welcome.Lanes), 1), nil
 }
 
-func (l *link) receive(conn *framed.Conn) error {
+func (l *link) receive(replies *replyReader) error {
 	for {
-		// Each reply has memory of its own, so a caller who keeps one keeps nobody else's alive.
-		message, err := conn.Receive(MaxReplyBytes)
+		reply, lent, err := replies.next()
 		if err != nil {
 			return err
 		}
-		reply := &api.NativeReply{}
-		if err := reply.UnmarshalVTUnsafe(message); err != nil {
-			return err
-		}
-		clipRecords(reply)
 		now := l.owner.timer.now()
 		l.mu.Lock()
 		l.quietSince, l.pinged, l.unheard = now, false, false
@@ -284,30 +284,7 @@ func (l *link) receive(conn *framed.Conn) error {
 			l.owner.avoid(l.node)
 		}
 		if k != nil {
-			k.replied(event{node: l.node, id: reply.Id, reply: reply})
-		}
-	}
-}
-
-// clipRecords keeps an append to one record from running into what follows it.
-func clipRecords(reply *api.NativeReply) {
-	switch {
-	case reply.Write != nil:
-		reply.Write.Record = slices.Clip(reply.Write.Record)
-	case reply.Get != nil:
-		reply.Get.Record = slices.Clip(reply.Get.Record)
-	}
-	for _, result := range reply.Transact.GetResults() {
-		result.Record, result.Old = slices.Clip(result.Record), slices.Clip(result.Old)
-	}
-	for _, result := range reply.TransactGet.GetResults() {
-		if result.Reply != nil {
-			result.Reply.Record = slices.Clip(result.Reply.Record)
-		}
-	}
-	for _, records := range [...][][]byte{reply.Query.GetRecords(), reply.Scan.GetRecords()} {
-		for i := range records {
-			records[i] = slices.Clip(records[i])
+			k.replied(event{node: l.node, id: reply.Id, reply: reply, lent: lent})
 		}
 	}
 }

@@ -33,9 +33,9 @@ type hidden struct {
 	revealed func()
 }
 
-// preferInvalidation puts an attempt's mark after its commit, if it may be.
+// preferInvalidation puts an attempt's mark after its commit, if it may be, unless that is standing already.
 func (l *leader) preferInvalidation(w *write) {
-	if len(w.leaves) != 1 {
+	if len(w.leaves) != 1 || w.standing.covers(w.leaves[0].feed) {
 		return
 	}
 	leave := w.leaves[0].mutation
@@ -112,13 +112,15 @@ func (l *leader) callForUnacknowledged(due func(unacknowledged) bool) {
 // so any later leader there was elected after the commit, and its first lease comes with the change.
 func (l *leader) invalidate(h *hidden) {
 	e, f := h.invalidation.mutation, h.invalidation.feed
-	if l.term.Now() >= f.markUntil {
+	if l.term.Now() >= f.marksUntil() {
 		l.reveal(h)
 		return
 	}
 	req := l.intentRequest(e, e.Attempt)
 	mark := req.GetIntent()
 	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
+	// An inherited change has its own leader's term. An index shard takes two leaders of one term for a restore.
+	mark.Leader = mark.Timeline
 	l.callWithMark(f, req, func(reply *wire.Reply) {
 		if reply.Error != nil {
 			l.term.After(markRetry, func() { l.invalidate(h) })

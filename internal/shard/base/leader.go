@@ -28,6 +28,7 @@ type leader struct {
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
+	standing     standingMarks
 	txns         transactions
 	// standstill is nil unless this leader is only for that.
 	standstill *standstill
@@ -37,6 +38,7 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
+	epoch  *summaryEpoch                     // nil unless summaries renew some leases
 	lapses lapses
 	wakes  wakes
 	// unacknowledged is in order of LSN. Each of its changes holds a latch.
@@ -170,6 +172,7 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.sendAllGathered()
 	l.vouchIfRebooted()
 	l.reconcile()
 	l.followCatalog()
@@ -180,6 +183,7 @@ func (l *leader) Tick() {
 	l.giveTurns()
 	l.sweep()
 	l.logRevealed(now)
+	l.endAbandonedMarks()
 	l.callForOverdue(now)
 	l.logLapses(now)
 	l.wakeIndexShards(now)

@@ -34,12 +34,15 @@
 //	evaluate.go  its conditions, and its new record
 //	intents.go   its claims and marks
 //	pipeline.go  working a write out on the proposed ones before it
+//	standing.go  sharing leave marks among those
 //	slots.go     using a write's memory again
 //	mutations.go  what a write does to each index
 //	bounds.go    how much that may be, and what its caller is charged
 //	spreads.go   choosing among the buckets of a hot value
-//	feed.go      shipping changes to index shards
+//	feed.go      answering the fetches of index shards
+//	push.go      sending them changes unasked
 //	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
+//	summary.go   one answer for all the refreshes that bring no news
 //	lease.go     leave marks, and the source leases that promise them
 //	wake.go      having index shards fetch that have stopped refreshing
 //	lapse.go     telling the next leader how soon those leases run out
@@ -49,6 +52,7 @@
 //	large.go     telling that, and taking turns, where its entries are large
 //	expiry.go    deleting the records whose time has passed
 //	trim.go      dropping the changes that every index has
+//	batchstarts.go  doing so without a read
 //	backfill.go  scanning the records for new indexes
 //	chunk.go     one step of such a scan: reading it, and delivering it
 //	rescan.go    scanning again once unindexable records are mended
@@ -160,6 +164,7 @@ type machine struct {
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
 	batchEnd api.LSN
+	starts   batchStarts
 
 	// Scratch, so that applying a command allocates little.
 	key, value []byte

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -139,6 +140,18 @@ func (s *Server) answers(h state.Holder) bool {
 	return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) && !s.state.InDoubt(s.env)
 }
 
+// Prefetch names the read that a follower's lookUpHit would make.
+func (s *Server) Prefetch(req *shard.Request) func(kv.Reader) {
+	if req.GetQuery() == nil || !s.state.Defined() || !s.state.Unique() {
+		return nil
+	}
+	p, err := s.state.Schema.Plan(req.GetQuery())
+	if err != nil {
+		return nil
+	}
+	return s.state.PrefetchHolders(p.Value)
+}
+
 // lookUpHit leaves a miss to the leader. It returns false if it can tell at once that it has one.
 func (s *Server) lookUpHit(req *shard.Request, p plan) bool {
 	holders := s.state.Holders(p.Value)
@@ -163,7 +176,7 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
 	s.readRecords(req, p, read, func(reply *wire.ReadReply) {
 		doc, version := reply.Records[0], reply.Versions[0]
-		now, indexed := s.entryOf(doc, version, h.RecordKey())
+		now, indexed := s.entryOf(doc, version, h.Entry)
 		if indexed && bytes.Equal(now.Key, h.Key) {
 			s.replyIfAccepted(req, p, doc, version)
 		} else {

@@ -376,7 +376,7 @@ func (s *shard) countLeader(by int) {
 		l := n.laneOf(s)
 		s.group.leaders[n.index] += by
 		s.group.laneLeaders[l] += by
-		n.leaders, l.leaders, l.load = n.leaders+by, l.leaders+by, l.load+by*s.load
+		n.leaders, l.load = n.leaders+by, l.load+by*s.load
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction
 	// of that. Without any it may be as many times more: a bulk load makes its own queue, and limits it too.
 	leeway = 4
-	// A hiccup is not overload: a quota is set after so many ticks in a row at
-	// the full delay, or after more of them at less.
+	// A hiccup is not overload: a quota is set after so many ticks in a row at the longest of those delays, or after
+	// more of them at less. A collection can keep a busy lane 10 or 20 ms behind for a third of a second.
 	overloadTicks = 4
 	// After a failover a lane has this long to work off the requests that have waited, but only once in burstInterval.
 	burstTime, burstInterval = 2 * time.Second, 10 * time.Second
@@ -52,7 +52,7 @@ const (
 type Controller struct {
 	seed      uint64
 	shedAfter time.Duration
-	// overdue counts the ticks in a row that were behind, each by its share of shedAfter.
+	// overdue counts the ticks in a row that were behind, each by its share of shedAfter times the leeway.
 	overdue float64
 	// helpless counts those beyond the leeway although no write was taken.
 	helpless float64
@@ -121,7 +121,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	}
 	// A lane that is far behind ticks seldom, so a tick counts for some that it missed. One stall is still a hiccup.
 	ticks = min(ticks, overloadTicks/2)
-	c.overdue += ticks * min(float64(delay)/float64(c.shedAfter), 1)
+	c.overdue += ticks * min(float64(delay)/float64(c.shedAfter*leeway), 1)
 	if delay < target {
 		c.overdue = 0
 	}

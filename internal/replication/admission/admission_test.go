@@ -66,7 +66,7 @@ func beyond(capacity int) func(int) time.Duration {
 func TestHiccupsShedNothing(t *testing.T) {
 	c := newCrowd()
 	for range 10 {
-		for ticks, delay := range map[int]time.Duration{overloadTicks - 1: time.Second, 2*overloadTicks - 1: DefaultShedAfter / 2} {
+		for ticks, delay := range map[int]time.Duration{overloadTicks - 1: time.Second, 2*overloadTicks - 1: 2 * DefaultShedAfter} {
 			c.offer(ticks, 500, always(delay))
 			if c.offer(1, 500, always(0)); c.writes < 500 {
 				t.Fatal("writes are refused")

@@ -20,10 +20,10 @@ const MinMemory = 64 << 20
 const (
 	growthPercent = 50
 	maxHeadroom   = 512 << 20
-	// A busy node works towards one collection in this time. It takes small steps,
-	// since the next few collections are slower by the memory that is new to them.
-	wantedPeriod = 10 * time.Second
-	stepPercent  = 6
+	// A collection slows a busy node for about a fifth of a second. So the node works towards one in this time,
+	// which keeps them out of the 99th percentile. It takes steps, so that a short burst claims little memory.
+	wantedPeriod = 30 * time.Second
+	stepPercent  = 50
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
@@ -70,7 +70,7 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 
 // PaceCollector lets the heap grow between collections by half of what is live,
 // plus an eighth of the memory up to 512 MiB. Each collection adds to the tail
-// of latency, so a node that stays busy gets more, up to a quarter of its memory.
+// of latency, so a node that stays busy gets more, up to a third of its memory.
 // It collects sooner to keep the process within its memory, but always lets the heap grow
 // by a sixth, for a process at a hard limit spends its time collecting and falls further behind.
 // GOGC or GOMEMLIMIT in the environment take precedence.
@@ -94,7 +94,7 @@ type cycle struct {
 // next returns the cycle that follows.
 func (c cycle) next(now time.Time, allocated, live int64) cycle {
 	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
-	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/4))))
+	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/3))))
 	return cycle{c.memory, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
 }
 

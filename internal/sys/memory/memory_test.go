@@ -24,15 +24,15 @@ func TestTheCollectorsGoalFollowsTheLiveHeap(t *testing.T) {
 	}
 }
 
-func TestANodeThatStaysBusyCollectsLessOftenWithinAQuarterOfItsMemory(t *testing.T) {
-	const memory, live, usual = 8 << 30, 256 << 20, 640 << 20
+func TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory(t *testing.T) {
+	const memory, live, usual = 9 << 30, 256 << 20, 640 << 20
 	c := cycle{memory: memory}.next(time.Now(), 0, live)
 	// In MiB.
-	for _, load := range []struct{ perSecond, growth int64 }{{10, usual >> 20}, {128, 1280}, {1000, 2048}, {10, usual >> 20}} {
+	for _, load := range []struct{ perSecond, growth int64 }{{10, usual >> 20}, {64, 1920}, {1000, 3072}, {10, usual >> 20}} {
 		for range 30 {
 			last := c
 			c = c.next(c.began.Add(time.Duration(c.growth)*time.Second/time.Duration(load.perSecond<<20)), c.allocated+c.growth, live)
-			if c.growth > last.growth*11/10 {
+			if c.growth > last.growth*3/2 {
 				t.Fatalf("the growth leapt from %d to %d", last.growth, c.growth)
 			}
 		}

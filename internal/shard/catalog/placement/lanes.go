@@ -49,41 +49,33 @@ func (g *group) evensLeaders(from, to *lane) bool {
 // dealWindow is how many places dealToLanes compares for each shard.
 const dealWindow = 64
 
-// dealToLanes exchanges the places of a new group's shards, so that each node's lanes get about equally many.
+// dealToLanes exchanges the places of a new group's shards, so that each node's lanes get about equal work.
 // New shards are all alike but for their lanes, so nothing else about the placement changes.
 func (p *Plan) dealToLanes(g *group) {
-	// These have the work of the group's replicas, and that of all replicas by their groups' weights.
-	onLane, onNode := map[*lane][2]int{}, map[*node][2]int{}
-	count := func(s *shard, inGroup int) {
+	onLane, onNode := map[*lane]int{}, map[*node]int{}
+	count := func(s *shard) {
 		for _, n := range s.staying {
-			l, work, weight := n.laneOf(s), s.workOn(n), groupWeight/len(s.group.shards)
-			onLane[l] = [2]int{onLane[l][0] + work*inGroup, onLane[l][1] + work*weight}
-			onNode[n] = [2]int{onNode[n][0] + work*inGroup, onNode[n][1] + work*weight}
+			work := s.workOn(n) * groupWeight / len(s.group.shards)
+			onLane[n.laneOf(s)] += work
+			onNode[n] += work
 		}
 	}
 	for _, s := range p.shards {
 		if s.group != g {
-			count(s, 0)
+			count(s)
 		}
 	}
 	for i, s := range g.shards {
 		// excess is how much more than their nodes' other lanes those have that s would get in another shard's place.
-		excess := func(other *shard) (sum [2]int) {
+		excess := func(other *shard) (sum int) {
 			for _, n := range other.staying {
-				for k := range sum {
-					sum[k] += other.workOn(n) * (onLane[n.laneOf(s)][k]*len(n.lanes) - onNode[n][k])
-				}
+				sum += other.workOn(n) * (onLane[n.laneOf(s)]*len(n.lanes) - onNode[n])
 			}
 			return sum
 		}
-		best, least := s, excess(s)
-		for _, other := range g.shards[i+1 : min(i+dealWindow, len(g.shards))] {
-			if e := excess(other); slices.Compare(e[:], least[:]) < 0 {
-				best, least = other, e
-			}
-		}
-		s.exchangePlaces(best)
-		count(s, 1)
+		places := g.shards[i:min(i+dealWindow, len(g.shards))]
+		s.exchangePlaces(slices.MinFunc(places, func(a, b *shard) int { return excess(a) - excess(b) }))
+		count(s)
 	}
 }
 

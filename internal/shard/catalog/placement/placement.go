@@ -263,7 +263,6 @@ func (p *Plan) Place(first api.ShardID, count, replicas int) []Shard {
 	// Choosing one at a time can leave the last few shards a poor choice.
 	for len(p.levelReplicas(g, (*group).evensReplicas)) > 0 || len(p.gather(g.shards)) > 0 {
 	}
-	p.dealToLanes(g)
 	for len(p.levelLeaders(g)) > 0 {
 	}
 	placed := make([]Shard, count)
@@ -376,7 +375,7 @@ func (s *shard) countLeader(by int) {
 		l := n.laneOf(s)
 		s.group.leaders[n.index] += by
 		s.group.laneLeaders[l] += by
-		n.leaders, l.load = n.leaders+by, l.load+by*s.load
+		n.leaders, l.leaders, l.load = n.leaders+by, l.leaders+by, l.load+by*s.load
 	}
 }
 

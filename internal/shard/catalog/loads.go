@@ -19,8 +19,8 @@ const (
 	// So many comparisons take two minutes. A placement that suits a short import is far worse for what follows than an even one.
 	misjudgedTimes = 120
 	// An import loads the shards of each table alike. Thus so few comparisons are enough if the record misjudges how the
-	// load is shared within tables and indexes, as when a key has become hot.
-	misjudgedSkewTimes = 6
+	// load is shared within tables and indexes, as when a key has become hot. They outlast two of a leader's counts.
+	misjudgedSkewTimes = 9
 	// leastMisjudged is in requests and commands a second, and is about a hundredth of what a core can do.
 	leastMisjudged = 200
 )

@@ -42,7 +42,7 @@ func TestLeadersFollowALastingShiftOfLoadAndNothingElse(t *testing.T) {
 	report(500, 500)
 	unmoved("an even load", 3*time.Minute)
 	report(500, 10_000)
-	unmoved("a short import", time.Minute)
+	unmoved("a key that is hot for a moment", 7*time.Second)
 	report(500, 500)
 	unmoved("a burst", 10*time.Second)
 
@@ -59,4 +59,24 @@ func TestLeadersFollowALastingShiftOfLoadAndNothingElse(t *testing.T) {
 
 	report(500, 500)
 	w.until("the node takes leaderships again", func() bool { return besideHot() >= 7 })
+}
+
+func TestAnImportMovesLeadersOnlyIfItLasts(t *testing.T) {
+	w := newWorld(t, 3)
+	w.do(w.createTable("accounts", 30))
+	w.do(w.createTable("orders", 4))
+	w.rest()
+	imported := w.orders().Id
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if r.Load = new(uint32(100)); s.Table == imported {
+			*r.Load = 4000
+		}
+	}
+	version := w.view().Version
+	if w.run(time.Minute); w.view().Version != version {
+		t.Fatal("the catalog was changed by a short import")
+	}
+	if w.run(2 * time.Minute); w.view().Version == version {
+		t.Fatal("a load that lasts was not recorded")
+	}
 }

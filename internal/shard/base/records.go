@@ -298,6 +298,10 @@ func (l *leader) Prefetch(req *shard.Request) func(kv.Reader) {
 		if request = appendRequest(nil, l.table, req.GetWrite(), key); !l.surelyNew(request) {
 			epochs = l.epochsThatMayHold(request)
 		}
+	case req.GetBulkWrite() != nil:
+		for _, w := range req.GetBulkWrite().Writes {
+			want(schema.WriteKey(l.table, w))
+		}
 	case req.GetGet() != nil:
 		want(schema.ExactKey(l.table, req.GetGet().Key))
 	case req.GetTxnStep() != nil, req.GetTransact() != nil, req.GetTransactGet() != nil:

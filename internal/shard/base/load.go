@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -98,10 +99,11 @@ func (m *machine) loadRecords(load *wire.Load) bool {
 	if m.state.Dirty != nil {
 		defer m.logDirtyRows()()
 	}
+	vacant := m.allVacant(load.Records)
 	for _, row := range load.Records {
 		if m.beyondAll(row.Key) {
 			m.state.LastKey = row.Key
-		} else if m.space.Get(m.rowKey(recordPrefix, row.Key)) != nil {
+		} else if !vacant && m.space.Get(m.rowKey(recordPrefix, row.Key)) != nil {
 			continue
 		}
 		m.state.Rows++
@@ -115,6 +117,24 @@ func (m *machine) loadRecords(load *wire.Load) bool {
 	}
 	m.state.LastKey = bytes.Clone(m.state.LastKey)
 	return true
+}
+
+// allVacant reports whether one look at the space shows that none of some rows has a record. A backup's files are in key
+// order, but several of a shard are loaded at once. Without this, each replica would read for each row that is overtaken.
+func (m *machine) allVacant(rows []*wire.Row) (vacant bool) {
+	for i := 1; i < len(rows); i++ {
+		if bytes.Compare(rows[i-1].Key, rows[i].Key) >= 0 {
+			return false
+		}
+	}
+	if vacant = true; len(rows) > 0 && !m.beyondAll(rows[0].Key) {
+		prefix, last := []byte{recordPrefix}, rows[len(rows)-1].Key
+		m.space.Scan(slices.Concat(prefix, rows[0].Key), slices.Concat(prefix, last, []byte{0}), false, func(_, _ []byte) bool {
+			vacant = false
+			return false
+		})
+	}
+	return vacant
 }
 
 // maxAfterVersion is the highest version above which a restored table begins. It leaves the room that eras need.

@@ -38,7 +38,12 @@ an earlier, refused transaction, so the move had not committed. It now asserts t
 ## What it costs
 
 One round of `BenchmarkWrite` before and after, on a busy machine, had the same allocations and logged bytes in all 18 cases. CPU times differed by −17% to +40%, and as much in cases
-that touch no index, so that round cannot show a small change.
+that touch no index, so that round cannot show a small change. Five alternating runs of two cases gave these medians and ranges, in µs of CPU for each write:
+
+| Case | Before | After |
+|---|--:|--:|
+| A create with 16 indexes | 48.1 (44.2 to 49.4) | 45.6 (43.2 to 46.8) |
+| An update of the only index | 23.3 (22.0 to 24.9) | 24.2 (23.5 to 25.4) |
 
 Single writes on three local nodes, on the same busy machine: 256 new unique elements took 0.63 s, an update of that record 27 ms, and 256 UUIDs as tags 29 ms.
 

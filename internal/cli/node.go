@@ -170,7 +170,8 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes))
 	touchPages := memory.UseHugePages(cfg.MemoryBytes)
 	memory.PaceCollector(cfg.MemoryBytes)
-	go touchPages(ctx) // It ends with the process.
+	go touchPages(ctx) // These end with the process.
+	go memory.ReleaseWhenIdle(ctx, cfg.MemoryBytes)
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

@@ -2696,8 +2696,10 @@ type PeerHeartbeat struct {
 	// It has deposited its marker, and so will come back with a disk that is known to be current.
 	Deposited bool `protobuf:"varint,185,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// The sender is busy, and its next heartbeat will follow soon.
-	Fast bool           `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
-	Disk api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
+	Fast bool `protobuf:"varint,9,opt,name=fast,proto3" json:"fast,omitempty"`
+	// The sender is idle, and its next heartbeat will come later than usual.
+	Resting bool           `protobuf:"varint,265,opt,name=resting,proto3" json:"resting,omitempty"`
+	Disk    api.Disk_State `protobuf:"varint,15,opt,name=disk,proto3,enum=ledgerline.v1.Disk_State" json:"disk,omitempty"`
 	// The sender has a backlog of work, and is in no state to take leadership back.
 	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The sender is far slower than its peers now, and wants no leadership until a while after.
@@ -2781,6 +2783,13 @@ func (x *PeerHeartbeat) GetDeposited() bool {
 func (x *PeerHeartbeat) GetFast() bool {
 	if x != nil {
 		return x.Fast
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetResting() bool {
+	if x != nil {
+		return x.Resting
 	}
 	return false
 }
@@ -3081,14 +3090,15 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\xd9\x02\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xf4\x02\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
 	"\x06wanted\x18\x04 \x01(\bR\x06wanted\x12\x1a\n" +
 	"\bstopping\x18\b \x01(\bR\bstopping\x12\x1d\n" +
 	"\tdeposited\x18\xb9\x01 \x01(\bR\tdeposited\x12\x12\n" +
-	"\x04fast\x18\t \x01(\bR\x04fast\x12-\n" +
+	"\x04fast\x18\t \x01(\bR\x04fast\x12\x19\n" +
+	"\aresting\x18\x89\x02 \x01(\bR\aresting\x12-\n" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behind\x12\x12\n" +

@@ -904,6 +904,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Stopping = m.Stopping
 	r.Deposited = m.Deposited
 	r.Fast = m.Fast
+	r.Resting = m.Resting
 	r.Disk = m.Disk
 	r.Behind = m.Behind
 	r.Slow = m.Slow
@@ -2344,6 +2345,9 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 		return false
 	}
 	if this.Deposited != that.Deposited {
+		return false
+	}
+	if this.Resting != that.Resting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4962,6 +4966,18 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Deposited {
 		i--
 		if m.Deposited {
@@ -6154,6 +6170,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	if m.Deposited {
+		n += 3
+	}
+	if m.Resting {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12733,6 +12752,26 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deposited = bool(v != 0)
+		case 265:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,10 +20,10 @@ func (m *Monitor) SetFast(fast bool) { m.fast = fast }
 
 // Deadline returns when the first peer will be missed, unless it is heard before then.
 func (m *Monitor) Deadline(now time.Duration) time.Duration {
-	first := now + m.silence
+	first := now + time.Hour
 	for _, p := range m.peers {
 		if !p.Down {
-			first = min(first, p.heardAt+m.silenceTimeout(p, now)+1)
+			first = min(first, now-p.silentFor(now)+m.silenceTimeout(p, now)+1)
 		}
 	}
 	return first
@@ -31,11 +31,11 @@ func (m *Monitor) Deadline(now time.Duration) time.Duration {
 
 // CheckSilence takes the peers that have been silent for too long for down. Tick does that too.
 func (m *Monitor) CheckSilence(now time.Duration) {
-	if now-m.lastTick > pauseAfter {
+	if m.wasPaused(now) {
 		return // This node has itself been paused, which the next tick forgives.
 	}
 	for _, p := range m.peers {
-		if now-p.heardAt > m.silenceTimeout(p, now) {
+		if p.silentFor(now) > m.silenceTimeout(p, now) {
 			m.setDown(p, true, now)
 		}
 	}

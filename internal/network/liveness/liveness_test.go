@@ -134,3 +134,21 @@ func TestABacklogThatKeepsComingBackDoesNotKeepLeadershipsAwayForGood(t *testing
 		t.Error("a detour has ceased to count")
 	}
 }
+
+func TestARestingPeerMayBeSilentForLongerAndARestingNodeSendsFewerHeartbeats(t *testing.T) {
+	n := newNode()
+	n.live(time.Second, &wire.PeerHeartbeat{Run: 20, Hearing: true, Resting: true})
+	if n.live(DefaultSilence+RestingInterval-Interval, nil); n.peers[2].Down {
+		t.Error("the peer is down too soon")
+	}
+	if n.live(Interval/2, nil); !n.peers[2].Down {
+		t.Error("the peer is still up")
+	}
+	before := n.heartbeats
+	if n.SetResting(true, n.now); n.heartbeats != before+2 {
+		t.Error("the peers were not told of the rest before it began")
+	}
+	if n.live(4*RestingInterval, nil); n.heartbeats != before+2+2*4 {
+		t.Errorf("%d heartbeats went to two peers in four intervals", n.heartbeats-before-2)
+	}
+}

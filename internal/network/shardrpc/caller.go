@@ -121,6 +121,9 @@ func (r *Caller) Receive(from api.NodeID, e *wire.Envelope) {
 	}
 }
 
+// Idle reports whether no call is open, so that Tick has nothing to do.
+func (r *Caller) Idle() bool { return len(r.open) == 0 }
+
 // HealthChanged says that a node has gone down, is suspected, or has come back.
 func (r *Caller) HealthChanged(node api.NodeID) { r.router.HealthChanged(node, r.lane.Now()) }
 

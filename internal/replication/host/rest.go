@@ -3,12 +3,18 @@ package host
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
 // Nearly all the CPU of an idle node goes to waking up: for its ticks, and for each heartbeat of a peer. So a node that
 // has had nothing to do for a while rests. Its ticks then have some slack, and mostly run when a heartbeat has woken it
-// anyway. Requests and other timers are not delayed. journal/fleet-costs.md has the figures.
+// anyway. Requests and other timers are not delayed.
+//
+// From data format 4 on, a rest is deep: the node sends fewer heartbeats, and a lane whose replicas are all idle is
+// ticked only along with those. journal/fleet-costs.md has the figures.
 
 const (
 	// restSlack is longer than a tick, so that a node which nothing wakes skips every other one.
@@ -18,8 +24,16 @@ const (
 	restWork = 16
 )
 
+type restDepth int
+
+const (
+	noRest restDepth = iota
+	lightRest
+	deepRest
+)
+
 type rest struct {
-	resting bool
+	depth restDepth
 	// The node's work and its view's version are compared with what they were at a time.
 	since         time.Duration
 	work, version uint64
@@ -31,18 +45,49 @@ type rest struct {
 func (c *control) tickRest() {
 	r, now := &c.rest, c.Now()
 	calm := c.work-r.work <= restWork && c.View().Version == r.version && c.monitor.AllWell() && c.Rejoining() == 0
-	if calm && now-r.since < restAfter {
+	if !calm || now-r.since >= restAfter {
+		r.since, r.work, r.version = now, c.work, c.View().Version
+		c.setResting(calm)
+	}
+	c.lane.SetSlack(r.depth.slack(c.lane))
+}
+
+func (c *control) setResting(resting bool) {
+	depth := deepRest
+	if !resting {
+		depth = noRest
+	} else if version.Behind(c.View().Format) { // The last release waits no longer, whatever a heartbeat says.
+		depth = lightRest
+	}
+	if c.rest.depth == depth {
 		return
 	}
-	r.since, r.work, r.version = now, c.work, c.View().Version
-	if r.resting == calm {
-		return
+	c.rest.depth = depth
+	c.monitor.SetResting(depth == deepRest, c.Now())
+	for _, w := range c.host.workers {
+		w.lane.Post(func() { w.rest = depth })
 	}
-	var slack time.Duration
-	if r.resting = calm; calm {
-		slack = restSlack
+}
+
+// setSlack ends each of a worker's turns, since any event may have given a replica something to wait for.
+func (w *worker) setSlack() {
+	depth := w.rest
+	if depth == deepRest && (!w.caller.Idle() || !w.replicas.Idle()) {
+		depth = lightRest
 	}
-	for _, p := range c.host.endpoints {
-		p.lane.Post(func() { p.lane.SetSlack(slack) })
+	w.lane.SetSlack(depth.slack(w.lane))
+}
+
+// slack returns how long a lane's next tick may be put off.
+func (d restDepth) slack(clock sched.Clock) time.Duration {
+	switch d {
+	case deepRest:
+		now := clock.Now()
+		next := func(interval time.Duration) time.Duration { return now.Truncate(interval) + interval }
+		return next(liveness.RestingInterval) - next(shard.TickInterval)
+	case lightRest:
+		return restSlack
+	default:
+		return 0
 	}
 }

@@ -111,6 +111,12 @@ func (s *Set) wakeDue() {
 	s.wakeForHealth()
 }
 
+// Idle reports whether every replica sleeps, or will at its next tick.
+func (s *Set) Idle() bool {
+	now := s.Lane.Now()
+	return !slices.ContainsFunc(s.awake, func(r *replica) bool { return !r.closed && !r.idle(now) })
+}
+
 // hasMany reports whether the lane would be crowded if all its replicas woke.
 func (s *Set) hasMany() bool { return len(s.replicas) > crowd }
 

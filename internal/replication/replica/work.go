@@ -18,7 +18,7 @@ type load struct {
 }
 
 func (r *replica) countLoad(req *wire.Request) {
-	if r.term == nil {
+	if r.term == nil || isProbe(req) {
 		return
 	}
 	if r.term.noteActivity(); isLoad(req) {
@@ -26,12 +26,11 @@ func (r *replica) countLoad(req *wire.Request) {
 	}
 }
 
-// isLoad leaves out routine requests, and the empty read by which each node probes its readiness every second.
-// An idle shard then has no load.
-func isLoad(req *wire.Request) bool {
-	read := req.GetRead()
-	return req.Priority() != wire.Routine && (read == nil || read.SizeVT() > 0)
-}
+// isLoad leaves out routine requests and probes, so that an idle shard has no load.
+func isLoad(req *wire.Request) bool { return req.Priority() != wire.Routine && !isProbe(req) }
+
+// isProbe reports whether a request is the empty read by which each node checks its readiness every second.
+func isProbe(req *wire.Request) bool { return req.GetRead() != nil && req.GetRead().SizeVT() == 0 }
 
 // low reports whether neither the last window nor the present one has a load that the catalog need hear more of.
 func (l *load) low() bool {

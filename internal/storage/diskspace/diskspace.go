@@ -37,6 +37,8 @@ const (
 	maxReserve    = 1 << 30
 
 	amplePoll, closePoll = 250 * time.Millisecond, 25 * time.Millisecond
+	// A disk with so many times the ample room takes that much longer to fill, and is measured that much less often.
+	vastFactor = 4
 	// A compaction that gives up frees what it has written well within this time.
 	crampedFor = 3 * time.Second
 )
@@ -83,6 +85,8 @@ func (m *Monitor) Run(ctx context.Context, compactionRoom func() uint64) {
 		pause, ballast := amplePoll, uint64(minBallast)
 		if disk.FreeBytes < ampleReserves*disk.ReserveBytes {
 			pause, ballast = closePoll, m.reserve(disk.SizeBytes)/2
+		} else if disk.FreeBytes >= vastFactor*ampleReserves*disk.ReserveBytes {
+			pause *= vastFactor
 		}
 		m.growBallast(disk, ballast)
 		m.spendBallast(disk, time.Now())

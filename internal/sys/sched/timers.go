@@ -26,7 +26,12 @@ func (l *Lane) Every(interval time.Duration, f func()) {
 }
 
 // SetSlack lets the loop sleep for so long past the timers of Every. They still run as soon as it wakes for anything else.
-func (l *Lane) SetSlack(slack time.Duration) { l.slack = slack }
+func (l *Lane) SetSlack(slack time.Duration) {
+	if slack != l.slack {
+		l.slack = slack
+		l.publishTimers()
+	}
+}
 
 // publishTimers tells the loop when the next timer is due, and by when it must wake for that.
 func (l *Lane) publishTimers() {

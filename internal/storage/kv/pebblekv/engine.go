@@ -98,6 +98,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.garbage.live, e.garbage.dropped = map[uint64]*usage{}, map[uint64]*usage{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
+	options.Experimental.CompactionScheduler = newScheduler()
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
 	options.Cache = pebble.NewCache(options.CacheSize)
@@ -118,7 +119,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.whenever(e.buffers.flushDue, e.flushIfDue)
 	e.whenever(e.buffers.mergeDue, e.buffers.mergeAll)
 	e.whenever(e.sweeps.asked, e.sweepAsked)
-	e.crew.Go(func() { e.watch(options.Cache) })
+	e.crew.Go(func() { e.watch(options.Cache, options.Experimental.CompactionScheduler) })
 	return e, nil
 }
 

@@ -45,10 +45,11 @@ func (e *Engine) Behind() float64 {
 }
 
 // watch keeps the condition and the block cache's size current, until the engine is closed.
-func (e *Engine) watch(cache *pebble.Cache) {
+func (e *Engine) watch(cache *pebble.Cache, scheduler pebble.CompactionScheduler) {
 	var buffered int64
 	var flushed flushes
 	for release := func() {}; ; {
+		startWaitingCompactions(scheduler)
 		m := e.measure()
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
 		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.

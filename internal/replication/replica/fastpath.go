@@ -105,10 +105,15 @@ func (r *replica) receiveFast(from api.NodeID, m *wire.RaftMessage) bool {
 		return false
 	}
 	r.heardFromLeader(m)
-	term, vote, _ := r.log.HardState()
-	r.log.SetHardState(term, vote, r.raft.Commit())
+	r.noteCommit()
 	r.logFast(e, m.From, from)
 	return true
+}
+
+// noteCommit tells the log how far the fast path has committed, which the library's replay does not.
+func (r *replica) noteCommit() {
+	term, vote, _ := r.log.HardState()
+	r.log.SetHardState(term, vote, r.raft.Commit())
 }
 
 func (r *replica) followFast() bool {
@@ -173,6 +178,7 @@ func (r *replica) leftFastPath(held []fastpath.Follower) {
 	if t == nil {
 		return
 	}
+	r.noteCommit()
 	for _, f := range r.raft.Followers() {
 		t.follower(f.ID).sentThrough = r.log.LastIndex()
 	}

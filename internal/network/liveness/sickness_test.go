@@ -227,3 +227,16 @@ func TestNodesThatAreSlowInTurnRestForNoLongerThanThatLasted(t *testing.T) {
 	w.run(spell * spells)
 	w.expect(t, Interval)
 }
+
+func TestANodeThatIsBeingRebuiltMakesNoLoadedPeerLookSlow(t *testing.T) {
+	w := newWard(3)
+	w.nodes[2].SetCatchingUp(true)
+	for _, loaded := range w.nodes[:2] {
+		loaded.sync = 40 * time.Millisecond
+	}
+	w.expect(t, 10*time.Second)
+	w.nodes[2].SetCatchingUp(false)
+	if sick := w.run(2 * time.Second); len(sick) == 0 {
+		t.Error("once it has caught up, it is still no measure for them")
+	}
+}

@@ -43,6 +43,8 @@ type Runner struct {
 
 	// roundTrip is nil if the floor is not timed.
 	roundTrip func() error
+	// machines has a reader for each machine of --floor.
+	machines []func() usage.Machine
 	// ownCPUs is empty if the generator may use any.
 	ownCPUs             []int
 	garbagePerOperation float64
@@ -84,11 +86,11 @@ func (r *Runner) Prepare(ctx context.Context, store traffic.Store, clients ...tr
 
 func (r *Runner) load(ctx context.Context) error {
 	began := time.Now()
-	if r.Loaded {
+	if r.Loaded && !r.Unchanged {
 		defer func() { r.logf("seed %d: read the open orders in %.1f s", r.Seed, time.Since(began).Seconds()) }()
 		return r.generator.Resume(ctx)
 	}
-	if r.restored {
+	if r.restored || r.Unchanged {
 		r.generator.NoteLoaded()
 		return nil
 	}
@@ -139,6 +141,9 @@ type trial struct {
 	phases         []traffic.Phase
 	giant          float64
 	bystanders     traffic.Bystanders
+	// dying, unless nil, is that of traffic.Plan, for a node that dies at deathAt from the start.
+	dying   func(order int64) bool
+	deathAt time.Duration
 	// during, unless nil, runs from the start of the measured time. Its context ends with the load.
 	during func(ctx context.Context, start time.Time) error
 	// untilDone ends the load as soon as during returns.
@@ -188,6 +193,11 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 		stop()
 		return nil
 	})
+	var machines []report.Machines
+	group.Go(func() error {
+		machines = r.watchMachines(loading, start, seconds)
+		return nil
+	})
 	group.Go(func() error { return r.profile(loading, start, length, t) })
 	group.Go(func() error {
 		if t.during == nil || !sleepUntil(loading, start) {
@@ -202,7 +212,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 	})
 	errs := r.generator.Run(loading, traffic.Plan{
 		Mix: t.mix, Giant: t.giant, Phases: t.phases, Start: start, Warmup: r.Warmup, Recorder: recorder,
-		Bystanders: t.bystanders, RoundTrip: r.roundTrip,
+		Bystanders: t.bystanders, RoundTrip: r.roundTrip, Dying: t.dying, Death: start.Add(t.deathAt),
 	})
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return nil, err
@@ -210,7 +220,7 @@ func (r *Runner) measure(ctx context.Context, t trial) (*report.Result, error) {
 
 	for i := range used {
 		result.Series = append(result.Series, recorder.Pack(i))
-		result.Series[i].Usage = used[i]
+		result.Series[i].Usage, result.Series[i].Machines = used[i], machines[i]
 	}
 	result.ErrorsByCode, result.ErrorExamples = errs.Counts, errs.Examples
 	result.AddWrong(r.generator.Oracle.TakeWrong())

@@ -48,6 +48,7 @@ func TestSteadyOnItsOwnCluster(t *testing.T) {
 }
 
 func TestAShopThatIsLoadedAsByARestoreTakesAUniqueIndexUnderLoad(t *testing.T) {
+	t.Parallel()
 	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
 	expectRight(t, bench(t, "backfill --restore-load --runs load --index unique"+flags))
 }

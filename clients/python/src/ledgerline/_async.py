@@ -7,8 +7,8 @@ import functools
 import ssl
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Concatenate, ParamSpec, cast
-from urllib.parse import urlsplit
 
+from . import _http
 from ._calls import ClientCalls
 from ._errors import Error, OutcomeUnknown, Unavailable
 from ._results import Changes, Row, Written
@@ -109,9 +109,9 @@ class AsyncClient(ClientCalls):
         idle = self._idle.setdefault(step.address, [])
         reader, writer = idle.pop() if idle else await self._connect(step)
         try:
-            writer.write(_request(step))
+            writer.write(_http.request(step))
             response, reusable = await asyncio.wait_for(_response(reader), step.seconds)
-        except (OSError, EOFError, ValueError, IndexError, asyncio.TimeoutError, asyncio.LimitOverrunError) as cause:
+        except (OSError, EOFError, ValueError, asyncio.TimeoutError) as cause:
             writer.transport.abort()
             _close(idle)  # The node has probably closed those too, and to try each would use up the call's time.
             raise OutcomeUnknown(f"no usable reply from {step.address}: {cause!r}") from cause
@@ -125,9 +125,9 @@ class AsyncClient(ClientCalls):
         return response
 
     async def _connect(self, step: Exchange) -> _Connection:
-        place = urlsplit("//" + step.address)
+        host, port = _http.host_and_port(step.address, self._tls is not None)
         try:
-            opening = asyncio.open_connection(place.hostname, place.port or (443 if self._tls else 80), ssl=self._tls)
+            opening = asyncio.open_connection(host, port, ssl=self._tls)
             return await asyncio.wait_for(opening, step.seconds)
         except (OSError, asyncio.TimeoutError) as cause:
             raise Unavailable(f"cannot reach {step.address}: {cause!r}") from cause
@@ -139,29 +139,12 @@ def _close(connections: list[_Connection]) -> None:
         writer.transport.abort()
 
 
-def _request(step: Exchange) -> bytes:
-    headers = {**step.headers, "Host": step.address, "Content-Length": str(len(step.payload or b""))}
-    if any("\r" in value or "\n" in value for value in headers.values()):
-        raise Unavailable("the address, the API key or the cluster has a line break")
-    lines = [f"{step.method} {step.url} HTTP/1.1", *(f"{name}: {value}" for name, value in headers.items()), "", ""]
-    return "\r\n".join(lines).encode("latin-1") + (step.payload or b"")
-
-
 async def _response(reader: asyncio.StreamReader) -> tuple[Response, bool]:
-    """Also says whether the connection can be used again. A node always gives the length, but a proxy may not."""
-    status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode("latin-1").lower().rstrip().split("\r\n")
-    headers = {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
-    reusable = False
-    if headers.get("transfer-encoding") == "chunked":
-        body = b""
-        while size := int((await reader.readline()).partition(b";")[0], 16):
-            body += (await reader.readexactly(size + 2))[:-2]
-    elif "content-length" in headers:
-        body = await reader.readexactly(int(headers["content-length"]))
-        reusable = status.startswith("http/1.1") and headers.get("connection") != "close"
-    else:
-        body = await reader.read()
-    return Response(int(status.split()[1]), headers.get, body), reusable
+    """Also says whether the connection can be used again."""
+    parser = _http.ReplyParser()
+    while (response := parser.feed(await reader.read(_http.READ_BYTES))) is None:
+        pass
+    return response, parser.reusable
 
 
 def _awaited(

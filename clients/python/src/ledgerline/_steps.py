@@ -1,7 +1,7 @@
 """What lets one text serve both clients.
 
 Each call is written once, as a generator that yields what it needs done and does no I/O itself.
-The blocking client does those steps with http.client and time.sleep, and the other with asyncio.
+The blocking client does those steps with sockets and time.sleep, and the other with asyncio.
 """
 
 from collections.abc import Callable, Generator, Mapping

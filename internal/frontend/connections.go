@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
@@ -38,22 +39,25 @@ func connectionLimits(cfg Config) ingress.Limits {
 
 // admit lets an authenticated caller keep its connection, and returns its account.
 func (s *Server) admit(ctx context.Context, b *Backend, conn *ingress.Conn) (quota.Account, *api.Error) {
-	caller := callerOf(ctx)
 	account, refusal := accountOf(ctx, b.Host.View(), conn.Address)
 	if refusal != nil {
 		return 0, refusal
 	}
-	valid := func() bool {
-		_, refusal := caller.Rights(b.Host.View())
-		return refusal == nil
-	}
-	if conn.Stranger() && !conn.Admit(account, valid) {
+	if conn.Stranger() && !conn.Admit(account, validity(callerOf(ctx), b)) {
 		return 0, limits.Overloaded("this caller has its share of the node's connections")
 	}
 	if !conn.Stranger() {
 		conn.Carry(account)
 	}
 	return account, nil
+}
+
+// validity returns a function that reports whether a caller's credentials still count.
+func validity(caller auth.Caller, b *Backend) func() bool {
+	return func() bool {
+		_, refusal := caller.Rights(b.Host.View())
+		return refusal == nil
+	}
 }
 
 // accountOf returns an account that names the caller's credentials, since the shards judge them again by that.

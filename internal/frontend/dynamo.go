@@ -1,9 +1,7 @@
 package frontend
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net/http"
 	"time"
 
@@ -67,14 +65,14 @@ func (s *Server) signer(r *http.Request) (_ *sigv4.Signature, secret string) {
 }
 
 func readDynamoBody(r *http.Request) ([]byte, error) {
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), dynamo.MaxBodyBytes)+bytes.MinRead))
-	switch _, err := body.ReadFrom(io.LimitReader(r.Body, dynamo.MaxBodyBytes+1)); {
+	body, err := httpapi.ReadBody(r, dynamo.MaxBodyBytes)
+	switch {
 	case err != nil:
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the body could not be read to its end")
-	case body.Len() > dynamo.MaxBodyBytes:
+	case len(body) > dynamo.MaxBodyBytes:
 		return nil, api.Errorf(api.Error_INVALID, "Request size exceeded %d bytes", dynamo.MaxBodyBytes)
 	}
-	return body.Bytes(), nil
+	return body, nil
 }
 
 // dynamoBackend adds what DynamoDB's protocol needs, which checks a request against its table before it is routed.

@@ -157,6 +157,9 @@ type page struct {
 
 // add reads some rows, keeps those that pass the filter, and reports whether the page is full.
 func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
+	if r.filter == nil {
+		pg.items = slices.Grow(pg.items, len(rows))
+	}
 	for _, row := range rows {
 		item := record.Doc(row)
 		if r.global() && r.index.Definition.Unique && r.projected != nil {

@@ -110,7 +110,7 @@ func timeoutParameter(r *http.Request) (uint32, error) {
 // decode reads the body as JSON whatever its content type, so that a plain
 // `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
 func decode(r *http.Request, large limits.Turns, into any) error {
-	text, err := io.ReadAll(io.LimitReader(r.Body, MaxBodyBytes+1))
+	text, err := ReadBody(r, MaxBodyBytes)
 	switch {
 	case err != nil:
 		return CutShort(r)
@@ -130,6 +130,17 @@ func decode(r *http.Request, large limits.Turns, into any) error {
 	}
 	large.Do(len(text), func() { err = json.Unmarshal(text, into, strictly) })
 	return explain(err)
+}
+
+// ReadBody returns a request's body, or if that is too long, one byte more than it may have.
+// Its caller must have been charged for the length that the request announces.
+func ReadBody(r *http.Request, maxBytes int64) ([]byte, error) {
+	if r.ContentLength <= 0 || r.ContentLength > maxBytes {
+		return io.ReadAll(io.LimitReader(r.Body, maxBytes+1))
+	}
+	text := make([]byte, r.ContentLength)
+	_, err := io.ReadFull(r.Body, text)
+	return text, err
 }
 
 // Drain reads and drops the body of a request that is refused.

@@ -40,13 +40,13 @@ type conn struct {
 	hungUp    context.Context
 	stopWatch func()
 
-	// direct is what is read and written while the connection is taken over.
-	direct io.ReadWriter
 	// unread is a part of buffer, and begins with a request.
 	buffer, unread []byte
 	// The parser reads a head from source, and never from the connection.
-	source   bytes.Reader
-	parser   *bufio.Reader
+	source bytes.Reader
+	parser *bufio.Reader
+	// These are those of the request being served. A handler keeps none of them after it has returned.
+	request  http.Request
 	body     body
 	response response
 	// movedAt is when the deadlines were last moved.
@@ -72,7 +72,7 @@ func (c *conn) adopt(ahead *bufio.Reader) {
 	}
 	read, _ := ahead.Peek(ahead.Buffered())
 	c.unread = slices.Concat(read, c.unread)
-	c.parser, c.movedAt, c.direct = ahead, time.Time{}, c.shortestWay()
+	c.parser, c.movedAt = ahead, time.Time{}
 }
 
 // secured is how net/http learns that a connection has TLS.
@@ -147,10 +147,11 @@ func (c *conn) serve(first *http.Request) bool {
 			return true
 		}
 		c.body.Reset(c.unread[size-int(r.ContentLength) : size])
-		r = r.WithContext(ctx)
-		r.RemoteAddr, r.TLS, r.Body = first.RemoteAddr, first.TLS, &c.body
+		c.request = *r.WithContext(ctx)
+		c.request.RemoteAddr, c.request.TLS, c.request.Body = first.RemoteAddr, first.TLS, &c.body
 		c.response.begin(c)
-		c.server.handler.ServeHTTP(&c.response, r)
+		c.server.handler.ServeHTTP(&c.response, &c.request)
+		c.request = http.Request{} // An idle connection must not keep the headers alive.
 		c.unread = c.unread[size:]
 		if !c.response.end() {
 			return false
@@ -176,7 +177,7 @@ func (c *conn) moveDeadlines() {
 // fill reads once. The buffer must have room.
 func (c *conn) fill() error {
 	kept := copy(c.buffer, c.unread)
-	n, err := c.direct.Read(c.buffer[kept:])
+	n, err := c.Conn.Read(c.buffer[kept:])
 	c.unread = c.buffer[:kept+n]
 	if n > 0 {
 		return nil // The next read meets the error again.

@@ -54,7 +54,7 @@ func (r *response) Write(body []byte) (n int, err error) {
 		err = r.sendHeaders(body[:n])
 	}
 	if err == nil && n < len(body) {
-		n, err = r.conn.direct.Write(body)
+		n, err = r.conn.Write(body)
 	}
 	r.left -= n
 	r.last = r.last || err != nil
@@ -74,7 +74,7 @@ func (r *response) sendHeaders(body []byte) error {
 	text := strconv.AppendInt(append((*pooled)[:0], "HTTP/1.1 "...), int64(r.status), 10)
 	text = append(append(text, ' '), http.StatusText(r.status)...)
 	text = appendHeaders(append(append(text, "\r\n"...), dateLine()...), r.header)
-	_, err = r.conn.direct.Write(append(append(text, "\r\n"...), body...))
+	_, err = r.conn.Write(append(append(text, "\r\n"...), body...))
 	return err
 }
 

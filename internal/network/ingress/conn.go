@@ -9,10 +9,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
-// Conn is a connection that somebody else has made.
+// Conn is a connection that somebody else has made. It has one reader and one writer at a time.
 type Conn struct {
 	net.Conn
 	// Life ends when the connection is closed.
@@ -20,6 +21,9 @@ type Conn struct {
 	// Address is the account of the machine at the other end.
 	Address quota.Account
 
+	// quiet reads and writes the socket without telling the runtime of its system calls, none of which blocks.
+	// A write takes long enough for the runtime to give the processor to another thread otherwise.
+	quiet    *poller.Conn
 	listener *Listener
 	origin   *origin
 	end      context.CancelFunc
@@ -144,7 +148,7 @@ func (c *Conn) Read(into []byte) (int, error) {
 		}
 	}
 	if !c.Stranger() {
-		return c.Conn.Read(into)
+		return c.quiet.Read(into)
 	}
 	c.yield()
 	// Half is left for Spend, so that such a caller is not cut off for its first few calls. What it has
@@ -164,6 +168,19 @@ func (c *Conn) Read(into []byte) (int, error) {
 		c.awaitTurn()
 	}
 	return n, err
+}
+
+// Write waits, and heeds the deadline, only for what the kernel has no room for.
+func (c *Conn) Write(data []byte) (int, error) {
+	if _, isSocket := c.Conn.(*net.TCPConn); !isSocket {
+		return c.Conn.Write(data)
+	}
+	n, err := c.quiet.TryWrite(data)
+	if err != nil || n == len(data) {
+		return n, err
+	}
+	rest, err := c.Conn.Write(data[n:])
+	return n + rest, err
 }
 
 // awaitTurn has an address's strangers work on what they have read one at a time, so that a crowd of

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
@@ -119,7 +120,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: raw, listener: l, known: make(chan struct{})}
+	c := &Conn{Conn: raw, quiet: poller.Wrap(raw), listener: l, known: make(chan struct{})}
 	from, _ := netip.ParseAddrPort(raw.RemoteAddr().String()) // Callers without an IP address are all one.
 	c.Address = quota.OfAddress(from.Addr())
 	c.Life, c.end = context.WithCancel(context.Background())

@@ -14,7 +14,6 @@ package expression
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -46,11 +45,15 @@ func (s *Scope) CheckUsed() error {
 }
 
 func unused[V any](given map[string]V, used []string) string {
-	left := maps.Clone(given)
-	for _, key := range used {
-		delete(left, key)
+	slices.Sort(used)
+	var left []string
+	for key := range given {
+		if _, found := slices.BinarySearch(used, key); !found {
+			left = append(left, key)
+		}
 	}
-	return strings.Join(slices.Sorted(maps.Keys(left)), ", ")
+	slices.Sort(left)
+	return strings.Join(left, ", ")
 }
 
 // IsPlaceholder reports whether text is a sigil, # or :, followed by a word.

@@ -49,7 +49,7 @@ func isReserved(name string) bool {
 
 // tokenize takes any text. The last token is the end.
 func tokenize(text string) []token {
-	tokens := make([]token, 0, 16)
+	tokens := make([]token, 0, min(4+len(text)/8, 16))
 	var open []int
 	for at := 0; at < len(text); {
 		if strings.IndexByte(" \t\r\n", text[at]) >= 0 {

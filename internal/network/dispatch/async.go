@@ -143,7 +143,6 @@ func (k *call) tell(e event) {
 func (k *call) replied(e event) {
 	switch {
 	case !k.unattended.CompareAndSwap(true, false):
-		k.joinCrowd()
 		k.events <- e
 	case k.take(e):
 		k.attend(true)

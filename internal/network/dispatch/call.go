@@ -73,8 +73,6 @@ type call struct {
 	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
 	callback   func(*api.NativeReply, *loan, error)
 	unattended atomic.Bool
-	// waking is for gather.go.
-	waking atomic.Uint32
 
 	// While a router has the call, these are under its stripe's lock.
 	routed  router.Call
@@ -129,7 +127,6 @@ func (k *call) result(ctx context.Context, err *api.Error) (*api.NativeReply, er
 }
 
 func (k *call) release() {
-	k.leaveCrowd(gone)
 	if !k.abandoned && len(k.events) == 0 {
 		*k = call{events: k.events}
 		idleCalls.Put(k)
@@ -237,7 +234,6 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 
 // take gives the router the end of a try, unless that has been withdrawn.
 func (k *call) take(e event) (done bool) {
-	k.leaveCrowd(notWoken)
 	now := k.stripe.lock(k)
 	defer k.stripe.unlock()
 	tries := k.routed.Tries()

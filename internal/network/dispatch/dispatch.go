@@ -17,7 +17,6 @@
 //	timer.go             the one timer, for the routers and the links
 //	link.go              the connection to a node, and whether that is alive
 //	reply.go             decoding what comes back on it
-//	gather.go            requests that share a packet, when callers wait for a CPU
 //	lanes.go             further connections, to a node's other lanes
 //	local.go             the way to the process's own node
 //	relays.go            which shard to ask for a value that is much read
@@ -79,8 +78,6 @@ type Dispatcher struct {
 	stripes []stripe
 	// started counts the asynchronous calls whose callbacks have yet to run.
 	started atomic.Int64
-	// woken counts the calls that have a reply, and whose goroutines have yet to run.
-	woken atomic.Int64
 
 	links   registry[api.NodeID, *link]
 	indexes registry[api.BuildID, *schema.Index]

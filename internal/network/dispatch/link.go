@@ -46,8 +46,6 @@ type link struct {
 	side uint64
 
 	suspect atomic.Bool
-	// gathering says that some caller will flush the link soon.
-	gathering atomic.Bool
 	// behind says that at the last check the node had seemed silent, but its answers lay unread.
 	behind atomic.Bool
 	open   atomic.Pointer[connection] // nil until the handshake is over

@@ -60,16 +60,11 @@ func (s *stripe) unlock() {
 	next := s.router.Next()
 	s.dueAt.Store(int64(next))
 	links := append(make([]*link, 0, router.MaxTries), s.unflushed...)
-	gather := len(links) > 0 && s.active.inCrowd()
 	s.unflushed, s.active = s.unflushed[:0], nil
 	s.mu.Unlock()
 	s.owner.timer.fireBy(next)
 	for _, l := range links {
-		if gather {
-			l.flushWithOthers()
-		} else {
-			l.flush()
-		}
+		l.flush()
 	}
 }
 

@@ -66,7 +66,7 @@ func beyond(capacity int) func(int) time.Duration {
 func TestHiccupsShedNothing(t *testing.T) {
 	c := newCrowd()
 	for range 10 {
-		for ticks, delay := range map[int]time.Duration{overloadTicks - 1: time.Second, 2*overloadTicks - 1: DefaultShedAfter / 2} {
+		for ticks, delay := range map[int]time.Duration{overloadTicks - 1: time.Second, 2*overloadTicks - 1: 2 * DefaultShedAfter} {
 			c.offer(ticks, 500, always(delay))
 			if c.offer(1, 500, always(0)); c.writes < 500 {
 				t.Fatal("writes are refused")
@@ -160,5 +160,27 @@ func TestAnEngineThatIsBehindHasItsShareOfWritesRefused(t *testing.T) {
 	}
 	if refused < 250 || refused > 350 {
 		t.Errorf("%d of 1000 are refused", refused)
+	}
+}
+
+func TestTheBurstAfterAFailoverIsNoOverloadUnlessItLasts(t *testing.T) {
+	c, behind := newCrowd(), func(int) time.Duration { return 4 * DefaultShedAfter }
+	c.ExpectBurst(c.now)
+	if c.offer(int(burstTime/shard.TickInterval), 1000, behind); c.writes != 1000 {
+		t.Errorf("in the burst %d writes of 1000 were taken", c.writes)
+	}
+	c.ExpectBurst(c.now) // A peer that keeps going down must not switch the protection off.
+	if c.offer(overloadTicks, 1000, behind); c.writes == 1000 {
+		t.Error("after it all were still taken")
+	}
+}
+
+// A busy lane's work waits for some milliseconds on average, although its queue drains all the time.
+func TestRefusalsEndAtALoadThatWouldNotHaveBegunThem(t *testing.T) {
+	c := newCrowd()
+	c.offer(2*overloadTicks, 1000, func(int) time.Duration { return 4 * DefaultShedAfter })
+	c.offer(200, 1000, func(admitted int) time.Duration { return c.Delay(time.Duration(admitted)*2*time.Microsecond, 0) })
+	if c.writes != 1000 {
+		t.Errorf("%d writes of 1000 are taken", c.writes)
 	}
 }

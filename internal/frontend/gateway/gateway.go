@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -15,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -37,6 +39,8 @@ type Config struct {
 	Dialer   *transport.Dialer
 	Memory   *quota.Pool
 	Requests *metrics.Requests
+	// PollerOf returns the poller of a shard's lane, which reads other nodes' replies.
+	PollerOf func(api.ShardID) *poller.Poller
 }
 
 // Gateway has the methods Write, Get, Scan and Query, and must be closed. It trusts its caller to have checked the rights.
@@ -45,8 +49,11 @@ type Gateway struct{ *dispatch.Dispatcher }
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
+	if os.Getenv("X_LANEREAD") == "" {
+		cfg.PollerOf = nil
+	}
 	return &Gateway{dispatch.New(dispatch.Config{
-		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold,
+		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold, PollerOf: cfg.PollerOf,
 		ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress,
 	})}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,13 @@ type timer struct {
 	mu    sync.Mutex
 	timer *time.Timer
 	// watched holds the links whose nodes may owe an answer.
-	watched []*link
+	watched []check
+}
+
+// check says when a link is next looked at.
+type check struct {
+	link *link
+	at time.Duration
 }
 
 // newEpoch returns a whole second, so that all of a process's dispatchers have the same beat.
@@ -74,21 +81,33 @@ func (t *timer) watch(l *link, now, at time.Duration) {
 		at = onBeat
 	}
 	t.mu.Lock()
-	t.watched = append(t.watched, l)
+	t.watched = append(t.watched, check{l, at})
 	t.mu.Unlock()
 	t.fireBy(at)
+}
+
+// takeDue appends the links whose checks are due, and returns when the next one is. The timer is then no longer set.
+func (t *timer) takeDue(due []*link) (_ []*link, next time.Duration) {
+	now, next := t.now(), router.Never
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.at.Store(int64(router.Never))
+	t.watched = slices.DeleteFunc(t.watched, func(c check) bool {
+		if c.at > now {
+			next = min(next, c.at)
+			return false
+		}
+		due = append(due, c.link)
+		return true
+	})
+	return due, next
 }
 
 // tick runs when the timer fires.
 func (d *Dispatcher) tick() {
 	t := &d.timer
-	t.mu.Lock()
-	t.at.Store(int64(router.Never))
-	links := append(make([]*link, 0, 32), t.watched...)
-	clear(t.watched)
-	t.watched = t.watched[:0]
-	t.mu.Unlock()
-
+	links, next := t.takeDue(make([]*link, 0, 32))
+	t.fireBy(next)
 	for _, l := range links {
 		l.watch()
 	}

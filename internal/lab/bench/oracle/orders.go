@@ -43,9 +43,15 @@ type book struct {
 	unsure    map[int64]bool
 }
 
-// search returns the position of the first entry with at least this id.
+// search returns the position of the first entry with at least this id. Most that are looked for are
+// among the newest, so it works back from the end, and spares the cache misses of a search of the whole book.
 func (b *book) search(id int64) int {
-	return sort.Search(len(b.entries), func(i int) bool { return b.entries[i].id >= id })
+	back := 2
+	for back < len(b.entries) && b.entries[len(b.entries)-back].id >= id {
+		back *= 4
+	}
+	from := max(len(b.entries)-back, 0)
+	return from + sort.Search(len(b.entries)-from, func(i int) bool { return b.entries[from+i].id >= id })
 }
 
 func (b *book) find(id int64) *entry {

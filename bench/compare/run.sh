@@ -9,7 +9,7 @@ flags=(--rates "${RATES:-12000,50000}" --duration 20s --clients 64 "${@:2}")
 case $system in
 ledgerline)
   CGO_ENABLED=0 go build -o bin/ledgerline ./cmd/ledgerline
-  exec bin/ledgerline bench sweep --generator-cpus $(($(nproc) * 5 / 32)) "${flags[@]}"
+  exec bin/ledgerline bench sweep --nodes 9 --generator-cpus $(($(nproc) * 5 / 32)) "${flags[@]}"
   ;;
 postgres)
   go build -C bench/peers -mod=mod -o ../../bin/peers . # its versions follow the main module's

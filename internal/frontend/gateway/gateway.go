@@ -7,7 +7,6 @@ package gateway
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -16,7 +15,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
-	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -39,8 +37,6 @@ type Config struct {
 	Dialer   *transport.Dialer
 	Memory   *quota.Pool
 	Requests *metrics.Requests
-	// PollerOf returns the poller of a shard's lane, which reads other nodes' replies.
-	PollerOf func(api.ShardID) *poller.Poller
 }
 
 // Gateway has the methods Write, Get, Scan and Query, and must be closed. It trusts its caller to have checked the rights.
@@ -49,11 +45,8 @@ type Gateway struct{ *dispatch.Dispatcher }
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
-	if os.Getenv("X_LANEREAD") == "" {
-		cfg.PollerOf = nil
-	}
 	return &Gateway{dispatch.New(dispatch.Config{
-		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold, PollerOf: cfg.PollerOf,
+		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold,
 		ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress,
 	})}
 }

@@ -37,7 +37,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
 )
 
@@ -58,8 +57,6 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Loop, unless nil, reads the connections and runs the callbacks.
 	Loop *Loop
-	// PollerOf, unless nil, returns the poller that reads a connection to some shard's lane. Somebody else polls it.
-	PollerOf func(api.ShardID) *poller.Poller
 	// LendReplies uses a reply's memory again once the callback that got it has returned.
 	LendReplies bool
 	// ReadCatalog returns a view that has every change made before it was called. It is given the one to build on.
@@ -101,7 +98,6 @@ func New(config Config) *Dispatcher {
 	if config.Loop == nil {
 		d.stripes = make([]stripe, sharedStripes)
 	} else {
-		d.config.PollerOf = func(api.ShardID) *poller.Poller { return config.Loop.poller }
 		d.stripes = make([]stripe, 1) // One goroutine makes nearly all the calls, and more routers would only miss its cache.
 	}
 	d.timer.init(d)

@@ -229,8 +229,8 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	}
 	replies := newReplyReader(conn, l.owner.config.LendReplies)
 	read := func(context.Context) error { return l.receive(replies) }
-	if pollerOf := l.owner.config.PollerOf; pollerOf != nil {
-		read, err = pollerOf(hello.Shard).Serve(conn.Socket(), func() error { return l.receive(replies) })
+	if loop := l.owner.config.Loop; loop != nil {
+		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)

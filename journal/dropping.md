@@ -23,6 +23,8 @@ None of these differs in the cost of a read or a write, except the second, so we
   reads it: no order of events explains both. So it is `unavailable`, and the drop takes effect when the table leaves the catalog.
 - **Which error.** A pending drop is `outcome_unknown`, the one code that does not say "nothing was written", and that every client already retries. The catalog answers after 5 s,
   or half the caller's time, so that the shards' numbers arrive before the caller gives up. That timeout decides nothing.
+  But only our own clients asked again, so a plain `DELETE` with a minute to spare failed after 5 s on a busy machine (`TestHTTP`, once). Now the node asks again under the same id
+  until the caller has under 2 s left (`seeThrough`, `TestADropIsAwaitedForAsLongAsItsCallerHasTime`). A longer wait at the catalog would have held one of its places, and a leader of the last release would not have it.
 - **Followers have no fence.** Any replica answers a unique lookup that hits, and a minority may never get the entry. Confirming each hit would cost every login a round.
   Instead the read that a hit makes anyway names its build, for two or three bytes, and the base shard's fence does for both.
 - **The `duplicate` from a dropped index** had two ways. The timeout could acknowledge a drop before a base shard had heard of it. And a second `DELETE`, sent after a lost reply,

@@ -29,7 +29,7 @@ type timer struct {
 // check says when a link is next looked at.
 type check struct {
 	link *link
-	at time.Duration
+	at   time.Duration
 }
 
 // newEpoch returns a whole second, so that all of a process's dispatchers have the same beat.

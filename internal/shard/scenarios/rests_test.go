@@ -89,3 +89,16 @@ func TestANewIndexLeaderThatIsRefusedALeaseGetsItBeforeItsNextRefresh(t *testing
 	s.Run(2 * tick)
 	s.expect(orders.checks("bob", other) == 0, "the lease has not come")
 }
+
+func TestANewIndexLeaderChecksNoRowsWhileItsSourcesKeepAnswering(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	answers, checks := s.Hold(answered(fetch)), s.Hold(sent(check))
+	orders.shard().FailOver()
+	page := orders.list().waits(moment)
+	for _, answer := range answers.Steal() {
+		s.Run(15 * time.Millisecond)
+		s.expect(checks.Count() == 0, "the page did not wait for the next source")
+		answer.Take()
+	}
+	page.shows("ann", "bob")
+}

@@ -40,6 +40,9 @@ func (p *proven) limitTo(other *proven) {
 // prove must be called as the answer to a fetch becomes visible, and no sooner.
 func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	invariant.Check(!fetched.lease || in.usesLeases(), "only an index whose rows are marked is granted a lease")
+	if !s.proven.current.Happened() {
+		in.firstAnswerAt = in.term.Now()
+	}
 	if fetched.sent.Monotonic > s.proven.current.Monotonic {
 		s.proven.current = fetched.sent
 	}
@@ -48,6 +51,9 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 	}
 	in.overallOutdated = true
 }
+
+// FirstAnswerAt returns when a source last gave its first answer of this term.
+func (in *Ingester) FirstAnswerAt() time.Duration { return in.firstAnswerAt }
 
 // provenForAll returns what holds for every source.
 func (in *Ingester) provenForAll() *proven {

@@ -18,6 +18,9 @@ import (
 //
 // Old entries are read back from the disk one by one, and the lane can serve no lookup meanwhile. A follower's window
 // may hold thousands. So each turn reads only a parcel of them, and a busy lane then pauses before the next.
+//
+// A shard is off the fast path from its follower's first parcel to its last, and its writes cost more meanwhile. So a
+// busy lane catches up only a few at a time.
 
 const (
 	// One follower's window may come on top of this.
@@ -29,6 +32,8 @@ const (
 	// After a full parcel a busy lane pauses for so many times as long as that took, within a bound. To send an entry
 	// again costs far less than this share of what its write did, so the follower still gains on the leader.
 	pausePerParcel, maxParcelPause = 7, 5 * time.Millisecond
+	// It begins with no further follower while so many full parcels are on their way to the node.
+	maxFullParcels = 4
 )
 
 // catchingUp is a lane's part in that.
@@ -65,6 +70,7 @@ type parcel struct {
 	through uint64
 	bytes   int
 	sentAt  time.Duration
+	full    bool
 }
 
 // sending is a follower's part in its node's backlog.
@@ -131,16 +137,18 @@ func (t *term) awaitTurn(from api.NodeID, answer *wire.RaftMessage) bool {
 // sendBacklogs gives Raft the answers whose turn has come.
 func (s *Set) sendBacklogs() {
 	for _, b := range s.backlogs {
-		for len(b.waiting) > 0 && b.bytes < maxBacklogBytes && !b.paused {
-			t, f := b.waiting[0].term, b.waiting[0].follower
+		for at := b.next(s.busy); at >= 0; at = b.next(s.busy) {
+			t, f := b.waiting[at].term, b.waiting[at].follower
+			copy(b.waiting[1:], b.waiting[:at])
 			b.waiting[0], b.waiting = waitingFollower{}, b.waiting[1:]
 			answer, before := f.answer, f.sentBytes
 			if f.answer = nil; answer == nil || !t.current() {
 				continue
 			}
-			b.giveTurn(t.r, answer)
+			full := b.giveTurn(t.r, answer)
 			if bytes := f.sentBytes - before; bytes > 0 {
-				b.parcels, b.bytes = append(b.parcels, parcel{f, f.sentThrough, bytes, s.Lane.Now()}), b.bytes+bytes
+				b.parcels = append(b.parcels, parcel{f, f.sentThrough, bytes, s.Lane.Now(), full})
+				b.bytes += bytes
 				f.parcels++
 			}
 			s.Lane.Yield()
@@ -148,18 +156,48 @@ func (s *Set) sendBacklogs() {
 	}
 }
 
+// next returns the place of the waiting follower whose turn has come, or -1.
+func (b *backlog) next(busy bool) int {
+	if len(b.waiting) == 0 || b.bytes >= maxBacklogBytes || b.paused {
+		return -1
+	}
+	if !busy {
+		return 0
+	}
+	if at := slices.IndexFunc(b.waiting, waitingFollower.hasBegun); at >= 0 {
+		return at
+	}
+	full := 0
+	for _, p := range b.parcels {
+		if p.full {
+			full++
+		}
+	}
+	if full >= maxFullParcels {
+		return -1
+	}
+	return 0
+}
+
+// hasBegun reports whether a follower has taken entries, and waits for more.
+func (w waitingFollower) hasBegun() bool {
+	answer := w.follower.answer
+	return raftpb.MessageType(answer.GetType()) == raftpb.MsgAppResp && !answer.Reject
+}
+
 // giveTurn gives Raft a follower's answer, and lets it reply with a parcel of old entries.
-func (b *backlog) giveTurn(r *replica, answer *wire.RaftMessage) {
+func (b *backlog) giveTurn(r *replica, answer *wire.RaftMessage) (full bool) {
 	s, began := r.set, r.set.Lane.Now()
 	s.readable = parcelEntries
 	r.stepAnswer(answer)
-	full := s.readable == 0
+	full = s.readable == 0
 	s.readable = 0
 	r.flush()
 	if full && s.busy {
 		b.paused = true
 		s.Lane.After(min(pausePerParcel*(s.Lane.Now()-began), maxParcelPause), func() { b.paused = false })
 	}
+	return full
 }
 
 func (s *Set) tickBacklogs() {

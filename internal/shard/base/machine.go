@@ -377,6 +377,7 @@ func (m *machine) define(table *api.Table) {
 
 // adopt starts each new build's stream at the present LSN, and forgets the builds that are gone.
 func (m *machine) adopt(table *api.Table) {
+	topology.ShareRanges(table)
 	old := m.state.Scans
 	m.table = table
 	m.primary, m.locals = schema.Primary(table), nil

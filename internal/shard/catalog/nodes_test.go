@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -330,12 +331,45 @@ func TestStatusWithoutTheCatalogSaysWhoIsAwaited(t *testing.T) {
 	}
 }
 
-func BenchmarkLeadersTickAt900Nodes(b *testing.B) {
-	w := newWorld(b, 900)
-	w.do(w.createTable("orders", 400))
-	w.do(w.createIndex(false))
-	w.run(2 * time.Second)
-	for b.Loop() {
-		w.leader.Tick()
+// BenchmarkAt900Nodes shows what the catalog's leader, and each holder of a copy, pay for ten times the shards.
+func BenchmarkAt900Nodes(b *testing.B) {
+	for _, shards := range []uint32{300, 3000} {
+		w := newWorld(b, 900)
+		w.do(w.createTable("orders", shards))
+		w.do(w.createIndex(false))
+		w.run(2 * time.Second)
+		view := w.view()
+		whole := wire.Encode(view.Whole())
+		b.Run(fmt.Sprint("leader's tick/", shards), func(b *testing.B) {
+			timed := &timedLeader{Leader: w.leader}
+			for w.leader = timed; b.Loop(); {
+				w.run(shard.TickInterval)
+			}
+			b.ReportMetric(float64(timed.took.Nanoseconds())/float64(b.N), "ns/op")
+		})
+		b.Run(fmt.Sprint("first copy/", shards), func(b *testing.B) {
+			for b.Loop() {
+				new(topology.View).Apply(decode[api.Delta](whole))
+			}
+			b.ReportMetric(float64(len(whole)), "bytes")
+		})
+		b.Run(fmt.Sprint("one shard changes/", shards), func(b *testing.B) {
+			delta := &api.Delta{Since: view.Version, Version: view.Version + 1, Shards: view.Shards()[1:2]}
+			for b.Loop() {
+				view.Apply(delta)
+			}
+		})
 	}
+}
+
+// timedLeader keeps the time of its ticks apart from the agents'.
+type timedLeader struct {
+	shard.Leader
+	took time.Duration
+}
+
+func (l *timedLeader) Tick() {
+	began := time.Now()
+	l.Leader.Tick()
+	l.took += time.Since(began)
 }

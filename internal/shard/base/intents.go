@@ -15,9 +15,12 @@ import (
 // A claim is given up after this long, since it holds back the resolved watermark.
 const claimTimeout = 3 * time.Second
 
+// maxClaimsAtOnce bounds the calls that one write has under way at an index shard.
+const maxClaimsAtOnce = 32
+
 const awaitIntentsPause = 5 * time.Millisecond
 
-// placeIntents places all the marks at once, and meanwhile the claims one by one.
+// placeIntents places all the marks at once, and meanwhile the claims, one index shard after another.
 // The attempt is decided only when all have ended, since a mark is counted until then (see removal).
 func (l *leader) placeIntents(w *write) {
 	if len(w.claims)+len(w.leaves) == 0 && !w.req.Answered() {
@@ -50,29 +53,53 @@ func (l *leader) placeIntents(w *write) {
 func deadlinePassed() *api.Error { return api.Errorf(api.Error_UNAVAILABLE, "the deadline has passed") }
 
 // claim calls done once all the claims are granted, one is refused, or the caller has gone.
+//
+// The elements of a list that lie on one index shard are claimed together, and share a commit there. They arrive in
+// order, so two writes seldom each get a value that the other waits for. If they do, claimTimeout ends that.
 func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 	if len(w.claims) == 0 || w.req.Answered() {
 		done(nil)
 		return
 	}
-	claim := w.claims[0]
-	w.intend(claim)
-	failpoint.Hit("claim-sending")
-	l.term.Call(claim.Shard, l.intentFor(claim, w, false), min(w.req.Deadline-l.term.Now(), claimTimeout), func(reply *wire.Reply) {
-		switch err := reply.Error; err.GetCode() {
-		case api.Error_UNSPECIFIED:
+	count := 1
+	for count < min(len(w.claims), maxClaimsAtOnce) && w.claims[count].Shard == w.claims[0].Shard {
+		count++
+	}
+	var refusal *api.Error
+	left := count
+	answered := func(reply *wire.Reply) {
+		if reply.Error == nil {
 			failpoint.Hit("claim-granted")
-			w.claims = w.claims[1:]
 			if capture := w.commit.Capture; capture != nil {
 				capture.TimeUs = max(capture.TimeUs, reply.ReleasedUs+1)
 			}
-			l.claim(w, done)
-		case api.Error_DUPLICATE, api.Error_OVERLOADED, api.Error_INDEX_NOT_READY:
-			done(err)
-		default:
-			done(api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message))
+		} else if refusal.GetCode() != api.Error_DUPLICATE {
+			refusal = refusalOfClaim(reply.Error)
 		}
-	})
+		switch left--; {
+		case left > 0:
+		case refusal != nil:
+			done(refusal)
+		default:
+			w.claims = w.claims[count:]
+			l.claim(w, done)
+		}
+	}
+	timeout := min(w.req.Deadline-l.term.Now(), claimTimeout)
+	for _, claim := range w.claims[:count] {
+		w.intend(claim)
+		failpoint.Hit("claim-sending")
+		l.term.Call(claim.Shard, l.intentFor(claim, w, false), timeout, answered)
+	}
+}
+
+func refusalOfClaim(err *api.Error) *api.Error {
+	switch err.Code {
+	case api.Error_DUPLICATE, api.Error_OVERLOADED, api.Error_INDEX_NOT_READY:
+		return err.CloneVT() // It outlasts its reply.
+	default:
+		return api.Errorf(api.Error_UNAVAILABLE, "a unique value could not be claimed: %s", err.Message)
+	}
 }
 
 func (l *leader) intentFor(e *wire.Mutation, w *write, mark bool) *wire.Request {

@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -79,10 +80,12 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 			l.needMark(w, b, leave)
 		}
 	}
-	// The entries are in the order of their values, and so the claims will be.
+	earlier := len(w.claims)
 	for _, e := range after {
 		l.addPut(w, b, old, entryUnder(before, valueOf(e)), e)
 	}
+	// The entries are in the order of their values, and so each shard's claims will be.
+	slices.SortStableFunc(w.claims[earlier:], func(x, y *wire.Mutation) int { return cmp.Compare(x.Shard, y.Shard) })
 	return nil
 }
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs every check, or only those named: ./test.sh lint tests
-# Needs Go. Spin, gcc and Python are installed by apt-get if they are missing. The other tools are pinned in tools/, and fetched on first use.
+# Needs Go. Spin, gcc, Python and Node.js are installed by apt-get if they are missing. The other tools are pinned in tools/, and fetched on first use.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -72,6 +72,8 @@ check_python() {
 check_dynamodb() {
   use_python
   tools/with-cluster python -m unittest discover test/dynamodb
+  npm ci --prefix test/dynamodb/javascript --ignore-scripts --no-audit --no-fund --loglevel error
+  tools/with-cluster node --test test/dynamodb/javascript/sdk.test.mjs
 }
 
 check_openapi() {
@@ -86,6 +88,7 @@ install_for() {
   # Spin's verifiers and the race detector need a C compiler.
   [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
   [[ ! $checks =~ \ (python|dynamodb|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
+  [[ $checks != *" dynamodb "* ]] || command -v npm >/dev/null || missing+=(nodejs npm)
   ((${#missing[@]})) || return 0
   echo "=== installing ${missing[*]}"
   ((EUID == 0)) || as_root=(sudo)

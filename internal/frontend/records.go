@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
@@ -79,11 +80,10 @@ func (r records) Changes(ctx context.Context, req *api.ChangesRequest) (*api.Cha
 }
 
 // Cut serves the streams of DynamoDB's protocol (stream.Feed). It is a backup's read, but needs only the read right,
-// since the time is one that a shard of the table has reached, and not one that the caller chose.
+// since the time is one that a shard of the table has reached, and not one that the caller chose. It must return
+// only the cursor, since a backup's read also has the changes of a table that has no feed.
 func (r records) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (cursor string, _ error) {
-	req = req.CloneVT()
-	req.Backup, req.Limit = &api.BackupRead{UntilUs: untilUs}, 1
-	reply, err := pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, req)
+	reply, err := pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Changes, stream.CutRequest(req, untilUs))
 	return reply.GetCursor(), err
 }
 

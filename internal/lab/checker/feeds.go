@@ -51,7 +51,10 @@ func (c *checker) checkFeed(f *history.Feed) {
 // checkFeedOrder returns each key's changes.
 func (c *checker) checkFeedOrder(f *history.Feed, t *table) map[*life][]history.Change {
 	byLife := map[*life][]history.Change{}
-	for _, next := range f.Changes {
+	for i, next := range f.Changes {
+		if f.Stream && i > 0 && next.TimeUs < f.Changes[i-1].TimeUs {
+			c.violateFeed(f, next, "goes back in time: %v has %d, after %d", next.Key, next.TimeUs, f.Changes[i-1].TimeUs)
+		}
 		l, last := t.life(next.Key), history.Change{}
 		if n := len(byLife[l]); n > 0 {
 			last = byLife[l][n-1]
@@ -81,6 +84,7 @@ func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change
 			c.violateFeed(f, change, "is wrong: version %d of %s is %v, and not %v", s.Version, l.key, s.Record, change.Record)
 		case has:
 			c.checkChangeOf(s.write, f, change)
+		case f.Stream && sameRecord(recordBefore(changes, s.Version), s.Record):
 		case !has && s.Version != 0 && f.Ended != 0 && s.sure < f.Ended && (f.FromEmpty() || s.from > f.Started):
 			c.violateFeed(f, change, "has a gap: it lacks version %d of %s", s.Version, l.key)
 		}
@@ -94,6 +98,16 @@ func (c *checker) checkFeedOf(f *history.Feed, l *life, changes []history.Change
 			c.violateFeed(f, change, "is wrong: no write made version %d of %s, which is %v", version, l.key, change.Record)
 		}
 	}
+}
+
+// recordBefore returns what one key's changes before some version leave.
+func recordBefore(changes []history.Change, version api.LSN) (record history.Record) {
+	for _, change := range changes {
+		if change.Version < version {
+			record = change.Record
+		}
+	}
+	return record
 }
 
 func (c *checker) checkReplay(f *history.Feed, t *table, byLife map[*life][]history.Change, scan *history.Op) {

@@ -15,6 +15,8 @@ type Feed struct {
 	Started  time.Duration `json:"started,omitempty"`
 	// Late says that it began instead at the oldest change that was kept by Started, after others had been dropped.
 	Late bool `json:"late,omitempty"`
+	// Stream says that it is a shard of a DynamoDB stream, which has one order and lacks writes that change nothing.
+	Stream bool `json:"stream,omitempty"`
 	// Ended, unless 0, is when it asked for more and was told that there was none.
 	Ended   time.Duration `json:"ended,omitempty"`
 	Changes []Change      `json:"changes"`

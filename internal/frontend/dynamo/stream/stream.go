@@ -33,6 +33,13 @@ type Feed interface {
 	Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (cursor string, _ error)
 }
 
+// CutRequest returns the read that makes a Feed's cut.
+func CutRequest(req *api.ChangesRequest, untilUs int64) *api.ChangesRequest {
+	req = req.CloneVT()
+	req.Backup, req.Limit = &api.BackupRead{UntilUs: untilUs}, 1
+	return req
+}
+
 // Shard is one of so many equal segments of a table's feed.
 type Shard struct {
 	Feed              Feed

@@ -25,6 +25,7 @@ type Followers struct {
 	running sync.WaitGroup
 	stop    context.CancelFunc
 	readers []*feedReader
+	stream  *streamReader
 	// troubles is the backup's until it has stopped.
 	troubles error
 	restores int
@@ -53,7 +54,11 @@ func (w *Workload) Follow(ctx context.Context, folder string) (*Followers, error
 		return nil, err
 	}
 	f := &Followers{Workload: w, place: place}
+	if f.stream, err = w.openStream(ctx); err != nil {
+		return nil, err
+	}
 	ctx, f.stop = context.WithCancel(ctx)
+	f.running.Go(func() { f.stream.follow(ctx) })
 	for name, read := range map[string]func(context.Context, *feedReader){"an iterator": f.watch, "pages from any node": f.page} {
 		r := &feedReader{Feed: history.Feed{Table: w.Accounts, Reader: name}, req: &api.ChangesRequest{Table: w.Accounts}}
 		f.readers = append(f.readers, r)
@@ -208,7 +213,8 @@ func (f *Followers) Stop() {
 
 // Finish is called after the audit. It reads the feeds to their ends, and restores the last cut.
 func (f *Followers) Finish(ctx context.Context) error {
-	err := f.troubles
+	err := errors.Join(f.troubles, f.stream.finish(ctx))
+	f.recorder.Feed(&f.stream.Feed)
 	for _, r := range f.readers {
 		for r.err == nil && r.Ended == 0 {
 			asked := f.now()

@@ -204,6 +204,10 @@ type TxnStep struct {
 	Fingerprint uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The branch is to fail if one of its records is busy, as v1.TransactRequest.may_move asks.
 	MayMove bool `protobuf:"varint,10,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
+	// How much of a transaction's limits the branch must leave to the others.
+	Others *TxnSize `protobuf:"bytes,290,opt,name=others,proto3" json:"others,omitempty"`
+	// It is the same in all the attempts that a home makes for one request, whose memory counts as that of one job.
+	Job uint64 `protobuf:"fixed64,291,opt,name=job,proto3" json:"job,omitempty"`
 	// A later step names the branch that answered the first, since another may have read other records.
 	Branch uint64 `protobuf:"fixed64,8,opt,name=branch,proto3" json:"branch,omitempty"`
 	// With ANNOUNCED: the unique values that the transaction lets go, each as its entry.
@@ -296,6 +300,20 @@ func (x *TxnStep) GetMayMove() bool {
 		return x.MayMove
 	}
 	return false
+}
+
+func (x *TxnStep) GetOthers() *TxnSize {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *TxnStep) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
 }
 
 func (x *TxnStep) GetBranch() uint64 {
@@ -398,7 +416,9 @@ type TxnVote struct {
 	// With PREPARED: the least commit time that the transaction may get.
 	TimeUs int64 `protobuf:"varint,6,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// Others were in line for one of its latches.
-	Contended     bool `protobuf:"varint,8,opt,name=contended,proto3" json:"contended,omitempty"`
+	Contended bool `protobuf:"varint,8,opt,name=contended,proto3" json:"contended,omitempty"`
+	// With EVALUATED: what the branch takes of the transaction's limits.
+	Size          *TxnSize `protobuf:"bytes,290,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +502,68 @@ func (x *TxnVote) GetContended() bool {
 	return false
 }
 
+func (x *TxnVote) GetSize() *TxnSize {
+	if x != nil {
+		return x.Size
+	}
+	return nil
+}
+
+// TxnSize is what some branches take of a transaction's limits.
+type TxnSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of records and index entries.
+	Bytes uint32 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// How many unique values they gain.
+	Gained        uint32 `protobuf:"varint,2,opt,name=gained,proto3" json:"gained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnSize) Reset() {
+	*x = TxnSize{}
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnSize) ProtoMessage() {}
+
+func (x *TxnSize) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnSize.ProtoReflect.Descriptor instead.
+func (*TxnSize) Descriptor() ([]byte, []int) {
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TxnSize) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TxnSize) GetGained() uint32 {
+	if x != nil {
+		return x.Gained
+	}
+	return 0
+}
+
 // TxnOutcome is what has become of one part. A get's result has only a record and its version.
 type TxnOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +576,7 @@ type TxnOutcome struct {
 
 func (x *TxnOutcome) Reset() {
 	*x = TxnOutcome{}
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +588,7 @@ func (x *TxnOutcome) String() string {
 func (*TxnOutcome) ProtoMessage() {}
 
 func (x *TxnOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +601,7 @@ func (x *TxnOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnOutcome.ProtoReflect.Descriptor instead.
 func (*TxnOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TxnOutcome) GetItem() uint32 {
@@ -558,7 +640,7 @@ type TxnResolution struct {
 
 func (x *TxnResolution) Reset() {
 	*x = TxnResolution{}
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +652,7 @@ func (x *TxnResolution) String() string {
 func (*TxnResolution) ProtoMessage() {}
 
 func (x *TxnResolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +665,7 @@ func (x *TxnResolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnResolution.ProtoReflect.Descriptor instead.
 func (*TxnResolution) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TxnResolution) GetId() *TxnID {
@@ -628,7 +710,7 @@ type TxnDecision struct {
 
 func (x *TxnDecision) Reset() {
 	*x = TxnDecision{}
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +722,7 @@ func (x *TxnDecision) String() string {
 func (*TxnDecision) ProtoMessage() {}
 
 func (x *TxnDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +735,7 @@ func (x *TxnDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnDecision.ProtoReflect.Descriptor instead.
 func (*TxnDecision) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TxnDecision) GetId() *TxnID {
@@ -692,7 +774,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb5\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfb\x03\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -703,7 +785,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12 \n" +
 	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x19\n" +
 	"\bmay_move\x18\n" +
-	" \x01(\bR\amayMove\x12\x16\n" +
+	" \x01(\bR\amayMove\x121\n" +
+	"\x06others\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x06others\x12\x11\n" +
+	"\x03job\x18\xa3\x02 \x01(\x06R\x03job\x12\x16\n" +
 	"\x06branch\x18\b \x01(\x06R\x06branch\x125\n" +
 	"\breleased\x18\t \x03(\v2\x19.ledgerline.wire.MutationR\breleased\">\n" +
 	"\x05Stage\x12\t\n" +
@@ -715,7 +799,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12!\n" +
-	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\xec\x02\n" +
+	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\x9b\x03\n" +
 	"\aTxnVote\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12:\n" +
 	"\aretreat\x18\x02 \x01(\x0e2 .ledgerline.wire.TxnVote.RetreatR\aretreat\x127\n" +
@@ -723,11 +807,15 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06gained\x18\x04 \x03(\v2\x19.ledgerline.wire.MutationR\x06gained\x125\n" +
 	"\breleased\x18\x05 \x03(\v2\x19.ledgerline.wire.MutationR\breleased\x12\x17\n" +
 	"\atime_us\x18\x06 \x01(\x03R\x06timeUs\x12\x1c\n" +
-	"\tcontended\x18\b \x01(\bR\tcontended\"3\n" +
+	"\tcontended\x18\b \x01(\bR\tcontended\x12-\n" +
+	"\x04size\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x04size\"3\n" +
 	"\aRetreat\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bGAVE_WAY\x10\x01\x12\x10\n" +
-	"\fNEEDS_ROUNDS\x10\x02\"\x83\x01\n" +
+	"\fNEEDS_ROUNDS\x10\x02\"7\n" +
+	"\aTxnSize\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x16\n" +
+	"\x06gained\x18\x02 \x01(\rR\x06gained\"\x83\x01\n" +
 	"\n" +
 	"TxnOutcome\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x121\n" +
@@ -757,7 +845,7 @@ func file_internal_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_txn_proto_goTypes = []any{
 	(TxnStep_Stage)(0),       // 0: ledgerline.wire.TxnStep.Stage
 	(TxnVote_Retreat)(0),     // 1: ledgerline.wire.TxnVote.Retreat
@@ -765,33 +853,36 @@ var file_internal_wire_txn_proto_goTypes = []any{
 	(*TxnStep)(nil),          // 3: ledgerline.wire.TxnStep
 	(*TxnPart)(nil),          // 4: ledgerline.wire.TxnPart
 	(*TxnVote)(nil),          // 5: ledgerline.wire.TxnVote
-	(*TxnOutcome)(nil),       // 6: ledgerline.wire.TxnOutcome
-	(*TxnResolution)(nil),    // 7: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),      // 8: ledgerline.wire.TxnDecision
-	(*Mutation)(nil),         // 9: ledgerline.wire.Mutation
-	(*api.WriteRequest)(nil), // 10: ledgerline.v1.WriteRequest
-	(*api.WriteReply)(nil),   // 11: ledgerline.v1.WriteReply
-	(*api.Error)(nil),        // 12: ledgerline.v1.Error
+	(*TxnSize)(nil),          // 6: ledgerline.wire.TxnSize
+	(*TxnOutcome)(nil),       // 7: ledgerline.wire.TxnOutcome
+	(*TxnResolution)(nil),    // 8: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),      // 9: ledgerline.wire.TxnDecision
+	(*Mutation)(nil),         // 10: ledgerline.wire.Mutation
+	(*api.WriteRequest)(nil), // 11: ledgerline.v1.WriteRequest
+	(*api.WriteReply)(nil),   // 12: ledgerline.v1.WriteReply
+	(*api.Error)(nil),        // 13: ledgerline.v1.Error
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.TxnStep.id:type_name -> ledgerline.wire.TxnID
 	0,  // 1: ledgerline.wire.TxnStep.goal:type_name -> ledgerline.wire.TxnStep.Stage
 	4,  // 2: ledgerline.wire.TxnStep.parts:type_name -> ledgerline.wire.TxnPart
-	9,  // 3: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
-	10, // 4: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
-	1,  // 5: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
-	6,  // 6: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
-	9,  // 7: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
-	9,  // 8: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
-	11, // 9: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
-	12, // 10: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
-	2,  // 11: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
-	2,  // 12: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 3: ledgerline.wire.TxnStep.others:type_name -> ledgerline.wire.TxnSize
+	10, // 4: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
+	11, // 5: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
+	1,  // 6: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
+	7,  // 7: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
+	10, // 8: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
+	10, // 9: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
+	6,  // 10: ledgerline.wire.TxnVote.size:type_name -> ledgerline.wire.TxnSize
+	12, // 11: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
+	13, // 12: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
+	2,  // 13: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
+	2,  // 14: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }
@@ -806,7 +897,7 @@ func file_internal_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_txn_proto_rawDesc), len(file_internal_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

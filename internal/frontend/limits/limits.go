@@ -43,6 +43,8 @@ const (
 	MaxRecordBytes = record.MaxBytes
 	// MaxRequestBytes is several times the largest record. A longer request is refused undecoded.
 	MaxRequestBytes = 2<<20 + 4<<10
+	// maxTransactBytes takes its place for a transaction. A longer request is refused unread.
+	maxTransactBytes = 4<<20 + 4<<10
 	// MaxMessageBytes is the longest message that is so much as skipped. A longer one ends its connection or stream.
 	MaxMessageBytes = 8 << 20
 )
@@ -115,10 +117,14 @@ func NoMemory() *api.Error {
 	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")
 }
 
-// CheckSize refuses a request that has too many bytes.
-func CheckSize(size int) *api.Error {
-	if size > MaxRequestBytes {
-		return api.Errorf(api.Error_INVALID, "the request has %d bytes: it may have 2 MiB, and a record 400 KB at most", size)
+// CheckSize refuses a request that has too many bytes, whatever its kind.
+func CheckSize(size int) *api.Error { return checkSize(size, maxTransactBytes) }
+
+func checkSize(size, most int) *api.Error {
+	if size > most {
+		const text = "the request has %d bytes: it may have 2 MiB, or 4 MiB if it is a transaction, " +
+			"and a record 400 KB at most"
+		return api.Errorf(api.Error_INVALID, text, size)
 	}
 	return nil
 }
@@ -143,7 +149,11 @@ func isTransaction(data []byte, of protoreflect.MessageDescriptor) bool {
 }
 
 // CountFields refuses a serialized request that has more than MaxFields, or whose fields cannot be counted.
+// It also refuses one that has too many bytes for its kind.
 func CountFields(data []byte, of protoreflect.MessageDescriptor) (int, *api.Error) {
+	if refusal := checkSize(len(data), MaxRequestBytes); refusal != nil && !isTransaction(data, of) {
+		return 0, refusal
+	}
 	most := MaxFields
 	if of == batchWrite || isTransaction(data, of) {
 		most = maxBatchFields

@@ -19,6 +19,8 @@ import (
 const (
 	// MaxRequestBytes keeps one request from breaking the connection that all share.
 	MaxRequestBytes = 2 << 20
+	// maxTransactBytes takes its place for a transaction. It is what DynamoDB allows.
+	maxTransactBytes = 4 << 20
 	// MaxDuration keeps every try of a write well within the ten minutes for
 	// which a shard can always answer it. Safety does not rest on that.
 	MaxDuration = 3 * time.Minute
@@ -145,7 +147,8 @@ func (k *call) locate(ctx context.Context) (found target, _ *api.Error) {
 	return found, refusal
 }
 
-func (k *call) tooLarge() bool { return k.request.SizeVT() > MaxRequestBytes }
+// tooLarge leaves a transaction to checkSize, which names the part.
+func (k *call) tooLarge() bool { return k.request.Transact == nil && k.request.SizeVT() > MaxRequestBytes }
 
 func (k *call) locateBy(view *topology.View) (target, error) {
 	k.view = view

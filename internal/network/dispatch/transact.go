@@ -28,9 +28,9 @@ func checkSize(req *api.TransactRequest) *api.Error {
 	}
 	size := framingBytes * api.MaxTransaction
 	for i, w := range req.Writes {
-		if size += w.SizeVT() + framingBytes; size > MaxRequestBytes {
+		if size += w.SizeVT() + framingBytes; size > maxTransactBytes {
 			const text = "with this part the transaction passes %d MiB; split it into smaller ones"
-			return api.Errorf(api.Error_INVALID, text, MaxRequestBytes>>20).Because(api.Error_TRANSACTION_TOO_LARGE).OfPart(i)
+			return api.Errorf(api.Error_INVALID, text, maxTransactBytes>>20).Because(api.Error_TRANSACTION_TOO_LARGE).OfPart(i)
 		}
 	}
 	return nil

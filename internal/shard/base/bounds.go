@@ -32,7 +32,7 @@ func entriesTooLarge() *api.Error {
 // Otherwise the garbage of refused writes would outgrow what those that are taken hold.
 func (l *leader) foreseeRoom(w *write, concerns func(*build) bool) *api.Error {
 	doc, size := record.Doc(w.commit.Record), 0
-	if len(doc) < wire.LargeBytes {
+	if len(doc) < wire.LargeBytes || w.inTransaction { // A branch may get room that its account lacks.
 		return nil
 	}
 	for name, v := range doc.All() {

@@ -63,7 +63,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	b.whole.commit.TableVersion = b.table.Version
 
 	var outcomes []*wire.TxnOutcome
-	follows, size, memory := false, 0, 0
+	follows, size, memory := false, &wire.TxnSize{}, 0
 	for i, part := range b.step.Parts {
 		g := &b.guards[i]
 		follows = follows || g.Before() != nil
@@ -72,8 +72,11 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 			return false, nil
 		}
 		memory += copiesOf(part) * bytes
-		if size += bytes; size > schema.MaxTransactionBytes && outcome.GetResult().GetToken() == "" {
-			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: txn.TooLarge()})
+		if size.Bytes += uint32(bytes); part.Write != nil {
+			size.Gained += uint32(len(b.writes[i].claims))
+		}
+		if refusal := txn.CheckSize(size, b.step.Others); refusal != nil && outcome.GetResult().GetToken() == "" {
+			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
 		if outcome != nil {
@@ -88,7 +91,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	if err := b.charge(memory); err != nil {
 		return true, err
 	}
-	if vote.Outcomes = outcomes; len(outcomes) == 0 {
+	if vote.Outcomes, vote.Size = outcomes, size; len(outcomes) == 0 {
 		b.gather(vote)
 	}
 	return true, nil
@@ -192,7 +195,7 @@ func (b *branch) charge(memory int) (refusal *api.Error) {
 	account := &wire.Request{Account: b.req.Account}
 	payer := shard.NewRequest(account, shard.Address{}, 0, func(reply *wire.Reply) { refusal = reply.Error })
 	payer.Memory = b.req.Memory
-	b.whole.release, _ = payer.ReserveBeyond(b.term, min(memory, maxCharge))
+	b.whole.release, _ = payer.ReservePiece(b.term, b.step.Job, min(memory, maxCharge))
 	return refusal
 }
 

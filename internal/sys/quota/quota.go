@@ -105,6 +105,8 @@ type Pool struct {
 	wanting map[Account]bool
 	crowding
 	queues []*queue // by stage, or nil
+
+	exception exception
 }
 
 // NewPool returns a pool of which nothing is held.

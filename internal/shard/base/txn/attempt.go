@@ -52,6 +52,7 @@ type site struct {
 func (t *transaction) begin(sites []*site) {
 	h := t.home
 	h.sequence++
+	t.job = cmp.Or(t.job, h.leader+h.sequence)
 	a := &attempt{transaction: t, id: &wire.TxnID{Home: h.shard, Leader: h.leader, Sequence: h.sequence}, sites: sites}
 	h.running[h.sequence] = a
 	if h.watched = append(h.watched, a); len(h.watched) == 1 {
@@ -112,6 +113,7 @@ func (a *attempt) concludeOr(next func()) {
 }
 
 // evaluateInOrder is a round to EVALUATED that asks one site at a time, from the highest shard down.
+// It stops at a site with which the transaction is too large.
 func (a *attempt) evaluateInOrder(next func()) {
 	left := slices.DeleteFunc(slices.Clone(a.sites), func(s *site) bool { return s.begun })
 	if len(left) == 0 {
@@ -120,7 +122,13 @@ func (a *attempt) evaluateInOrder(next func()) {
 	}
 	highest := slices.MaxFunc(left, func(x, y *site) int { return cmp.Compare(x.shard, y.shard) })
 	ask := func(s *site, answer voter) { a.step(s, wire.TxnStep_EVALUATED, nil, answer) }
-	a.poll([]*site{highest}, ask, (*site).keep, func() { a.evaluateInOrder(next) })
+	a.poll([]*site{highest}, ask, (*site).keep, func() {
+		if isTooLarge(highest.vote) {
+			a.concludeOr(next)
+		} else {
+			a.evaluateInOrder(next)
+		}
+	})
 }
 
 // poll asks some sites at once. It passes on each vote, and calls done after the last,
@@ -166,6 +174,10 @@ func (a *attempt) accepts(s *site, vote *wire.TxnVote, err *api.Error) bool {
 	case err != nil:
 		a.abort()
 		a.fail(err.OfPart(int(s.parts[0].Item)))
+	case !a.inRounds && len(a.sites) > 1 && isTooLarge(vote): // The others may not need all of their shares.
+		a.abort()
+		a.inRounds = true
+		a.try()
 	case vote.Retreat != wire.TxnVote_NONE:
 		a.abort()
 		a.inRounds = true
@@ -190,6 +202,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 	step := &wire.TxnStep{Id: a.id, Goal: goal, Branch: s.vote.GetBranch(), Released: released}
 	if !s.begun {
 		s.begun, step.Parts = true, s.parts
+		step.Others, step.Job = a.sizeBeside(s), a.job
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
@@ -371,7 +384,9 @@ func (a *attempt) commit() {
 // confirm ends a transactional get, all of whose branches have read their records. If each has held its latches until
 // it is told so now, they all held them at the instant before, and the records are all of that instant.
 func (a *attempt) confirm() {
-	a.poll(a.sites, func(s *site, answer voter) {
+	// Some sites have not been asked if the get has proved too large.
+	asked := slices.DeleteFunc(slices.Clone(a.sites), func(s *site) bool { return !s.begun })
+	a.poll(asked, func(s *site, answer voter) {
 		resolution := &wire.TxnResolution{Id: a.id, Confirm: s.vote.Branch}
 		if s.shard == a.home.shard {
 			a.home.local.resolve(a.req, resolution, answer)

@@ -64,6 +64,8 @@ type transaction struct {
 	writes *api.TransactRequest
 	gets   *api.TransactGetRequest
 
+	// job is as in wire.TxnStep.
+	job                uint64
 	attempts, timeouts int
 	// inRounds says that every branch must be evaluated, one after another, before any goes further.
 	inRounds bool
@@ -196,7 +198,7 @@ func (t *transaction) answerGets(outcomes []*wire.TxnOutcome) {
 	for _, o := range outcomes {
 		refusal := o.Refusal
 		if size += len(o.Result.GetRecord()); size > schema.MaxTransactionBytes {
-			refusal = TooLarge()
+			refusal = tooLarge("records pass %d MiB", schema.MaxTransactionBytes>>20)
 		}
 		switch refusal.GetCode() {
 		case api.Error_UNSPECIFIED:

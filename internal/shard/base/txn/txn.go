@@ -19,6 +19,7 @@
 //	ledger.go       what is replicated: prepared branches and decisions
 //	home.go         a transaction's attempts, from the request to the answer
 //	attempt.go      the rounds of one attempt
+//	size.go         the limits on all its branches together
 //	delivery.go     getting a decision to every participant
 //	participant.go  a shard's branches, and finding out what has become of them
 //	branch.go       the stages of one branch
@@ -30,7 +31,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
@@ -96,10 +96,4 @@ func WorkOf(g *locks.Guard) Work {
 		return b.work
 	}
 	return nil
-}
-
-// TooLarge is the refusal of the part that takes a transaction past schema.MaxTransactionBytes.
-func TooLarge() *api.Error {
-	const text = "with this part the transaction's records and index entries pass %d bytes; split it into smaller ones"
-	return api.Errorf(api.Error_INVALID, text, schema.MaxTransactionBytes).Because(api.Error_TRANSACTION_TOO_LARGE)
 }

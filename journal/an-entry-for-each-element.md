@@ -49,4 +49,4 @@ Single writes on three local nodes, on the same busy machine: 256 new unique ele
 
 ## What is left
 
-An index shard holds at most 16,384 claims. A transaction that gains more unique elements than that at one shard, which takes 65 full lists, is refused as `overloaded` on every try.
+An index shard holds at most 16,384 claims. A transaction that gains more unique elements than that at one shard, which takes 65 full lists, was refused as `overloaded` on every try, [until transactions got a limit on those](large-transactions.md).

@@ -51,6 +51,7 @@ the 100 records of 55 KB fit 256 MiB. `TestATransactionWithinItsLimitsFitsASmall
 of more than about 10 MB on one such node do not fit either. To divide the 12 MiB among the branches would let the
 transaction through, but the node would then hold memory that nobody is charged for. A clear `invalid` would be better.
 For that the home must know each participant's memory, and which of them share a node.
+[It was mended later](large-transactions.md), in another way.
 
 ## A row that PartiQL returned twice
 

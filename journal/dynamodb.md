@@ -84,7 +84,12 @@ Only the chosen one was built, and its cost has not been measured. A sequence nu
 A backup's cut needs the admin right, because its caller picks the time. A stream's needs only the read right, since its time always comes from a shard's answer. A sequence number from the future is refused.
 
 In one run by boto3, four writers made 10,190 changes while the table went from 2 shards to 7, 1 and 5, one node was frozen for 4 s, and another was killed.
-One consumer followed iterators, and one resumed from its last sequence number for every page. Both got every change once and in order. That run is not among the tests, and the simulation does not read streams.
+One consumer followed iterators, and one resumed from its last sequence number for every page. Both got every change once and in order. That run is not among the tests, and the simulation does not read streams. `chaos` now does.
+
+A later review of that right followed each time that reaches `Cut`. It is 1, a position that a shard has just named, the time
+of a stored change, or a sequence number that every shard has passed. An altered iterator supplies only where a read begins,
+and a cut ignores that for its time. The right is checked on the table that is cut, a cursor of another table is refused,
+and no change is returned. So the read right stays. A reader can cost a shard a few log entries for each poll.
 
 ## PartiQL
 
@@ -111,8 +116,10 @@ With transactions, streams and PartiQL, **599 of the 601 at 0ba4393 passed** and
 
 | Failure | Reason |
 |---|---|
-| TransactWriteItems: "total item size approaching 4MB succeeds" | A transaction may have 2 MiB here. It will always fail. |
+| TransactWriteItems: "total item size approaching 4MB succeeds" | A transaction may have 2 MiB here. It failed until that limit was raised. |
 | Query, GSI: "queries a composite GSI (gsi2) with hash and range" | It found no item. This is the test above, which reads an index that it has not waited for. |
+
+Once a transaction could have 4 MiB, **all 601 passed**. That too was one run, with the newest packages.
 
 Parity's score says little of other programs, so before those three features we also ran 25 files of **ScyllaDB's tests of Alternator** (at f4a4091ca2), which are meant to pass on DynamoDB, with their expected failures switched on.
 Of 871 that apply, 813 passed at first sight and 850 after a round of fixes. These would have hurt an application:

@@ -148,7 +148,9 @@ func (k *call) locate(ctx context.Context) (found target, _ *api.Error) {
 }
 
 // tooLarge leaves a transaction to checkSize, which names the part.
-func (k *call) tooLarge() bool { return k.request.Transact == nil && k.request.SizeVT() > MaxRequestBytes }
+func (k *call) tooLarge() bool {
+	return k.request.Transact == nil && k.request.SizeVT() > MaxRequestBytes
+}
 
 func (k *call) locateBy(view *topology.View) (target, error) {
 	k.view = view

@@ -72,8 +72,9 @@ check_python() {
 check_dynamodb() {
   use_python
   tools/with-cluster python -m unittest discover test/dynamodb
-  npm ci --prefix test/dynamodb/javascript --ignore-scripts --no-audit --no-fund --loglevel error
-  tools/with-cluster node --test test/dynamodb/javascript/sdk.test.mjs
+  cp -R test/dynamodb/javascript .data/ # The packages stay out of the tree that other checks walk.
+  npm ci --prefix .data/javascript --ignore-scripts --no-audit --no-fund --loglevel error
+  tools/with-cluster node --test .data/javascript/sdk.test.mjs
 }
 
 check_openapi() {

@@ -418,7 +418,9 @@ type TxnVote struct {
 	// Others were in line for one of its latches.
 	Contended bool `protobuf:"varint,8,opt,name=contended,proto3" json:"contended,omitempty"`
 	// With EVALUATED: what the branch takes of the transaction's limits.
-	Size          *TxnSize `protobuf:"bytes,290,opt,name=size,proto3" json:"size,omitempty"`
+	Size *TxnSize `protobuf:"bytes,290,opt,name=size,proto3" json:"size,omitempty"`
+	// With EVALUATED: the builds of unique indexes that the shard knew of.
+	UniqueBuilds  []uint32 `protobuf:"varint,291,rep,packed,name=unique_builds,json=uniqueBuilds,proto3" json:"unique_builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +507,13 @@ func (x *TxnVote) GetContended() bool {
 func (x *TxnVote) GetSize() *TxnSize {
 	if x != nil {
 		return x.Size
+	}
+	return nil
+}
+
+func (x *TxnVote) GetUniqueBuilds() []uint32 {
+	if x != nil {
+		return x.UniqueBuilds
 	}
 	return nil
 }
@@ -799,7 +808,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x121\n" +
 	"\x05write\x18\x03 \x01(\v2\x1b.ledgerline.v1.WriteRequestR\x05write\x12!\n" +
-	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\x9b\x03\n" +
+	"\fshares_table\x18\x04 \x01(\bR\vsharesTable\"\xc1\x03\n" +
 	"\aTxnVote\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\x06R\x06branch\x12:\n" +
 	"\aretreat\x18\x02 \x01(\x0e2 .ledgerline.wire.TxnVote.RetreatR\aretreat\x127\n" +
@@ -808,7 +817,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x03(\v2\x19.ledgerline.wire.MutationR\breleased\x12\x17\n" +
 	"\atime_us\x18\x06 \x01(\x03R\x06timeUs\x12\x1c\n" +
 	"\tcontended\x18\b \x01(\bR\tcontended\x12-\n" +
-	"\x04size\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x04size\"3\n" +
+	"\x04size\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x04size\x12$\n" +
+	"\runique_builds\x18\xa3\x02 \x03(\rR\funiqueBuilds\"3\n" +
 	"\aRetreat\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bGAVE_WAY\x10\x01\x12\x10\n" +

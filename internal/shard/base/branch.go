@@ -201,6 +201,11 @@ func (b *branch) charge(memory int) (refusal *api.Error) {
 
 // gather joins the parts' mutations, and lists those of unique values in the vote.
 func (b *branch) gather(vote *wire.TxnVote) {
+	for _, x := range b.builds {
+		if x.Definition.Unique {
+			vote.UniqueBuilds = append(vote.UniqueBuilds, uint32(x.Build))
+		}
+	}
 	change := b.whole.commit
 	for _, w := range b.writes {
 		vote.Gained = append(vote.Gained, w.claims...)

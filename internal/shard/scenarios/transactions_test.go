@@ -341,3 +341,23 @@ func TestAnEmailThatALostBranchLeavesWithTwoOwnersIsNoticed(t *testing.T) {
 		})
 	}
 }
+
+// One shard is evaluated before the build begins, and so does not know that it lets go of what the other claims.
+func TestASwapIsNoDuplicateInAnIndexThatBeginsUnderIt(t *testing.T) {
+	for _, home := range words("ann bob") {
+		t.Run(home, func(t *testing.T) {
+			s := begin(t)
+			s.ready(unique("email"))
+			both := func(id, value string) *api.WriteRequest { return putOf(id, `"email":%q,"name":%[1]q`, value) }
+			s.transact(home, 1, both("ann", "a"), both("bob", "b")).succeeds()
+			held := s.Hold(answered(func(r *wire.Request) bool { return r.GetTxnStep().GetGoal() == wire.TxnStep_EVALUATED }))
+			swap := s.transact(home, 2, both("ann", "b"), both("bob", "a"))
+			held.Await()
+			names := s.startBuild(unique("name"))
+			s.RunUntil(names.covered)
+			held.Release()
+			swap.succeeds()
+			names.finish().lookUp("a").shows("bob")
+		})
+	}
+}

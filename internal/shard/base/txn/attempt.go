@@ -43,6 +43,7 @@ type attempt struct {
 // site is one shard's share in an attempt.
 type site struct {
 	shard api.ShardID
+	table api.TableID
 	parts []*wire.TxnPart
 	// begun says that the shard may have a branch, and vote is that branch's latest.
 	begun bool
@@ -266,11 +267,27 @@ func (a *attempt) announce() {
 		a.fail(api.Errorf(api.Error_UNAVAILABLE, "the transaction has committed, but its results are no longer kept"))
 		return
 	}
+	if a.straddlesDefinition() {
+		a.abort()
+		a.again(api.Errorf(api.Error_UNAVAILABLE, "one of its shards has yet to log a change of its table's unique indexes"))
+		return
+	}
 	if a.refuseSecondGain() {
 		a.conclude()
 		return
 	}
 	a.round(a.sites, wire.TxnStep_ANNOUNCED, func() { a.round(a.others(), wire.TxnStep_PREPARED, a.commit) })
+}
+
+// straddlesDefinition reports whether a site that gains unique values knew of other unique indexes than another site of
+// its table did. That one has then not said which values it lets go there. So a claim would take the giver for a rival,
+// and be refused as a duplicate, or wait for a source that has let the index go.
+func (a *attempt) straddlesDefinition() bool {
+	return slices.ContainsFunc(a.sites, func(s *site) bool {
+		return len(s.vote.Gained) > 0 && slices.ContainsFunc(a.sites, func(other *site) bool {
+			return other.table == s.table && !slices.Equal(other.vote.UniqueBuilds, s.vote.UniqueBuilds)
+		})
+	})
 }
 
 // refuseSecondGain gives an outcome to a part that gains the same unique value as an earlier one, if there is one.

@@ -144,7 +144,7 @@ func (t *transaction) sitesOf(places []schema.Place) []*site {
 				part.SharesTable = true
 			}
 		}
-		sites[at].parts = append(sites[at].parts, part)
+		sites[at].table, sites[at].parts = place.Table.Id, append(sites[at].parts, part)
 	}
 	for _, s := range sites {
 		slices.SortFunc(s.parts, func(a, b *wire.TxnPart) int { return bytes.Compare(a.Key, b.Key) })

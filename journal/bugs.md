@@ -205,6 +205,7 @@ A third review read the pledges, before any long run. These were found by argume
 | What was wrong | Why our tests missed it | The fix | What holds it |
 |---|---|---|---|
 | A transactional get showed records of two instants if one of its shards was split under it. | The model let a parent forget its latches. | [A fenced shard confirms no get](checks.md#transactions-and-the-new-data-path-from-outside). | `TestATransactionalGetBeginsAgainIfAShardIsSplitUnderIt` |
+| A swap of unique values was a `duplicate` if a unique index began under it. | The model of transfers has no definitions. | [The home begins again](large-transactions.md#swaps-beside-a-build). | `TestASwapIsNoDuplicateInAnIndexThatBeginsUnderIt` |
 | The answer to a `NativeHello` was not empty, as the last release had promised. | Our clients decode it, and ignore what they do not know. | Only a hello that names a shard is told of lanes. | `TestOnlyAHelloThatNamesAShardIsToldOfLanes` |
 
 ## Found on 300 machines

@@ -38,3 +38,25 @@ busy machine, with two index shards, four such writes took 28 to 38 ms.
 
 The price is a rare deadlock, when two writes' claims interleave at one shard. The claims' timeout of 3 s ends it as
 `unavailable`. We have not seen one.
+
+## Swaps beside a build
+
+A stress run had seen swaps of unique values take 2 to 11 s beside builds. We did not see those times again. But six
+callers who swapped among twelve records had a slowest call of 0.3 to 0.5 s, which is a round's timeout, and only when a
+unique index came or went. Our first guess was a deadlock between the claims of two indexes. It was wrong: with two
+that were both ready, no round timed out.
+
+The shards of a table log a definition at different moments. One that does not know of an index does not name the
+values that it lets go there, so the other's claim has no giver. Staged, this was worse than slow: **a sound swap was
+refused as a `duplicate`.** Votes now list their unique builds, and the home begins again if they differ. The model of
+transfers has no definitions, so only a staged race and its planted bug hold this rule.
+
+| Slowest swap in one run, ms | Before | After |
+|---|--:|--:|
+| Nothing else going on | 25 | 29 |
+| A unique index is built | 169 | 142 |
+| The same, with a pause | 352 | 145 |
+| It is dropped | 490 | 110 |
+| One is resharded | 328 | 131 |
+
+The price is that such transactions wait while one of their shards cannot log the definition, as with a full disk.

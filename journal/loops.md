@@ -17,7 +17,8 @@ Each lane of replicas has a loop: a thread, an epoll set, and a list of what it 
   That one rule also serves nodes of 07279f2b, which name no lanes. Its price is that the first loop reads all quiet links. We did not measure that beyond nine nodes.
 - **Order.** Frames of different lanes may now overtake each other. No rule rested on their order, since [detours](detours.md) had already given it up. The fence is stamped on each frame,
   revocations go ahead on each connection, and what one shard sends in one turn is still one frame. A side link ends when its main link breaks or is replaced, so a dead process is not heard after its successor.
-  One that alone falls silent is given up after about 4 s. Its lane's messages are lost meanwhile, although the peer counts as up.
+  One that alone fell silent used to lose its lane's messages for about 4 s, although the peer counted as up. Side links are now acknowledged within 25 ms, and frames take the main link while that is 75 ms overdue.
+  Hanging up so soon would have lost the frames in flight whenever a peer was merely slow. What was sent in that tenth of a second is still late or lost.
 - **The node's own lane** shares the first loop, and takes its turns in the middle of long ones. A thread of its own would have been a second wake-up for each heartbeat. We did not build that.
 - **A blocked turn** still has its loop taken over by a new goroutine after 50 to 100 ms, which answers rounds and runs the node's lane. Offers, stolen turns and the estimate of a turn's cost are gone.
 - **One log and one syncer** stay. A sync costs 50 to 60 µs of CPU whatever its size, and a log for each lane would multiply that. We did not build it.

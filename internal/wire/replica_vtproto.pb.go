@@ -907,6 +907,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Resting = m.Resting
 	r.Disk = m.Disk
 	r.Behind = m.Behind
+	r.Strained = m.Strained
 	r.Slow = m.Slow
 	r.Sick = m.Sick
 	r.SentUs = m.SentUs
@@ -2345,6 +2346,9 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 		return false
 	}
 	if this.Deposited != that.Deposited {
+		return false
+	}
+	if this.Strained != that.Strained {
 		return false
 	}
 	if this.Resting != that.Resting {
@@ -4978,6 +4982,18 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.Strained {
+		i--
+		if m.Strained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Deposited {
 		i--
 		if m.Deposited {
@@ -6170,6 +6186,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	if m.Deposited {
+		n += 3
+	}
+	if m.Strained {
 		n += 3
 	}
 	if m.Resting {
@@ -12752,6 +12771,26 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deposited = bool(v != 0)
+		case 255:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Strained = bool(v != 0)
 		case 265:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resting", wireType)

@@ -33,9 +33,11 @@ type machine struct {
 	*world
 	number  int
 	disk    *disk
-	backup  *disk           // an old copy, or nil
-	process *process        // nil while it is down, or joining
-	links   [fleetSize]link // Most schedules have fewer machines.
+	backup  *disk    // an old copy, or nil
+	process *process // nil while it is down, or joining
+	// strained has its engine say that it is close to having writes refused.
+	strained bool
+	links    [fleetSize]link // Most schedules have fewer machines.
 	// marker is lost with the power.
 	marker *marker.Marker
 	// twin, unless nil, is a hung machine of the same name: see cloneAndWake.
@@ -203,7 +205,7 @@ func (m *machine) start(run uint64) {
 		Node: d.node, Run: run, View: (&topology.View{}).Apply(d.view), Lanes: between(m.schedule, 1, 2),
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
-		Restart: p.restartUnproven, CheckMarker: p.checkMarker,
+		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
 		Origin: d.origin, StoreOrigin: func(origin birthmark.Origin) error {
 			d.origin = origin
 			return nil

@@ -17,7 +17,8 @@ const (
 	// To run less than one job, a lane rests after each, at most this many times as long as the
 	// job took. A job's time includes its waits for other nodes, so the pace falls when any of them is busy.
 	restFactor = 24
-	leastShare = 1.0 / (restFactor + 1)
+	// LeastShare is the part of the time that this leaves it.
+	LeastShare = 1.0 / (restFactor + 1)
 	maxRest    = 2 * time.Second
 	// A lane has clients if it served this many requests in the last window.
 	busyRequests = 20
@@ -87,9 +88,9 @@ func (l *Lane) CountClients(open int) {
 // leftOver returns how much the lane has for background work. At 1 it runs a job all the time.
 func (l *Lane) leftOver() float64 {
 	if l.strained {
-		return leastShare
+		return LeastShare
 	}
-	return max(idleJobs/max(l.open, 1), leastShare)
+	return max(idleJobs/max(l.open, 1), LeastShare)
 }
 
 // SetStrained says whether the storage engine is close to having writes refused. Bulk work then slows to a trickle,

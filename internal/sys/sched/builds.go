@@ -40,14 +40,14 @@ type allowance struct {
 func (l *Lane) adjustAllowance() {
 	a, wait := &l.allowance, l.open/max(l.rate, 1)
 	used := l.Now() < a.usedUntil
-	if (!used || a.share == leastShare) && !l.background.held {
+	if (!used || a.share == LeastShare) && !l.background.held {
 		a.calmWait += (wait - a.calmWait) * calmWeight
 	}
 	strain := max(wait/max(easyWait.Seconds(), easySlowdown*a.calmWait), float64(l.Delay())/float64(easyDelay))
 	if l.background.held || l.strained {
 		strain = maxStrain
 	}
-	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), leastShare), 1)
+	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), LeastShare), 1)
 	if !used {
 		a.share = min(a.share, firstAllowance)
 	}
@@ -67,7 +67,7 @@ func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Sp
 func (l *Lane) Spare() float64 {
 	l.allowance.usedUntil = l.Now() + buildsEndAfter
 	if l.background.held || l.strained {
-		return leastShare
+		return LeastShare
 	}
 	return max(l.leftOver(), l.allowance.share)
 }

@@ -34,7 +34,7 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 		"it costs them nothing":     {2 * ms, 0, 0, 1},
 		"they are quick anyway":     {ms, 4 * ms, 0, 0.5},
 		"the replicas are far away": {20 * ms, 40 * ms, 0, 0.25},
-		"any of it hurts":           {2 * ms, time.Second, 0, leastShare},
+		"any of it hurts":           {2 * ms, time.Second, 0, LeastShare},
 		"the lane has a queue":      {2 * ms, 0, 2 * easyDelay, idleJobs / 40.0},
 	} {
 		d := newDiary()
@@ -48,7 +48,7 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 
 func TestBulkWorkYieldsBeforeTheEngineHasWritesRefused(t *testing.T) {
 	d := newDiary()
-	if d.SetStrained(true); d.Spare() != leastShare || d.leftOver() != leastShare {
+	if d.SetStrained(true); d.Spare() != LeastShare || d.leftOver() != LeastShare {
 		t.Errorf("a build gets %v, and other work %v", d.Spare(), d.leftOver())
 	}
 }

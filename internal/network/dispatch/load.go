@@ -12,7 +12,7 @@ import (
 )
 
 // loadBytes is what one command adds to a shard. It is applied in one go, so it is small enough not to hold up a lane.
-const loadBytes = 64 << 10
+const loadBytes = 128 << 10
 
 // loadBatch is records for one shard, and the hashes that they lie between.
 type loadBatch struct {

@@ -72,3 +72,9 @@ func TestLargeRestartsOneNodeAndRebuildsAnother(t *testing.T) {
 		t.Errorf("it made %d runs", len(r.Runs))
 	}
 }
+
+func TestNeighbourRunsTheMixBesideLargePuts(t *testing.T) {
+	if r := expectRight(t, bench(t, "neighbour --callers 1"+small)); len(r.Runs) != 2 {
+		t.Errorf("it made %d runs", len(r.Runs))
+	}
+}

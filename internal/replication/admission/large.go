@@ -1,42 +1,88 @@
 package admission
 
 import (
-	"maps"
+	"os"
+	"strconv"
+	"slices"
 	"sync"
 	"time"
 )
 
 // All of a node's writes share its log and its links, so a small write waits for every large one that is ahead of it
-// there. While other tenants are writing, an account's large writes are therefore spaced out before they get that far.
+// there. While other tenants are writing, a node therefore has only a few bytes of large writes under way, and the
+// rest wait for their turn before they get that far. Each that ends lets the next begin. So their rate follows the
+// disks and the network, and what a small write can find ahead of it stays the same however many accounts send them.
 // journal/large-neighbours.md has the measurements.
 
 const (
 	// LargeWriteBytes is the size from which a write is large.
 	LargeWriteBytes = 64 << 10
-	// Each byte of a large write puts the account's next one off by this long, which makes 33 MB a second.
-	largeByteTime = 30 * time.Nanosecond
-	// A write that would have to wait longer is refused.
-	maxLargeWait = time.Second
+	// A write begins once less than this is under way.
+	// largeWindowBytes = 256 << 10
+	// LongestLargeTurn is when a write must give up its turn although it has no answer, as when its shard is dead.
+	LongestLargeTurn = 12 * time.Millisecond
 )
 
-// LargeWrites gives each large write its time. It is safe for concurrent use, and the zero value is ready.
+var largeWindowBytes, _ = strconv.Atoi(os.Getenv("WIN"))
+
+// LargeWrites gives large writes their turns, to one account after another. It is safe for concurrent use,
+// and the zero value is ready.
 type LargeWrites struct {
-	mu sync.Mutex
-	// nextAt has the accounts whose next write would have to wait. Their open requests bound it.
-	nextAt map[uint64]time.Duration
+	mu       sync.Mutex
+	underWay int // bytes
+	// queues has the waiting writes of each account, and none is empty. The first is next. Open requests bound them.
+	queues [][]*LargeWrite
 }
 
-// Book returns how long a write of some size should wait, or false if it is to be refused.
-func (l *LargeWrites) Book(now time.Duration, account uint64, bytes int) (wait time.Duration, ok bool) {
+// LargeWrite is one that wants a turn.
+type LargeWrite struct {
+	Account uint64
+	Bytes   int
+	// Begin is called when its turn comes, on any goroutine and under a lock. It must only post to a lane.
+	Begin func()
+
+	hasTurn bool
+}
+
+// Add queues a write, whose turn may come at once. It must be passed to End.
+func (l *LargeWrites) Add(w *LargeWrite) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.nextAt == nil {
-		l.nextAt = map[uint64]time.Duration{}
+	if at := l.queueOf(w.Account); at >= 0 {
+		l.queues[at] = append(l.queues[at], w)
+	} else {
+		l.queues = append(l.queues, []*LargeWrite{w})
 	}
-	maps.DeleteFunc(l.nextAt, func(_ uint64, at time.Duration) bool { return at <= now })
-	if wait = max(l.nextAt[account]-now, 0); wait > maxLargeWait {
-		return 0, false
+	l.giveTurns()
+}
+
+// End ends a write's turn, or its wait for one. Further calls do nothing.
+func (l *LargeWrites) End(w *LargeWrite) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.hasTurn {
+		w.hasTurn, l.underWay = false, l.underWay-w.Bytes
+		l.giveTurns()
+	} else if at := l.queueOf(w.Account); at >= 0 {
+		l.queues[at] = slices.DeleteFunc(l.queues[at], func(other *LargeWrite) bool { return other == w })
+		if len(l.queues[at]) == 0 {
+			l.queues = slices.Delete(l.queues, at, at+1)
+		}
 	}
-	l.nextAt[account] = now + wait + time.Duration(bytes)*largeByteTime
-	return wait, true
+}
+
+func (l *LargeWrites) queueOf(account uint64) int {
+	return slices.IndexFunc(l.queues, func(q []*LargeWrite) bool { return q[0].Account == account })
+}
+
+func (l *LargeWrites) giveTurns() {
+	for len(l.queues) > 0 && l.underWay < largeWindowBytes {
+		w := l.queues[0][0]
+		rest := slices.Delete(l.queues[0], 0, 1)
+		if l.queues = slices.Delete(l.queues, 0, 1); len(rest) > 0 {
+			l.queues = append(l.queues, rest)
+		}
+		w.hasTurn, l.underWay = true, l.underWay+w.Bytes
+		w.Begin()
+	}
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Large writes are spaced out for so long after another tenant's small one. A tenant is an account's use of one table.
-const sharedFor = 2 * time.Second
+const (
+	// Large writes take turns for so long after another tenant's small one. A tenant is an account's use of one table.
+	sharedFor = 2 * time.Second
+	// A large write that has waited this long for its turn is refused.
+	maxLargeWait = time.Second
+)
 
 // smallWrite is the last one that a lane was given. Its fields may be read from different writes, which does no harm.
 type smallWrite struct {
@@ -22,27 +26,47 @@ type smallWrite struct {
 
 // serveInTime gives a client's request to its replica, at once unless it is a large write.
 func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
-	switch wait, ok := w.spaceOut(id, r.Request); {
-	case !ok:
-		r.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes of this caller", w.host.cfg.Node))
-	case wait == 0:
+	if w.mustTakeTurn(id, r.Request) {
+		w.serveInTurn(id, r)
+	} else {
 		w.replicas.Serve(id, r)
-	default:
-		w.lane.After(min(wait, r.Deadline-w.lane.Now()), func() { w.replicas.Serve(id, r) })
 	}
 }
 
-// spaceOut returns how long a request should wait for the sake of other tenants, or false if it is to be refused.
-func (w *worker) spaceOut(id api.ShardID, req *wire.Request) (wait time.Duration, ok bool) {
+// serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
+func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
+	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
+	end := func() { turns.End(write) }
+	begin := func() {
+		if waiting := r; waiting != nil {
+			r = nil
+			waiting.BeforeAnswer(end)
+			w.lane.After(admission.LongestLargeTurn, end)
+			w.replicas.Serve(id, waiting)
+		}
+	}
+	w.lane.After(min(maxLargeWait, r.Deadline-w.lane.Now()), func() {
+		if waiting := r; waiting != nil {
+			r = nil
+			end()
+			waiting.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes", w.host.cfg.Node))
+		}
+	})
+	write.Begin = func() { w.lane.Post(begin) }
+	turns.Add(write)
+}
+
+// mustTakeTurn reports whether a request is a large write, and another tenant has lately made a small one.
+func (w *worker) mustTakeTurn(id api.ShardID, req *wire.Request) bool {
 	h, write := w.host, req.GetWrite()
 	if write == nil {
-		return 0, true
+		return false
 	}
 	if len(write.Fields) < admission.LargeWriteBytes {
 		w.lastSmall.account.Store(req.Account)
 		w.lastSmall.shard.Store(uint64(id))
 		w.lastSmall.until.Store(int64(w.lane.Now() + sharedFor))
-		return 0, true
+		return false
 	}
 	now, view := w.lane.Now(), h.View()
 	tableOf := func(id api.ShardID) api.TableID { return view.Shard(id).GetTable() }
@@ -51,8 +75,5 @@ func (w *worker) spaceOut(id api.ShardID, req *wire.Request) (wait time.Duration
 		return now < time.Duration(last.until.Load()) &&
 			(last.account.Load() != req.Account || tableOf(api.ShardID(last.shard.Load())) != tableOf(id))
 	}
-	if !slices.ContainsFunc(h.workers, servesAnother) {
-		return 0, true
-	}
-	return h.largeWrites.Book(now, req.Account, len(write.Fields))
+	return slices.ContainsFunc(h.workers, servesAnother)
 }

@@ -1,47 +1,109 @@
 package host
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/replication/admission"
+	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestLargeWritesAreSpacedOutOnlyWhileAnotherTenantWrites(t *testing.T) {
-	s := newSite(t)
-	put := func(account uint64, size int) *wire.Request {
-		return &wire.Request{Account: account, Op: &wire.Request_Write{Write: &api.WriteRequest{Fields: make([]byte, size)}}}
-	}
-	// burst returns the longest wait of many large writes that arrive together, and how many of them are refused.
-	burst := func(account uint64, writes int) (longest time.Duration, refused int) {
-		large := put(account, 400_000)
-		for range writes {
-			wait, ok := s.workers[0].spaceOut(ownShard, large)
-			if longest = max(longest, wait); !ok {
-				refused++
-			}
-		}
-		return longest, refused
-	}
-	small := func(account uint64) {
-		s.Submit(ownShard, put(account, 0), nil, func(*wire.Reply) {})
-		s.settle()
-	}
+// tenants is a site whose shard takes every write, and leaves the answers to the test.
+type tenants struct {
+	*site
+	large   []*shard.Request // those that have reached the shard
+	refused int
+}
 
-	small(1)
-	if longest, refused := burst(1, 100); longest > 0 || refused > 0 {
-		t.Errorf("a tenant that is alone waits for %v, and has %d writes refused", longest, refused)
+type taker struct {
+	idle
+	tenants *tenants
+}
+
+func (t taker) Read(shard.Replica) shard.Reader { return t.tenants }
+
+func (s *tenants) Read(req *shard.Request) bool {
+	if len(req.GetWrite().Fields) > 0 {
+		s.large = append(s.large, req)
 	}
-	small(2)
-	if longest, refused := burst(1, 100); longest < time.Second/2 || longest > time.Second || refused == 0 {
-		t.Errorf("beside another tenant it waits for %v, and has %d writes refused", longest, refused)
+	return true
+}
+
+func newTenants(t *testing.T) *tenants {
+	s := &tenants{site: newSite(t)}
+	s.cfg.Open = func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return taker{tenants: s} }
+	s.cfg.Run, s.disk = 0, vfs.NewCrashableMem()
+	s.restart()
+	return s
+}
+
+func (s *tenants) put(account uint64, count, bytes int) {
+	write := &wire.Request_Write{Write: &api.WriteRequest{Fields: make([]byte, bytes)}}
+	for range count {
+		s.Submit(ownShard, &wire.Request{Account: account, Op: write}, nil, func(reply *wire.Reply) {
+			if reply.GetError().GetCode() == api.Error_OVERLOADED {
+				s.refused++
+			}
+		})
 	}
-	if longest, refused := burst(3, 1); longest > 0 || refused > 0 {
-		t.Errorf("a third tenant's large write waits for %v, or is refused", longest)
+	s.settle()
+}
+
+func (s *tenants) expect(when string, accounts ...uint64) {
+	s.t.Helper()
+	s.settle()
+	var got []uint64
+	for _, req := range s.large {
+		got = append(got, req.Account)
 	}
-	s.now += sharedFor
-	if longest, refused := burst(1, 100); longest > 0 || refused > 0 {
-		t.Errorf("once the other has stopped it waits for %v, and has %d writes refused", longest, refused)
+	if !slices.Equal(got, accounts) {
+		s.t.Fatalf("%s, large writes of the accounts %v have begun, and not of %v", when, got, accounts)
+	}
+}
+
+const largeBytes = 400_000
+
+func TestATenantThatIsAloneTakesNoTurns(t *testing.T) {
+	s := newTenants(t)
+	s.put(1, 1, 0)
+	s.put(1, 3, largeBytes)
+	s.expect("beside its own small write", 1, 1, 1)
+
+	large := s.large[0].Request
+	if s.put(2, 1, 0); !s.workers[0].mustTakeTurn(ownShard, large) {
+		t.Error("it takes no turn beside another tenant")
+	}
+	if s.now += sharedFor; s.workers[0].mustTakeTurn(ownShard, large) {
+		t.Error("it takes a turn after the other has stopped")
+	}
+}
+
+func TestLargeWritesTakeTurnsBesideAnotherTenant(t *testing.T) {
+	s := newTenants(t)
+	s.put(9, 1, 0)
+	s.put(1, 6, largeBytes)
+	s.put(2, 1, largeBytes)
+	s.expect("at first", 1)
+	s.large[0].Reply(&wire.Reply{})
+	s.expect("after an answer", 1, 1)
+	s.now += admission.LongestLargeTurn
+	s.expect("after a turn without an answer", 1, 1, 2)
+	s.large[1].Reply(&wire.Reply{})
+	s.expect("after its late answer", 1, 1, 2)
+
+	s.now += maxLargeWait
+	if s.settle(); s.refused < 3 {
+		t.Errorf("%d writes are refused after a long wait", s.refused)
+	}
+	began := false
+	s.now += admission.LongestLargeTurn
+	s.settle()
+	if s.largeWrites.Add(&admission.LargeWrite{Begin: func() { began = true }}); !began {
+		t.Error("a write that was refused has kept its turn")
 	}
 }

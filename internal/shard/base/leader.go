@@ -38,6 +38,7 @@ type leader struct {
 	feeds  map[api.ShardID]*feed             // by index shard
 	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
 	round  *round                            // nil unless refreshes are being gathered
+	epoch  *summaryEpoch                     // nil unless summaries renew some leases
 	lapses lapses
 	wakes  wakes
 	// unacknowledged is in order of LSN. Each of its changes holds a latch.
@@ -171,6 +172,7 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
+	l.sendAllGathered()
 	l.vouchIfRebooted()
 	l.reconcile()
 	l.followCatalog()

@@ -1,0 +1,53 @@
+//go:build amd64 || arm64
+
+package blocking
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sleep can last well under a millisecond, which the runtime's timers cannot. A signal may end it early.
+func Sleep(d time.Duration) { nanosleep(new(syscall.NsecToTimespec(int64(d)))) }
+
+// ReadAt reports whether it has filled a buffer from a file. It keeps its processor if the page cache has the bytes.
+// It returns false for a failure, for the end of the file, and on a file system that cannot say what is cached.
+// The caller should then make an ordinary read.
+func ReadAt(fd uintptr, into []byte, offset int64) bool {
+	n, err := unix.Preadv2(int(fd), [][]byte{into}, offset, unix.RWF_NOWAIT)
+	if err == unix.EAGAIN || err == nil && n < len(into) {
+		n = pread(fd, into, offset)
+	}
+	return n == len(into)
+}
+
+// The stack must not grow while a goroutine is without a processor, which is why the next two may not split it.
+
+//go:nosplit
+//go:norace
+func nanosleep(length *syscall.Timespec) {
+	entersyscallblock()
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(length)), 0, 0, 0, 0, 0)
+	exitsyscall()
+}
+
+//go:nosplit
+//go:norace
+func pread(fd uintptr, into []byte, offset int64) int {
+	data := unsafe.Pointer(unsafe.SliceData(into))
+	entersyscallblock()
+	n, _, _ := syscall.RawSyscall6(syscall.SYS_PREAD64, fd, uintptr(data), uintptr(len(into)), uintptr(offset), 0, 0)
+	exitsyscall()
+	return int(n)
+}
+
+// The runtime's source promises to keep these two as they are, for packages that use them in this way.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()

@@ -3,6 +3,7 @@ package base
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -26,7 +27,9 @@ import (
 
 const (
 	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.
-	sliceRows     = 512
+	sliceRows = 512
+	// Sorting and packing so many entries takes about as long.
+	sliceEntries  = 4 * sliceRows
 	maxChunkBytes = 1 << 20 // for all its builds together
 	// One large record can have such an entry in every build. Those that come after so many bytes are left to a later chunk.
 	cutChunkBytes = maxChunkBytes * 3 / 2
@@ -42,6 +45,7 @@ const (
 type chunk struct {
 	table      *api.Table
 	deliveries []*delivery
+	packed     bool    // The cluster's data format has packed parts.
 	lsn        api.LSN // when the first slice was read
 	// It takes so many rows at most, from the cursor on, and stops before the limit unless that is nil.
 	cursor, limit []byte
@@ -52,21 +56,30 @@ type chunk struct {
 	size  int // of the entries that have been made
 	full  bool
 	atEnd bool // of the shard, or at the limit
+	ready bool // Its parts have been made.
 }
 
 // delivery is one build's share of a chunk.
 type delivery struct {
 	build    *build
 	progress *wire.Scan
-	parts    map[api.ShardID][]chunkEntry
+	// gathered has each destination's entries while the chunk is being read, and parts has them afterwards.
+	gathered map[api.ShardID]*wire.ChunkBuilder
+	parts    map[api.ShardID]chunkPart
 	size     int
-	buffer   []byte // has room for further entries
+	scratch  []byte // has the entries of one record
 
 	failed bool
 	nextAt time.Duration // when its destinations want more
 }
 
-type chunkEntry struct{ key, encoded []byte }
+type chunkPart struct {
+	*wire.Chunk
+	entries int
+}
+
+// chunkBuilders are empty. One belongs to a delivery from its first entry until the parts have been made.
+var chunkBuilders = sync.Pool{New: func() any { return new(wire.ChunkBuilder) }}
 
 func (c *chunk) include(b *build) {
 	progress := b.scan.CloneVT()
@@ -76,17 +89,47 @@ func (c *chunk) include(b *build) {
 	if wrapped(progress) && (c.limit == nil || bytes.Compare(progress.Origin, c.limit) < 0) {
 		c.limit = progress.Origin
 	}
-	c.deliveries = append(c.deliveries, &delivery{build: b, progress: progress, parts: map[api.ShardID][]chunkEntry{}})
+	d := &delivery{build: b, progress: progress, gathered: map[api.ShardID]*wire.ChunkBuilder{}}
+	d.parts, c.deliveries = map[api.ShardID]chunkPart{}, append(c.deliveries, d)
 }
 
 func (l *leader) readChunk(c *chunk, done func()) {
-	l.term.ReadAside(c.readSlice, func() {
-		if c.full || c.atEnd {
+	l.term.ReadAside(c.workSlice, func() {
+		if c.ready {
 			done()
 		} else {
 			l.readChunk(c, done)
 		}
 	})
+}
+
+// workSlice reads some records. Once the chunk has them all, it sorts and packs some of the parts.
+func (c *chunk) workSlice(space kv.Reader) {
+	if !c.full && !c.atEnd {
+		c.readSlice(space)
+	}
+	c.ready = (c.full || c.atEnd) && c.makeParts()
+}
+
+// makeParts reports whether every part has been made.
+func (c *chunk) makeParts() (all bool) {
+	entries := 0
+	for _, d := range c.deliveries {
+		for _, r := range d.build.Ranges {
+			gathered := d.gathered[r.Shard]
+			if gathered == nil {
+				continue
+			} else if entries >= sliceEntries {
+				return false
+			}
+			part := chunkPart{gathered.Chunk(c.packed), gathered.Len()}
+			part.Lsn, d.parts[r.Shard], entries = c.lsn, part, entries+part.entries
+			delete(d.gathered, r.Shard)
+			gathered.Reset()
+			chunkBuilders.Put(gathered)
+		}
+	}
+	return true
 }
 
 func (c *chunk) readSlice(space kv.Reader) {
@@ -119,39 +162,29 @@ func (c *chunk) readSlice(space kv.Reader) {
 
 // add takes a record's entries, and reports whether some part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
-	var memory []byte
-	entries, unindexable := d.build.schema.AppendEntries(make([]schema.Entry, 0, 1), &memory, stored.Record, key)
+	d.scratch = d.scratch[:0]
+	entries, unindexable := d.build.schema.AppendEntries(make([]schema.Entry, 0, 1), &d.scratch, stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
 	}
 	for _, e := range entries {
-		full = d.addEntry(e, stored) || full
+		full = d.gather(e, stored) || full
 	}
 	return full
 }
 
-func (d *delivery) addEntry(e schema.Entry, stored *wire.Stored) (full bool) {
-	const headerBytes, bufferBytes = 16, 8 << 10
-	if need := headerBytes + len(e.Key) + len(e.Fields); cap(d.buffer) < need {
-		d.buffer = make([]byte, 0, max(need, bufferBytes))
-	}
-	encoded := wire.AppendChunkEntry(d.buffer, &wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
-	d.buffer, d.size = encoded[len(encoded):], d.size+len(encoded)
+// gather copies an entry, and reports whether its part has no room for another.
+func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
 	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
-	part := append(d.parts[to], chunkEntry{e.Key, encoded})
-	d.parts[to] = part
-	return len(part) >= maxPartEntries
-}
-
-// part sorts the entries, which spares each of three replicas the work.
-func (d *delivery) part(to api.ShardID) [][]byte {
-	entries := d.parts[to]
-	slices.SortFunc(entries, func(a, b chunkEntry) int { return bytes.Compare(a.key, b.key) })
-	encoded := make([][]byte, len(entries))
-	for i, e := range entries {
-		encoded[i] = e.encoded
+	part := d.gathered[to]
+	if part == nil {
+		part = chunkBuilders.Get().(*wire.ChunkBuilder)
+		d.gathered[to] = part
 	}
-	return encoded
+	before := part.Bytes()
+	part.Add(&wire.Mutation{Key: e.Key, RecordAt: uint32(e.RecordAt), Fields: e.Fields, Version: stored.Version})
+	d.size += part.Bytes() - before
+	return part.Len() >= maxPartEntries
 }
 
 // deliverChunk calls done once each build has either logged its progress or failed.
@@ -178,7 +211,7 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		}
 		l.propose(&wire.BaseCommand{Scanned: progress}, func(any) { done() })
 	}
-	l.sendParts(d, func(to api.ShardID) *wire.Chunk { return &wire.Chunk{Entries: d.part(to), Lsn: c.lsn} }, done, func() {
+	l.sendParts(d, func(to api.ShardID) chunkPart { return d.parts[to] }, done, func() {
 		failpoint.Hit("chunk-delivered")
 		if !progress.Done || len(progress.Unindexable) > 0 {
 			logProgress()
@@ -186,8 +219,8 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
 		lsn, latest := l.state.Lsn, l.latestCaptured()
-		l.sendParts(d, func(api.ShardID) *wire.Chunk {
-			return &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}
+		l.sendParts(d, func(api.ShardID) chunkPart {
+			return chunkPart{Chunk: &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}}
 		}, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()
@@ -197,7 +230,7 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 
 // sendParts calls delivered once every destination has logged its part.
 // Otherwise it calls failed, and the build's scan starts again from its logged cursor.
-func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) *wire.Chunk, failed, delivered func()) {
+func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, failed, delivered func()) {
 	// Each chunk starts at another destination, or all sources would call on the same ones together.
 	ranges := d.build.Ranges
 	first := l.term.Rand().IntN(len(ranges))
@@ -211,17 +244,17 @@ func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) *wire.Chunk
 	send = func() {
 		for ; len(unsent) > 0 && float64(entries) < entriesInFlight*l.term.Spare() && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
-			if !part.Done && len(part.Entries) == 0 {
+			if part.Chunk == nil {
 				continue
 			}
 			receipt := &d.progress.Receipts[topology.Locate(ranges, unsent[0].Start)]
 			part.Receipt = *receipt
 			part.ReadAt = readAt
 			waiting++
-			entries += len(part.Entries)
-			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part}}, chunkTimeout, func(reply *wire.Reply) {
+			entries += part.entries
+			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part.Chunk}}, chunkTimeout, func(reply *wire.Reply) {
 				waiting--
-				entries -= len(part.Entries)
+				entries -= part.entries
 				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
 				d.failed = d.failed || reply.Error != nil
 				d.nextAt = max(d.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)

@@ -22,3 +22,17 @@ func sleep(d time.Duration) {
 	sched.Nap(d)
 	napping.Store(false)
 }
+
+// Reading or writing so many bytes takes about a time slice, if each key counts for some more.
+const bytesInSlice, bytesPerKey = 48 << 10, 64
+
+// A courtesy is for bulk work that is too urgent to rest, such as copying a replica. The kernel would leave a loop
+// that wakes on the same CPU waiting for milliseconds, so the work gives way after each time slice.
+type courtesy struct{ bytes int }
+
+func (c *courtesy) after(key, value []byte) {
+	if c.bytes += len(key) + len(value) + bytesPerKey; c.bytes >= bytesInSlice {
+		c.bytes = 0
+		sched.GiveWay()
+	}
+}

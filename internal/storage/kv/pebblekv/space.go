@@ -185,6 +185,14 @@ type snapshot struct {
 	usage *usage
 }
 
+func (s *snapshot) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
+	var c courtesy
+	s.view.Scan(lo, hi, reverse, func(key, value []byte) bool {
+		c.after(key, value)
+		return visit(key, value)
+	})
+}
+
 func (s *snapshot) Close() {
 	s.engine.must(s.base.Close())
 	s.usage.snapshots.Add(-1)

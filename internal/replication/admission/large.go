@@ -1,11 +1,8 @@
 package admission
 
 import (
-	"os"
-	"strconv"
 	"slices"
 	"sync"
-	"time"
 )
 
 // All of a node's writes share its log and its links, so a small write waits for every large one that is ahead of it
@@ -17,13 +14,9 @@ import (
 const (
 	// LargeWriteBytes is the size from which a write is large.
 	LargeWriteBytes = 64 << 10
-	// A write begins once less than this is under way.
-	// largeWindowBytes = 256 << 10
-	// LongestLargeTurn is when a write must give up its turn although it has no answer, as when its shard is dead.
-	LongestLargeTurn = 12 * time.Millisecond
+	// LargeWindowBytes is how much may be under way before the next write has to wait.
+	LargeWindowBytes = 256 << 10
 )
-
-var largeWindowBytes, _ = strconv.Atoi(os.Getenv("WIN"))
 
 // LargeWrites gives large writes their turns, to one account after another. It is safe for concurrent use,
 // and the zero value is ready.
@@ -76,7 +69,7 @@ func (l *LargeWrites) queueOf(account uint64) int {
 }
 
 func (l *LargeWrites) giveTurns() {
-	for len(l.queues) > 0 && l.underWay < largeWindowBytes {
+	for len(l.queues) > 0 && l.underWay < LargeWindowBytes {
 		w := l.queues[0][0]
 		rest := slices.Delete(l.queues[0], 0, 1)
 		if l.queues = slices.Delete(l.queues, 0, 1); len(rest) > 0 {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,11 @@ const (
 	sharedFor = 2 * time.Second
 	// A large write that has waited this long for its turn is refused.
 	maxLargeWait = time.Second
+	// A turn waits for its write's answer, but not for that of a distant or dead shard.
+	turnAwaitsAnswer = 12 * time.Millisecond
+	// It then waits for the log to be rid of large writes, which may be those of other nodes. That leaves gaps in which
+	// small writes find the disk free. The wait is bounded, since a flood of small writes also keeps the log full.
+	turnAwaitsLog, logPoll = 50 * time.Millisecond, 500 * time.Microsecond
 )
 
 // smallWrite is the last one that a lane was given. Its fields may be read from different writes, which does no harm.
@@ -36,24 +42,33 @@ func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
 // serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
 func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
-	end := func() { turns.End(write) }
 	begin := func() {
 		if waiting := r; waiting != nil {
 			r = nil
+			end := sync.OnceFunc(func() { w.endTurn(write, w.lane.Now()+turnAwaitsLog) })
 			waiting.BeforeAnswer(end)
-			w.lane.After(admission.LongestLargeTurn, end)
+			w.lane.After(turnAwaitsAnswer, end)
 			w.replicas.Serve(id, waiting)
 		}
 	}
 	w.lane.After(min(maxLargeWait, r.Deadline-w.lane.Now()), func() {
 		if waiting := r; waiting != nil {
 			r = nil
-			end()
+			turns.End(write)
 			waiting.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes", w.host.cfg.Node))
 		}
 	})
 	write.Begin = func() { w.lane.Post(begin) }
 	turns.Add(write)
+}
+
+// endTurn ends a write's turn once the log has little left to sync, or at the latest at some time.
+func (w *worker) endTurn(write *admission.LargeWrite, latest time.Duration) {
+	if w.host.cfg.Logs.Backlog() >= admission.LargeWindowBytes && w.lane.Now() < latest {
+		w.lane.After(logPoll, func() { w.endTurn(write, latest) })
+	} else {
+		w.host.largeWrites.End(write)
+	}
 }
 
 // mustTakeTurn reports whether a request is a large write, and another tenant has lately made a small one.

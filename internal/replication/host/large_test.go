@@ -4,13 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // tenants is a site whose shard takes every write, and leaves the answers to the test.
@@ -91,7 +92,7 @@ func TestLargeWritesTakeTurnsBesideAnotherTenant(t *testing.T) {
 	s.expect("at first", 1)
 	s.large[0].Reply(&wire.Reply{})
 	s.expect("after an answer", 1, 1)
-	s.now += admission.LongestLargeTurn
+	s.now += turnAwaitsAnswer
 	s.expect("after a turn without an answer", 1, 1, 2)
 	s.large[1].Reply(&wire.Reply{})
 	s.expect("after its late answer", 1, 1, 2)
@@ -101,9 +102,25 @@ func TestLargeWritesTakeTurnsBesideAnotherTenant(t *testing.T) {
 		t.Errorf("%d writes are refused after a long wait", s.refused)
 	}
 	began := false
-	s.now += admission.LongestLargeTurn
+	s.now += turnAwaitsAnswer
 	s.settle()
 	if s.largeWrites.Add(&admission.LargeWrite{Begin: func() { began = true }}); !began {
 		t.Error("a write that was refused has kept its turn")
 	}
+}
+
+func TestATurnLastsWhileTheLogHoldsLargeWrites(t *testing.T) {
+	s := newTenants(t)
+	s.put(9, 1, 0)
+	s.put(1, 2, largeBytes)
+	log := s.cfg.Logs.NewWriter()
+	log.Create(99).Append([]*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1)), Data: make([]byte, largeBytes)}})
+	log.Submit(nil)
+	s.large[0].Reply(&wire.Reply{})
+	if s.turns(); len(s.large) > 1 {
+		t.Error("the next write has begun before the sync")
+	}
+	s.settle()
+	s.now += logPoll
+	s.expect("after the sync", 1, 1)
 }

@@ -74,7 +74,7 @@ func TestLargeRestartsOneNodeAndRebuildsAnother(t *testing.T) {
 }
 
 func TestNeighbourRunsTheMixBesideLargePuts(t *testing.T) {
-	if r := expectRight(t, bench(t, "neighbour --callers 1"+small)); len(r.Runs) != 2 {
+	if r := expectRight(t, bench(t, "neighbour --callers 1"+small+" --duration 1s")); len(r.Runs) != 2 {
 		t.Errorf("it made %d runs", len(r.Runs))
 	}
 }

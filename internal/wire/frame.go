@@ -1,6 +1,12 @@
 package wire
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+)
 
 const (
 	envelopesField = 1 // of a Frame
@@ -10,7 +16,7 @@ const (
 )
 
 // FrameReader decodes one frame after another, as Frame.UnmarshalVTUnsafe would. Most envelopes hold a Raft message,
-// and for those it uses the same memory again: such an envelope, its message and the list of that message's entries
+// and for those it uses the same memory again: such an envelope, its message and that message's entries
 // are valid only until Reset. Any other envelope may be kept, and so may all bytes, which point into the frame.
 type FrameReader struct {
 	Frame
@@ -23,6 +29,7 @@ type raftEnvelope struct {
 	body     Envelope_Raft
 	message  RaftMessage
 	entries  [keptEntries]*RaftEntry
+	entry    RaftEntry
 }
 
 // Read adds the contents of a serialized frame to r.Frame.
@@ -34,8 +41,7 @@ func (r *FrameReader) Read(data []byte) error {
 		}
 		var err error
 		if number == envelopesField && value != nil {
-			e := r.blankFor(value)
-			r.Envelopes, err = append(r.Envelopes, e), e.UnmarshalVTUnsafe(value)
+			err = r.readEnvelope(value)
 		} else {
 			err = r.UnmarshalVTUnsafe(data[:size])
 		}
@@ -47,21 +53,95 @@ func (r *FrameReader) Read(data []byte) error {
 	return nil
 }
 
-// blankFor returns an envelope to decode into. Decoding fills a body that is already there, if it is of the right kind.
-func (r *FrameReader) blankFor(envelope []byte) *Envelope {
-	switch number, body := firstOf(envelope, raftField, requestField); number {
-	case 0:
-		return &Envelope{}
-	case requestField:
-		return blankRequest(body)
-	}
+// readEnvelope decodes into an envelope that has the right kind of body already. Decoding fills that.
+func (r *FrameReader) readEnvelope(data []byte) error {
 	if r.used == len(r.rafts) {
 		r.rafts = append(r.rafts, &raftEnvelope{})
 	}
-	e := r.rafts[r.used]
-	r.used++
+	spare := r.rafts[r.used]
+	if spare.readUsual(data) {
+		r.used, r.Envelopes = r.used+1, append(r.Envelopes, &spare.envelope)
+		return nil
+	}
+	var e *Envelope
+	switch number, body := firstOf(data, raftField, requestField); number {
+	case raftField:
+		r.used, e = r.used+1, spare.assemble()
+	case requestField:
+		e = blankRequest(body)
+	default:
+		e = &Envelope{}
+	}
+	r.Envelopes = append(r.Envelopes, e)
+	return e.UnmarshalVTUnsafe(data)
+}
+
+func (e *raftEnvelope) assemble() *Envelope {
 	e.envelope.Body, e.body.Raft, e.message.Entries = &e.body, &e.message, e.entries[:0]
 	return &e.envelope
+}
+
+// readUsual decodes, in a fifth of the usual time, a Raft message with at most one entry and no rare field, if it is
+// laid out as the generated code writes it. Otherwise it returns false, and leaves the envelope empty.
+func (e *raftEnvelope) readUsual(data []byte) bool {
+	in := inOrder(data)
+	to, from, hash := in.number(1), in.number(2), in.vectorHash()
+	body := inOrder(in.bytes(raftField))
+	if body == nil || len(in) > 0 {
+		return false
+	}
+	envelope, m := e.assemble(), &e.message
+	envelope.ToShard, envelope.FromShard, envelope.VectorHash = api.ShardID(to), api.ShardID(from), hash
+	m.Type, m.To, m.From = uint32(body.number(1)), api.ReplicaID(body.number(2)), api.ReplicaID(body.number(3))
+	m.Term, m.LogTerm = api.Term(body.number(4)), api.Term(body.number(5))
+	m.Index, m.Commit = body.number(6), body.number(7)
+	entry := inOrder(body.bytes(11))
+	if entry != nil {
+		e.entry.Term, e.entry.Data = api.Term(entry.number(1)), entry.bytes(3)
+		m.Entries = append(m.Entries, &e.entry)
+	}
+	if len(body)+len(entry) > 0 {
+		*e = raftEnvelope{}
+		return false
+	}
+	return true
+}
+
+// inOrder is the rest of an encoded message. Each method takes the field that it is asked for if that comes next and
+// is whole. Otherwise it takes nothing and returns zero, so whatever is unexpected or damaged is left over in the end.
+type inOrder []byte
+
+// number and bytes are for the fields up to 15, whose tags have one byte.
+func (in *inOrder) number(field byte) uint64 {
+	if len(*in) == 0 || (*in)[0] != field<<3|byte(protowire.VarintType) {
+		return 0
+	}
+	value, size := binary.Uvarint((*in)[1:])
+	if size > 0 {
+		*in = (*in)[1+size:]
+	}
+	return value
+}
+
+func (in *inOrder) bytes(field byte) []byte {
+	if len(*in) == 0 || (*in)[0] != field<<3|byte(protowire.BytesType) {
+		return nil
+	}
+	value, size := protowire.ConsumeBytes((*in)[1:])
+	if size > 0 {
+		*in = (*in)[1+size:]
+	}
+	return value
+}
+
+func (in *inOrder) vectorHash() uint64 {
+	const tag = "\xC1\x02" // field 40, of eight bytes
+	data := *in
+	if len(data) < len(tag)+8 || string(data[:len(tag)]) != tag {
+		return 0
+	}
+	*in = data[len(tag)+8:]
+	return binary.LittleEndian.Uint64(data[len(tag):])
 }
 
 // Reset empties the frame. It also wipes what will be used again, so whoever has wrongly kept that finds no message.

@@ -66,3 +66,19 @@ func BenchmarkFrameReader(b *testing.B) {
 		}
 	})
 }
+
+// The quick way depends on the order in which the generated code writes fields.
+func TestUsualRaftMessagesAreReadTheQuickWay(t *testing.T) {
+	want := &Envelope{ToShard: 300, FromShard: 301, VectorHash: 1 << 63, Body: &Envelope_Raft{Raft: &RaftMessage{
+		Type: 3, To: 4, From: 5, Term: 6, LogTerm: 7, Index: 1 << 40, Commit: 9,
+		Entries: []*RaftEntry{{Term: 10, Data: []byte("data")}},
+	}}}
+	var got raftEnvelope
+	if !got.readUsual(Encode(want)) || !proto.Equal(&got.envelope, want) {
+		t.Errorf("got %v", &got.envelope)
+	}
+	want.GetRaft().Lagging = true
+	if new(raftEnvelope).readUsual(Encode(want)) {
+		t.Error("a rare field was passed over")
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -54,11 +55,19 @@ type Config struct {
 func Serve(ctx context.Context, conn *transport.ClientConn, cfg Config) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	r := &reader{conn: conn, session: newSession(cfg, conn.Outbox, conn.Put, end)}
+	r := &reader{conn: conn, session: newSession(cfg, conn.Outbox, conn.FlushSoon, end)}
 	defer r.leave()
 	defer r.dropArrival()
 	conn.Screen, conn.Written = r.screen, r.noteWritten
-	_ = conn.Serve(ctx, r.read)
+	read, parts := r.read, &conn.Socket().Parts
+	warm.AddFunc(parts, read)
+	warm.Add(parts, r)
+	warm.Add(parts, r.session)
+	warm.AddFunc(parts, r.InDoubt)
+	warm.AddFunc(parts, r.flushSoon)
+	warm.AddFunc(parts, conn.Written)
+	r.parts = parts
+	_ = conn.Serve(ctx, read)
 }
 
 // reader takes a session's messages off its connection.

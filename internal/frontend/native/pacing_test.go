@@ -53,7 +53,7 @@ func TestAFloodOfRefusalsKeepsItsRateWithFewPauses(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			host := &heldHost{}
-			s := testSession(host, func(api.ShardID, int, func([]byte)) {})
+			s := testSession(host, func([]byte) {})
 			makeSlow(t, s, host)
 			if req != anyQuery {
 				s.slowUntil.Store(nil)
@@ -72,7 +72,7 @@ func TestAFloodOfRefusalsKeepsItsRateWithFewPauses(t *testing.T) {
 func TestASlowSessionIsNotPausedAtAModestRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &heldHost{}
-		s := testSession(host, func(api.ShardID, int, func([]byte)) {})
+		s := testSession(host, func([]byte) {})
 		makeSlow(t, s, host)
 		time.Sleep(slowPause) // It pays what it owes.
 		for range 1000 {
@@ -88,7 +88,7 @@ func TestASlowSessionIsNotPausedAtAModestRate(t *testing.T) {
 func TestTheLoadsOfARestoreAreNotTakenForLargeLookups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := &heldHost{}
-		s := testSession(host, func(api.ShardID, int, func([]byte)) {})
+		s := testSession(host, func([]byte) {})
 		load := &api.NativeRequest{Shard: 2, Load: &api.LoadRequest{Records: [][]byte{make([]byte, 300_000)}}}
 		for range 200 {
 			if readPaced(t, s, load, func() {}) > 0 || len(host.held) != 1 {

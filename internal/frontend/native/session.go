@@ -1,7 +1,6 @@
 package native
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -15,6 +14,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/sched" //XX
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,6 +25,9 @@ const (
 	// A longer reply to a read gives way to a refusal if its account has no room. Were it cut off
 	// instead, a session that reads too slowly would ask for them all again at once, and never get through.
 	smallReplyBytes = 1 << 10
+	// So many bytes of unsent replies count as part of the connection, like its read buffer, and are not charged.
+	// Most replies thus never take the lock of the node's pool, which all lanes share.
+	freeReplyBytes = 8 << 10
 	// A session with more unsent than this is cut off once its account has used up its overdraft.
 	backlogBytes = 64 << 10
 	// A slow session has at most slowRequests read in each slowPause. That is more than refusals are allowed.
@@ -37,12 +41,14 @@ var nativeRequest = new(api.NativeRequest).ProtoReflect().Descriptor()
 type session struct {
 	Config
 	outbox *outbox.Queue
-	// enqueue has a reply of some size written into the outbox.
-	enqueue func(from api.ShardID, size int, fill func(message []byte))
-	end     context.CancelCauseFunc
+	// flushSoon has the lane of a shard write the outbox.
+	flushSoon func(from api.ShardID)
+	end       context.CancelCauseFunc
 
 	// buffered is charged with the replies that are not yet sent, and a large message that is coming in.
 	buffered quota.Reservation
+	// uncharged counts the bytes of those replies that are free.
+	uncharged atomic.Int64
 	// arrival is charged with such a message instead, if that has to wait. It is the reader's.
 	arrival arrival
 	// queued counts the bytes that have gone into the outbox, and is under its lock.
@@ -58,8 +64,11 @@ type session struct {
 	// gone cancels its requests, and drops their replies.
 	gone atomic.Bool
 
+	// parts is the memory of the session and of its connection.
+	parts *warm.List
+
 	mu   sync.Mutex
-	open map[uint64]*request // by id; of several with one id, the last
+	open openRequests
 	// A gateway's large replies are charged to their own accounts instead, or one of them could fill its outbox.
 	unsent  []unsentReply // oldest first
 	written int
@@ -86,8 +95,35 @@ type request struct {
 	cancelled atomic.Bool
 }
 
-func newSession(cfg Config, out *outbox.Queue, enqueue func(api.ShardID, int, func([]byte)), end context.CancelCauseFunc) *session {
-	return &session{Config: cfg, outbox: out, enqueue: enqueue, end: end, buffered: cfg.Memory.For(cfg.Account), open: map[uint64]*request{}}
+// A request's memory is used again once it has been answered. The host then calls neither of its functions any more.
+type pooledRequest struct {
+	request
+	// These are made once, since each would otherwise be an allocation.
+	onAsked func() bool
+	onReply func(*wire.Reply)
+}
+
+var spareRequests sync.Pool
+
+func newRequest() *pooledRequest {
+	r, _ := spareRequests.Get().(*pooledRequest)
+	if r == nil {
+		r = &pooledRequest{}
+		r.onAsked, r.onReply = r.abandoned, r.respondAndRecycle
+	}
+	return r
+}
+
+func (r *pooledRequest) respondAndRecycle(reply *wire.Reply) {
+	r.respond(reply)
+	r.request = request{} // Whoever has wrongly kept it finds no session, and panics.
+	spareRequests.Put(r)
+}
+
+func newSession(cfg Config, out *outbox.Queue, flushSoon func(api.ShardID), end context.CancelCauseFunc) *session {
+	return &session{
+		Config: cfg, outbox: out, flushSoon: flushSoon, end: end, buffered: cfg.Memory.For(cfg.Account), parts: &warm.List{},
+	}
 }
 
 // leave frees all that the session holds. Its requests go at their shards' next tick.
@@ -103,7 +139,10 @@ func (s *session) noteWritten(bytes int) {
 	if s.Gateway {
 		bytes -= s.releaseUnsent(bytes)
 	}
-	s.buffered.Shrink(bytes)
+	free := min(bytes, int(s.uncharged.Load())) // It has one caller at a time, and the others only add to this.
+	if s.uncharged.Add(int64(-free)); bytes > free {
+		s.buffered.Shrink(bytes - free)
+	}
 }
 
 // releaseUnsent returns the size of the large replies that are now written. Once the session has gone, that is all of them.
@@ -122,6 +161,7 @@ func (s *session) releaseUnsent(written int) (released int) {
 // receive takes a serialized request, and keeps it: shards point into it. It returns an error if that is malformed.
 func (s *session) receive(message []byte) error {
 	s.batchRead++
+	sched.Ops.Add(1) //XX
 	fields, refusal := 0, limits.CheckSize(len(message))
 	if refusal == nil && len(message) > uncountedBytes {
 		fields, refusal = limits.CountFields(message, nativeRequest)
@@ -174,8 +214,9 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 }
 
 func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fields int) {
-	write := native.Writes() || native.Load != nil
-	r := &request{session: s, id: native.Id, shard: native.Shard, size: size, write: write, full: native.Query.GetFull(), account: s.Account}
+	r := newRequest()
+	r.session, r.id, r.shard, r.size, r.account = s, native.Id, native.Shard, size, s.Account
+	r.write, r.full = native.Writes() || native.Load != nil, native.Query.GetFull()
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
 	}
@@ -187,14 +228,15 @@ func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fiel
 		return
 	}
 	s.mu.Lock()
-	s.open[r.id] = r
+	s.open.add(&r.request)
 	s.mu.Unlock()
 	id := native.Shard
 	r.timer = s.Requests.Start(req)
 	if turn == nil {
-		s.Host.Submit(id, req, r.abandoned, r.respond)
+		s.Host.Submit(id, req, r.onAsked, r.onReply)
 		return
 	}
+	// The turn points to this request's reservation, so it is not used again.
 	turn.Then(func(granted bool) {
 		if granted {
 			s.Host.Submit(id, req, r.abandoned, r.respond)
@@ -224,7 +266,7 @@ func (r *request) release() {
 func (s *session) cancel(id uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r := s.open[id]; r != nil {
+	if r := s.open.find(id); r != nil {
 		r.cancelled.Store(true)
 	}
 }
@@ -233,10 +275,9 @@ func (r *request) abandoned() bool { return r.cancelled.Load() || r.session.gone
 
 func (r *request) respond(reply *wire.Reply) {
 	s := r.session
+	s.parts.Fetch()
 	s.mu.Lock()
-	if s.open[r.id] == r {
-		delete(s.open, r.id)
-	}
+	s.open.remove(r)
 	s.mu.Unlock()
 	r.release()
 	outcome := limits.Outcome{Size: r.size, Write: r.write, Full: r.full, Page: reply.GetQuery(), Err: reply.Error}
@@ -312,27 +353,41 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	if size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.BulkWrite == nil && reply.Error == nil {
-		if s.Gateway && size > backlogBytes {
-			own = new(s.Memory.For(account))
-		}
-		if !cmp.Or(own, &s.buffered).Grow(queued) {
+	switch refusable := size > smallReplyBytes && reply.Write == nil && reply.Transact == nil && reply.Error == nil; {
+	case refusable && s.Gateway && size > backlogBytes:
+		if own = new(s.Memory.For(account)); !own.Grow(queued) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
-	} else if !s.buffered.Overdraw(queued) && s.outbox.Bytes() > backlogBytes {
+	case refusable:
+		if !s.reserveReply(queued) {
+			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
+		}
+	case !s.chargeReply(queued) && s.outbox.Bytes() > backlogBytes:
 		// The replies are freed at once, since their sender may be stuck.
 		s.end(api.Errorf(api.Error_UNAVAILABLE, "the client does not read its replies"))
 		s.leave()
 		return reply.Error
 	}
-	s.enqueue(from, size, func(message []byte) {
+	framed.Put(s.outbox, size, func(message []byte) {
 		_, _ = reply.MarshalToSizedBufferVT(message) // It cannot fail.
 		s.queued += queued
 		if own != nil {
 			s.holdUntilWritten(own, queued)
 		}
 	})
+	s.flushSoon(from)
 	return reply.Error
+}
+
+// reserveReply counts a reply in, unless its account has no room.
+func (s *session) reserveReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Grow(bytes) }
+
+// chargeReply counts a reply in, and reports false if its account has used up its overdraft.
+func (s *session) chargeReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Overdraw(bytes) }
+
+func (s *session) takeFree(bytes int) bool {
+	before := s.uncharged.Load()
+	return before+int64(bytes) <= freeReplyBytes && s.uncharged.CompareAndSwap(before, before+int64(bytes))
 }
 
 func (s *session) holdUntilWritten(memory *quota.Reservation, size int) {

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -24,9 +25,13 @@ func (h *heldHost) Submit(_ api.ShardID, _ *wire.Request, _ func() bool, respond
 	h.held = append(h.held, respond)
 }
 
-func testSession(host Host, enqueue func(api.ShardID, int, func([]byte))) *session {
+func testSession(host Host, replied func(message []byte)) *session {
 	cfg := Config{Host: host, Requests: metrics.NewRequests(), Throttle: &limits.Throttle{}, Caller: auth.Caller{Trusted: true}}
-	return newSession(cfg, outbox.New(), enqueue, nil)
+	out := outbox.New()
+	return newSession(cfg, out, func(api.ShardID) {
+		batch, _ := out.Take()
+		replied(batch.Bytes()[framed.Size(0):])
+	}, nil)
 }
 
 func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
@@ -35,11 +40,7 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 		query := bytes.Repeat([]byte{10<<3 | 2, 0}, conditions)
 		message := protowire.AppendBytes([]byte{1 << 3, 77, 2 << 3, 2, 8<<3 | 2}, query)
 		var reply api.NativeReply
-		s := testSession(nil, func(_ api.ShardID, size int, fill func([]byte)) {
-			data := make([]byte, size)
-			fill(data)
-			_ = reply.UnmarshalVTUnsafe(data)
-		})
+		s := testSession(nil, func(message []byte) { _ = reply.UnmarshalVTUnsafe(message) })
 		var err error
 		allocations := testing.AllocsPerRun(1, func() { err = s.receive(message) })
 		if err != nil || reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {
@@ -59,7 +60,7 @@ func FuzzNativeRequest(f *testing.F) {
 			return
 		}
 		replies := 0
-		if err := testSession(host, func(api.ShardID, int, func([]byte)) { replies++ }).receive(message); err != nil {
+		if err := testSession(host, func([]byte) { replies++ }).receive(message); err != nil {
 			t.Fatal(err)
 		}
 		for _, respond := range host.held {

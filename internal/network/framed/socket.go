@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // socket is a connection whose Write never blocks, so that a lane may call it,
@@ -54,6 +55,13 @@ func (s *socket) writeKept() (done bool, err error) {
 		s.kept = nil
 	}
 	return s.kept == nil, err
+}
+
+// ListParts makes a Conn a warm.Lister.
+func (c *Conn) ListParts(list *warm.List) {
+	warm.Add(list, c)
+	warm.Add(list, c.socket)
+	warm.Add(list, c.reader)
 }
 
 // Segments returns the kernel's counts for the connection.

@@ -24,6 +24,7 @@ type Queue struct {
 
 	mu      sync.Mutex
 	batches []*[]byte
+	first   [1]*[]byte // holds the list until that grows
 }
 
 // Batch is one or more pieces in a pooled buffer.
@@ -39,7 +40,11 @@ func (b Batch) Buffer() *[]byte { return b.data }
 func (b Batch) Free() { bufpool.Pool.Put(b.data) }
 
 // New returns an empty outbox, which holds no buffer.
-func New() *Queue { return &Queue{ready: make(chan struct{}, 1)} }
+func New() *Queue {
+	q := &Queue{ready: make(chan struct{}, 1)}
+	q.batches = q.first[:0]
+	return q
+}
 
 // Put queues a piece of the given size, all of which fill must write.
 func (q *Queue) Put(size int, fill func(piece []byte)) {

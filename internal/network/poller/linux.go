@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // One socket is read at most so often in one poll, so that it cannot hold up the rest.
@@ -31,9 +33,13 @@ type Poller struct {
 	outer    *os.File
 	readable chan struct{}
 	watcher  sync.WaitGroup
+	// carrier is the poller that this one has joined, or nil. It belongs to the caller of Join.
+	carrier *Poller
 
-	mu     sync.Mutex // held while polling, so no socket is closed under a read
-	conns  map[int32]*Conn
+	mu    sync.Mutex // held while polling, so no socket is closed under a read
+	conns map[int32]*Conn
+	// joined has the pollers that this one polls for, by the descriptors of their sets.
+	joined map[int32]*Poller
 	events [128]unix.EpollEvent
 }
 
@@ -42,6 +48,8 @@ type Conn struct {
 	net.Conn
 	// ReadsPerPoll may be lowered before Serve.
 	ReadsPerPoll int
+	// Parts may list, before Serve, the memory that the reader needs. It is fetched before each read.
+	Parts warm.List
 	// quiet is nil unless the connection is a bare socket.
 	quiet *quiet
 	// fd is -1 until served. It is closed under this lock and the poller's, so either keeps it open.
@@ -58,7 +66,7 @@ type Conn struct {
 
 // New makes a poller.
 func New() (_ *Poller, err error) {
-	p := &Poller{conns: map[int32]*Conn{}, readable: make(chan struct{}, 1)}
+	p := &Poller{conns: map[int32]*Conn{}, joined: map[int32]*Poller{}, readable: make(chan struct{}, 1)}
 	if p.sockets, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
@@ -132,8 +140,17 @@ func (p *Poller) Poll() {
 		return
 	}
 	defer p.mu.Unlock()
-	for _, event := range p.events[:ready(uintptr(p.sockets), p.events[:])] {
+	events := p.events[:ready(uintptr(p.sockets), p.events[:])]
+	for _, event := range events {
+		warm.Object(p.conns[event.Fd])
+	}
+	for _, event := range events {
 		c := p.conns[event.Fd]
+		if c == nil {
+			p.joined[event.Fd].Poll()
+			continue
+		}
+		c.Parts.Fetch()
 		c.reads = c.ReadsPerPoll
 		if c.resuming {
 			c.resuming = false
@@ -148,6 +165,29 @@ func (p *Poller) Poll() {
 			c.ended <- err
 		}
 	}
+}
+
+// Join has another poller's Poll, Await and Readable cover this one's sockets too, and reports whether they do.
+// A poller leaves again by joining itself, which never fails. Join is for one goroutine at a time.
+func (p *Poller) Join(carrier *Poller) bool {
+	if old := p.carrier; old != nil {
+		old.mu.Lock()
+		delete(old.joined, int32(p.sockets))
+		_ = unix.EpollCtl(old.sockets, unix.EPOLL_CTL_DEL, p.sockets, nil) // It is in the set.
+		old.mu.Unlock()
+		p.carrier = nil
+	}
+	if carrier == p {
+		return true
+	}
+	carrier.mu.Lock()
+	defer carrier.mu.Unlock()
+	event := &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.sockets)}
+	if unix.EpollCtl(carrier.sockets, unix.EPOLL_CTL_ADD, p.sockets, event) != nil {
+		return false
+	}
+	p.carrier, carrier.joined[event.Fd] = carrier, p
+	return true
 }
 
 // resume also watches for room to write, which is a way to have the next poll read a socket that has nothing new.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // Poller only tells its owner when something has been read.
@@ -16,8 +18,9 @@ type Poller struct{ readable chan struct{} }
 // Conn is read by its own goroutine.
 type Conn struct {
 	net.Conn
-	// ReadsPerPoll means nothing here.
+	// ReadsPerPoll and Parts mean nothing here.
 	ReadsPerPoll int
+	Parts        warm.List
 	readable     chan<- struct{} // nil until served
 }
 
@@ -48,6 +51,9 @@ func (p *Poller) Interrupt() {
 	default:
 	}
 }
+
+// Join works here only for a poller that joins itself.
+func (p *Poller) Join(carrier *Poller) bool { return carrier == p }
 
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }

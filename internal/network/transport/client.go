@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // clientReadsPerPoll bounds how much of the loop one client takes to read and decrypt.
@@ -53,6 +54,10 @@ func (c *ClientConn) socketsOf(shard api.ShardID) *Sockets {
 // that or the connection fails or the context ends.
 func (c *ClientConn) Serve(ctx context.Context, read func() error) error {
 	c.Socket().ReadsPerPoll = clientReadsPerPoll
+	parts := &c.Socket().Parts
+	warm.Add(parts, c)
+	warm.Add(parts, c.Outbox)
+	c.ListParts(parts)
 	wait, err := c.reader.Serve(c.Socket(), read)
 	if err != nil {
 		return err
@@ -69,12 +74,9 @@ func (c *ClientConn) Serve(ctx context.Context, read func() error) error {
 	return wait(ctx)
 }
 
-// Put queues a message. The lane of the shard that it comes from writes
+// FlushSoon follows a message into the Outbox. The lane of the shard that it comes from writes
 // it, so that no other need wake for that. For shard 0 the reader's does.
-func (c *ClientConn) Put(from api.ShardID, size int, fill func(message []byte)) {
-	framed.Put(c.Outbox, size, fill)
-	c.socketsOf(from).flushSoon(c)
-}
+func (c *ClientConn) FlushSoon(from api.ShardID) { c.socketsOf(from).flushSoon(c) }
 
 func (c *ClientConn) flush() {
 	if c.Outbox.Bytes() > 0 && !c.TryDrain(c.Outbox) {

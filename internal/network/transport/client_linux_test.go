@@ -37,7 +37,8 @@ func TestAClientIsReadByTheLaneThatItNamesAndAnsweredByItsShards(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				c.Put(asked, len(request), func(reply []byte) { copy(reply, request) })
+				framed.Put(c.Outbox, len(request), func(reply []byte) { copy(reply, request) })
+				c.FlushSoon(asked)
 				echoed = true
 			}
 		})

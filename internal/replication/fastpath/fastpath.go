@@ -23,6 +23,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 const (
@@ -194,6 +195,9 @@ func (n *Node) entries(after, through uint64) []*raftpb.Entry {
 	}
 	entries, err := n.storage.Entries(after+1, through+1, math.MaxUint64)
 	invariant.Check(err == nil, "the log keeps the fast path's entries until they are replayed")
+	for _, e := range entries {
+		warm.Object(e)
+	}
 	return entries
 }
 

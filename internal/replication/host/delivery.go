@@ -79,7 +79,10 @@ func (d *delivery) take(p *part) {
 	for _, memory := range p.held {
 		memory.Release()
 	}
-	for _, e := range p.envelopes {
+	for i, e := range p.envelopes {
+		if i+1 < len(p.envelopes) && p.to.expect != nil {
+			p.to.expect(p.envelopes[i+1].ToShard)
+		}
 		p.to.receive(d.from, e)
 		if !p.urgent {
 			p.to.lane.Yield()

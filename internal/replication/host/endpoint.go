@@ -47,6 +47,8 @@ type endpoint struct {
 	// serve takes requests, and other takes what is neither request nor reply.
 	serve func(shard api.ShardID, req *shard.Request)
 	other func(from api.NodeID, e *wire.Envelope)
+	// expect, unless nil, is told which shard the next envelope is for.
+	expect func(api.ShardID)
 
 	batches map[api.NodeID]*batch
 	filled  []*batch

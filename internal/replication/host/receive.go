@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/sched" //XX
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -53,6 +54,20 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 			w.serveInTime(id, r)
 		}
 	}
+	if sched.Flip && req.GetWrite() != nil && len(req.GetWrite().Table) != 8 { //XX
+		w.post(false, func() { //XX
+			if w.xx = append(w.xx, serve); len(w.xx) == 1 { //XX
+				w.lane.After(2*time.Millisecond-time.Duration(w.lane.Wall().UnixNano()+450000)%(2*time.Millisecond), func() { //XX
+					for _, f := range w.xx {
+						f()
+						w.lane.Yield()
+					} //XX
+					w.xx = w.xx[:0] //XX
+				}) //XX
+			} //XX
+		}) //XX
+		return //XX
+	} //XX
 	w.post(req.Priority() == wire.Urgent, serve)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -23,7 +24,11 @@ const (
 var appliedKey = []byte{0}
 
 func (r *replica) apply(m *raftpb.Message) {
-	for _, e := range m.Entries {
+	r.shardParts.Fetch()
+	for i, e := range m.Entries {
+		if i+1 < len(m.Entries) {
+			warm.Slice(m.Entries[i+1].Data)
+		}
 		r.applyEntry(e)
 	}
 	r.deliver(m.Responses)

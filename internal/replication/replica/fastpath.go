@@ -162,6 +162,7 @@ func (t *term) applyFast() {
 	if r.applied.Index == commit {
 		return
 	}
+	r.shardParts.Fetch()
 	for r.applied.Index < commit {
 		r.applyEntry(r.log.Cached(r.applied.Index + 1))
 	}

@@ -47,6 +47,7 @@ type replica struct {
 
 	term      *term // nil unless it leads
 	published published
+	parts
 	rejoining
 	rest
 	election
@@ -152,6 +153,7 @@ func (r *replica) step(m *raftpb.Message) {
 }
 
 func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
+	r.raftParts.Fetch()
 	if r.sleepsThrough(e.GetRaft()) && e.VectorHash == r.rejoin.Hash() {
 		return
 	}
@@ -203,6 +205,8 @@ func (r *replica) receive(from api.NodeID, e *wire.Envelope) {
 
 func (r *replica) tick() {
 	now := r.set.Lane.Now()
+	r.raftParts.Fetch()
+	r.tickParts(now)
 	r.expireRequests(now)
 	r.incoming.Tick(now)
 	r.hasher.Tick(now)

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/sched"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -30,7 +31,7 @@ type requests struct {
 	parked   []parked         // waiting for an election
 	// cancelled holds the calls of other shards that the next sweep is to end.
 	cancelled map[callID]bool
-	places    map[uint64]int // how many of them each account has
+	places    map[uint64]int // how many of them each account has, or nil
 }
 
 type callID struct {
@@ -46,6 +47,9 @@ type parked struct {
 // Serve takes a request for a shard.
 func (s *Set) Serve(id api.ShardID, req *shard.Request) {
 	if r := s.byShard[id]; r != nil {
+		warm.Object(r)
+		r.raftParts.Fetch()
+		r.shardParts.Fetch()
 		r.wake()
 		r.doubtLeader()
 		r.asked = r.asked || showsUse(req.Request)
@@ -167,17 +171,27 @@ func (r *replica) takePlace(req *shard.Request) bool {
 // hasPlaces leaves the last places to the calls between shards, which have no account.
 func (r *requests) hasPlaces(account uint64, n int) bool {
 	free := maxOpen - r.open()
-	return account == 0 && n <= free || quota.Fits(r.places[account], n, free)
+	return account == 0 && n <= free || quota.Fits(r.open(), n, free) || quota.Fits(r.placesOf(account), n, free)
+}
+
+// placesOf is needed only while most places are taken, so nothing is counted until it is first asked after a sweep.
+func (r *requests) placesOf(account uint64) int {
+	if r.places == nil {
+		r.places = map[uint64]int{}
+		for _, req := range slices.Concat(r.served, r.followed) {
+			r.countPlace(req)
+		}
+		for _, p := range r.parked {
+			r.countPlace(p.Request)
+		}
+	}
+	return r.places[account]
 }
 
 func (r *requests) countPlace(req *shard.Request) {
-	if req.Account == 0 {
-		return
+	if r.places != nil && req.Account != 0 {
+		r.places[req.Account]++
 	}
-	if r.places == nil {
-		r.places = map[uint64]int{}
-	}
-	r.places[req.Account]++
 }
 
 // worthSweeping keeps a full shard from going through all its requests for each one that it refuses.
@@ -187,7 +201,7 @@ func (r *replica) worthSweeping() bool {
 
 // sweep forgets the answered requests, and those whose callers have gone.
 func (r *replica) sweep() {
-	clear(r.places)
+	r.places = nil
 	r.served = slices.DeleteFunc(r.served, r.ended)
 	r.followed = slices.DeleteFunc(r.followed, r.ended)
 	r.parked = slices.DeleteFunc(r.parked, func(p parked) bool { return r.ended(p.Request) })
@@ -205,12 +219,11 @@ func (r *requests) cancel(from shard.Address, call uint64) {
 	r.cancelled[callID{from, call}] = true
 }
 
-// ended answers a request that has been cancelled, and counts the place of one that goes on.
+// ended answers a request that has been cancelled, and reports whether the request is answered now.
 func (r *replica) ended(req *shard.Request) bool {
 	switch {
 	case req.Answered():
 	case !req.Abandoned() && !r.cancelled[callID{req.From, req.Call}]:
-		r.countPlace(req)
 	case req.Writes():
 		req.Fail(outcomeUnknown(r.shard))
 	default:
@@ -314,16 +327,19 @@ func (e env) ClusterTime() time.Time      { return e.r.set.ClusterTime() }
 func (e env) Adopt(req *shard.Request) { e.r.served = append(e.r.served, req) }
 
 func (e env) Share(req *shard.Request, work func()) {
-	share, job := &e.r.set.Lane.Reads, sched.Job{Account: req.Account, Link: uint32(req.From.Node), Request: req}
+	share, link := &e.r.set.Lane.Reads, uint32(req.From.Node)
 	if req.Writes() {
 		share = &e.r.set.Lane.Writes
 	}
-	job.Run = func() {
-		if e.resume() {
-			work()
-		}
+	if !share.Try(link, func() { e.resumeWith(work) }) {
+		share.Queue(sched.Job{Account: req.Account, Link: link, Request: req, Run: func() { e.resumeWith(work) }})
 	}
-	share.Do(job)
+}
+
+func (e env) resumeWith(work func()) {
+	if e.resume() {
+		work()
+	}
 }
 
 func (e env) RestAfter(account uint64, took time.Duration) time.Duration {

@@ -143,10 +143,12 @@ type machine struct {
 	options Options
 	space   kv.Space
 	state   *wire.BaseState
-	table   *api.Table // nil until defined
-	primary *schema.Index
-	locals  []*schema.Index
-	fenced  bool // the definition gives this shard's records to its children
+	// These are nil until the table is defined. The last three are parts of the first, which other shards share.
+	prepared *schema.Prepared
+	table    *api.Table
+	primary  *schema.Index
+	locals   []*schema.Index
+	fenced   bool // the definition gives this shard's records to its children
 	// The definition gives this shard the records with hashes from firstHash to lastHash, unless it is fenced.
 	firstHash, lastHash uint64
 	builds              []*build
@@ -379,24 +381,24 @@ func (m *machine) define(table *api.Table) {
 func (m *machine) adopt(table *api.Table) {
 	topology.ShareRanges(table)
 	old := m.state.Scans
-	m.table = table
-	m.primary, m.locals = schema.Primary(table), nil
-	for _, x := range table.LocalIndexes {
-		m.locals = append(m.locals, schema.NewIndex(table, x.Definition))
-	}
+	m.prepared = schema.Prepare(table)
+	m.table, m.primary, m.locals = m.prepared.Table, m.prepared.Primary, m.prepared.Locals
 	m.fenced = !topology.Has(table.Ranges, m.id)
 	if at := topology.Position(table.Ranges, m.id); at >= 0 {
 		m.firstHash, m.lastHash = table.Ranges[at].Start, topology.LastHash(table.Ranges, at)
 	}
 	m.builds = nil
 	m.state.Scans = nil
-	for _, x := range table.Indexes {
+	for i, x := range m.table.Indexes {
 		if !kept(x) {
 			continue
 		}
-		b := &build{Index: x, schema: schema.NewIndex(table, x.Definition), frozen: map[string]uint32{}, scan: &wire.Scan{Build: x.Build, Start: m.state.Lsn}}
+		b := &build{Index: x, schema: m.prepared.Indexes[i], scan: &wire.Scan{Build: x.Build, Start: m.state.Lsn}}
 		if at := slices.IndexFunc(old, func(s *wire.Scan) bool { return s.Build == x.Build }); at >= 0 {
 			b.scan = old[at]
+		}
+		if len(x.Frozen) > 0 {
+			b.frozen = map[string]uint32{}
 		}
 		for _, s := range x.Frozen {
 			b.frozen[string(s.Value)] = s.Width

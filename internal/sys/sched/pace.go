@@ -9,8 +9,8 @@ import "time"
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
 	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
-	shortCycle, longCycle = 100 * time.Microsecond, 250 * time.Microsecond
-	lightLoad, heavyLoad  = 0.5, 0.7
+	//XX
+	lightLoad, heavyLoad = 0.5, 0.7
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond
 	// The kernel makes a nap longer by about this much.
@@ -21,10 +21,14 @@ const (
 	emptyCycles = 3
 )
 
+var shortCycle, longCycle = 100 * time.Microsecond, 250 * time.Microsecond
+
 // pace decides when a loop naps. It belongs to the goroutine that drives the loop.
 type pace struct {
+	busy      bool
 	load      float64
 	endedAt   time.Duration // the last cycle
+	pausedAt  time.Duration // when the last nap or sleep ended
 	busyUntil time.Duration
 	empty     int // cycles in a row
 }
@@ -35,10 +39,15 @@ func (p *pace) cycle() time.Duration {
 	return shortCycle + time.Duration(full*float64(longCycle-shortCycle))
 }
 
+func (p *pace) turnGap() time.Duration { return time.Duration(X[0] * 1000) }
+
 // count takes a cycle that has ended, and reports whether the loop is busy.
 func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	if elapsed := float64(end - p.endedAt); elapsed > 0 {
 		p.load += (float64(end-start)/elapsed - p.load) * min(elapsed/float64(loadWindow), 1)
+	}
+	if start-p.endedAt > napSlack/2 {
+		p.pausedAt = start
 	}
 	p.endedAt = end
 	p.empty++
@@ -46,5 +55,6 @@ func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 		p.empty = 0
 		p.busyUntil = min(max(p.busyUntil, start-burstCycles*2*cycle)+2*cycle, start+burstCycles*cycle)
 	}
-	return end < p.busyUntil && p.empty < emptyCycles
+	p.busy = end < p.busyUntil && p.empty < emptyCycles
+	return p.busy
 }

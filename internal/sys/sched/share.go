@@ -62,11 +62,24 @@ type waitingJob struct {
 
 // Do runs a job exactly once: now if it can, and otherwise in an event of its own.
 func (s *Share) Do(job Job) {
-	postpone := s.lane.loop.Postpone
-	if len(s.flows) == 0 && s.hasTime() && !s.blocked(job.Link) && (postpone == nil || !postpone()) {
-		s.run(job.Run)
-		return
+	if !s.Try(job.Link, job.Run) {
+		s.Queue(job)
 	}
+}
+
+// Try is the first half of Do: it runs a job's work now if it can, and reports whether it has. It keeps nothing, so
+// its caller need not allocate.
+func (s *Share) Try(link uint32, work func()) bool {
+	postpone := s.lane.loop.Postpone
+	free := len(s.flows) == 0 && s.hasTime() && !s.blocked(link) && (postpone == nil || !postpone())
+	if free {
+		s.run(work)
+	}
+	return free
+}
+
+// Queue is the second half, for a job that Try has not run.
+func (s *Share) Queue(job Job) {
 	i := slices.IndexFunc(s.flows, func(f *flow) bool { return f.account == job.Account && f.link == job.Link })
 	if i < 0 {
 		i, s.flows = len(s.flows), append(s.flows, &flow{account: job.Account, link: job.Link})

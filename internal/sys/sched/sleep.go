@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -28,6 +29,14 @@ type sleeper struct {
 
 // driver is what belongs to the goroutine that drives a loop.
 type driver struct {
+	arrangement *arrangement
+	duty
+	pace     pace
+	turnedAt time.Duration
+	// begun says that this cycle has run the urgent events of all lanes. The present slice ends at yieldAt.
+	begun   bool
+	yieldAt time.Duration
+
 	alarm      *time.Timer
 	usualSleep time.Duration
 	// release is nil unless the goroutine is confined.
@@ -45,7 +54,9 @@ func (d *driver) roam() {
 }
 
 // rouse sees to it that another cycle follows.
-func (p *Loop) rouse() {
+func (p *Loop) rouse() { p.carrier.Load().rouseThread() }
+
+func (p *Loop) rouseThread() {
 	if p.state.Load() == roused {
 		return
 	}
@@ -58,6 +69,16 @@ func (p *Loop) rouse() {
 		default:
 		}
 	}
+}
+
+// standBy waits while another loop carries this one. It may return early.
+func (p *Loop) standBy(ctx context.Context, d *driver) {
+	p.state.Store(parked)
+	if !p.mustGoOn(ctx, d, 0) {
+		<-p.wake
+	}
+	p.state.Store(awake)
+	p.watch.Reset(stuckAfter)
 }
 
 // sleep returns once there may be work, and at once if the loop has been roused in this cycle.

@@ -12,6 +12,7 @@
 package locks
 
 import (
+	"bytes"
 	"iter"
 	"unsafe"
 
@@ -24,6 +25,8 @@ const (
 	MaxHolders = 512
 	// maxSpareLines bounds the lines that an idle shard keeps for reuse.
 	maxSpareLines = 64
+	// Most shards have no more lines than this, and going through them is cheaper than keeping a map.
+	fewLines = 8
 )
 
 // Owner is whoever waits for a latch.
@@ -62,6 +65,7 @@ type Guard struct {
 type line struct {
 	// key is the line's own copy. The table's map points into it, so it changes only while the line is spare.
 	key         []byte
+	shortKey    [24]byte // holds the key if that fits
 	first, last *Guard
 	// next is the first guard that waits.
 	next             *Guard
@@ -72,9 +76,10 @@ type line struct {
 
 // Table has the locks of one shard. The zero value is ready for use.
 type Table struct {
-	byKey map[string]*line
-	// lines has the same lines as byKey, in an order that a simulation can repeat.
+	// lines are in an order that a simulation can repeat.
 	lines, spare []*line
+	// byKey has all the lines too, from when there are more than fewLines until there are none. Otherwise it is empty.
+	byKey map[string]*line
 
 	hidden, undecided []*Guard
 	withhold          Rule
@@ -135,7 +140,7 @@ func (t *Table) Release(g *Guard) {
 
 // First returns the guard at the front of a key's line, which holds the latch, or nil if the key is free.
 func (t *Table) First(key []byte) *Guard {
-	if l := t.byKey[string(key)]; l != nil {
+	if l := t.find(key); l != nil {
 		return l.first
 	}
 	return nil
@@ -169,8 +174,20 @@ func (g *Guard) Behind() *Guard { return g.behind }
 // Waiters returns how many guards wait in this one's line, and the one of them that has waited longest.
 func (g *Guard) Waiters() (count int, longest *Guard) { return g.line.waiters, g.line.next }
 
+func (t *Table) find(key []byte) *line {
+	if len(t.byKey) > 0 {
+		return t.byKey[string(key)]
+	}
+	for _, l := range t.lines {
+		if bytes.Equal(l.key, key) {
+			return l
+		}
+	}
+	return nil
+}
+
 func (t *Table) lineOf(key []byte) *line {
-	l := t.byKey[string(key)]
+	l := t.find(key)
 	if l != nil {
 		return l
 	}
@@ -178,14 +195,23 @@ func (t *Table) lineOf(key []byte) *line {
 		l, t.spare = t.spare[last], t.spare[:last]
 	} else {
 		l = &line{}
+		l.key = l.shortKey[:0]
 	}
+	l.key, l.position = append(l.key[:0], key...), len(t.lines)
+	if t.lines = append(t.lines, l); len(t.lines) > fewLines || len(t.byKey) > 0 {
+		t.completeMap()
+	}
+	return l
+}
+
+// completeMap adds the lines that byKey lacks, which are either all or the last.
+func (t *Table) completeMap() {
 	if t.byKey == nil {
 		t.byKey = map[string]*line{}
 	}
-	l.key, l.position = append(l.key[:0], key...), len(t.lines)
-	t.byKey[unsafe.String(unsafe.SliceData(l.key), len(l.key))] = l
-	t.lines = append(t.lines, l)
-	return l
+	for _, l := range t.lines[len(t.byKey):] {
+		t.byKey[unsafe.String(unsafe.SliceData(l.key), len(l.key))] = l
+	}
 }
 
 // advance calls the owners whose turn has come. They often pass or release at once, so a call from within

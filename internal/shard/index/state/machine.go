@@ -27,7 +27,9 @@ const (
 type Machine struct {
 	*State
 
-	recent map[int]*recentWrites // by source, while it is being scanned
+	// prepared is held so that the shards which are defined later share the definition too.
+	prepared *schema.Prepared
+	recent   map[int]*recentWrites // by source, while it is being scanned
 	// tableUnsaved says that the space lacks the latest cutovers of the definition.
 	tableUnsaved bool
 
@@ -139,9 +141,8 @@ func Definition(t *api.Table, build *api.Index) *api.Table {
 }
 
 func (m *Machine) adopt(table *api.Table) {
-	m.Table = table
-	m.Index = table.Indexes[0]
-	m.Schema = schema.NewIndex(table, m.Index.Definition)
+	m.prepared = schema.Prepare(table)
+	m.Table, m.Index, m.Schema = m.prepared.Table, m.prepared.Table.Indexes[0], m.prepared.Indexes[0]
 	m.claims = NewIntents(len(table.Ranges), m.Unique())
 	m.sources = map[api.ShardID]int{}
 	m.listSources(0)

@@ -57,6 +57,12 @@ func (s *State) Unique() bool { return s.Index.Definition.Unique }
 
 // Source returns the position of a base shard, and whether the table has such a shard.
 func (s *State) Source(shard api.ShardID) (source int, ok bool) {
+	// The shards of a table that has not been split have consecutive ids, which saves the map's waits for memory.
+	if ranges := s.Table.GetRanges(); len(ranges) > 0 {
+		if guess := int(shard) - int(ranges[0].Shard); guess >= 0 && guess < len(ranges) && ranges[guess].Shard == shard {
+			return guess, true
+		}
+	}
 	source, ok = s.sources[shard]
 	return source, ok
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -144,7 +145,9 @@ func (c *Cache) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry) bool
 		return
 	}
 	from, to := t.rowsWithin(p.Value, lo, hi)
+	warm.Slice(t.rows[from:to])
 	for i := to - 1; i >= from; i-- {
+		warm.Slice(t.data[t.rows[i].at:t.rows[i].end]) // The reply is about to copy it.
 		if !visit(t.entry(t.rows[i])) {
 			return
 		}

@@ -20,6 +20,8 @@ const (
 	// have stayed below gatherLoad for gatherAfter. Two loops on one thread take about 1.3 times what one did.
 	spreadLoad, gatherLoad = 0.7, 0.5
 	gatherAfter            = 250 * time.Millisecond
+	// Some loads do add up. So a halving that is undone within trialFor doubles the wait for the next, so many times.
+	trialFor, maxFailures = time.Second, 4
 	// The load is an average, which takes this long to show the effect of a change.
 	settleFor = loadWindow / 2
 	// A thread that has had no pause for this long has met a burst, and every loop gets its own thread at once.
@@ -47,6 +49,9 @@ type arrangement struct {
 	threads int
 	since   time.Duration
 	duties  []duty // by loop
+	// gathered says that the one before had more threads. So many halvings in a row have been undone at once.
+	gathered bool
+	failures int
 }
 
 // duty is the part of one loop in an arrangement.
@@ -107,7 +112,7 @@ func (t *Team) review(a *arrangement, pace *pace, now time.Duration) {
 		if calm > gatherAfter/8 { // All threads read this in every cycle, so it is seldom written.
 			t.neededAt.Store(int64(now))
 		}
-	case a.threads > 1 && calm > gatherAfter && !t.separate.Load():
+	case a.threads > 1 && calm > gatherAfter<<a.failures && !t.separate.Load():
 		t.change(a, (a.threads+1)/2, now)
 	}
 }
@@ -126,6 +131,12 @@ func (t *Team) change(old *arrangement, threads int, now time.Duration) {
 		t.separate.Store(true)
 		next = t.arrange(len(t.loops), now)
 		t.joinSockets(next)
+	}
+	switch next.gathered = threads < old.threads; {
+	case next.gathered && !old.gathered:
+		next.failures = old.failures
+	case !next.gathered && old.gathered && now-old.since < trialFor:
+		next.failures = min(old.failures+1, maxFailures)
 	}
 	for i, p := range t.loops {
 		p.carrier.Store(next.duties[i].carrier)

@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	// A node keeps its links for keepFor after a reviewInterval in which it has had so many commands and barriers.
-	busyWork       = 100
-	reviewInterval = time.Second
-	keepFor        = time.Minute
+	// A node keeps its links for keepFor once it has applied busyWork commands before each of so many reviews in a row.
+	// A single burst, such as follows a power cut or an index's creation, is no reason to dial hundreds of nodes.
+	busyWork, busyReviews = 50, 3
+	reviewInterval        = 500 * time.Millisecond
+	keepFor               = time.Minute
 
 	// probeInterval is well below the time after which an idle link is closed, by us or by a firewall.
 	probeInterval = 20 * time.Second
@@ -43,6 +44,8 @@ type Keeper struct {
 	// work is what the node had done at reviewedAt.
 	work                            uint64
 	reviewedAt, keepUntil, openedAt time.Duration
+	// streak counts the latest reviews that have found it busy.
+	streak int
 }
 
 type link struct {
@@ -58,7 +61,7 @@ func New(wanted func() []api.NodeID, probe func(api.NodeID)) *Keeper {
 	return &Keeper{wanted: wanted, probe: probe}
 }
 
-// Tick takes how many commands and barriers the node has had since it started, and sends the probes that are due.
+// Tick takes how many commands the node has applied since it started, and sends the probes that are due.
 func (k *Keeper) Tick(work uint64, now time.Duration) {
 	if now-k.reviewedAt >= reviewInterval {
 		k.review(work-k.work >= busyWork, now)
@@ -75,7 +78,10 @@ func (k *Keeper) Tick(work uint64, now time.Duration) {
 
 // review decides which links to keep.
 func (k *Keeper) review(busy bool, now time.Duration) {
-	if busy {
+	if k.streak++; !busy {
+		k.streak = 0
+	}
+	if k.streak >= busyReviews {
 		if now >= k.keepUntil {
 			k.openedAt = now
 		}

@@ -28,7 +28,7 @@ func newBusyNetwork(dead api.NodeID) *network {
 			n.Answered(node, n.now)
 		}
 	})
-	n.run(reviewInterval)
+	n.run(busyReviews * reviewInterval)
 	return n
 }
 
@@ -73,6 +73,7 @@ func TestANodeWithLittleWorkKeepsNoLinks(t *testing.T) {
 	n.workPerTick = 1
 	n.run(keepFor)
 	before := n.probes
+	n.work += 100 * busyWork // One burst does not count.
 	if n.run(10 * probeInterval); n.probes != before || n.Opening(n.now) {
 		t.Errorf("it has sent %d probes, or waits for its links", n.probes-before)
 	}

@@ -46,3 +46,34 @@ Its profile is flat. The kernel has 54%: 26 for sending, 7 for receiving, 3 for 
 Now a loop with time takes over operations that are 300 µs late, and a busy loop naps instead of being woken by each reply. The two were measured together,
 on ten CPUs with one node at 42,000 a second, two runs each in turn: the generator went from 45 and 42 µs to 36 and 36, and the node from 75 and 67 to 66 and 63.
 Lookups' p99 was 1.6 and 0.9 ms before, and 1.2 twice after. Writes' was 11 and 13 before, and 16 twice after, which we did not trace.
+
+## Towards 40 µs
+
+The goal was 40 µs an operation, so that eight CPUs could send 200,000 a second. **We did not reach it.**
+
+These runs had four CPUs for the generator and six for one node, at 54,000 a second, which nearly fills the three loops. Other work shared the
+machine's caches, and runs of one program differed by more than any one change gained. Each row adds to the one above it.
+
+| | Whose | Generator, µs |
+|---|---|--:|
+| Before (1ed7a5ee) | | 50, 51, 53, 45 |
+| A loop fires its clients' timers itself, and a page's list of rows is made once | The client's | 52, 48 |
+| Each loop has its own recorder, and spins for a book's lock | The generator's | 50 |
+| Replies are lent to callbacks (`Config.LendReplies`) | The client's | 48 |
+| Requests are built in memory that is used again | The generator's | 45 |
+| Only the links that are due are checked, and a book is searched from its end | Both | 47, 46 |
+
+So all of it gave a little under a tenth, about half of that the client's. In profiles, allocation fell from 4.9% to 2.3%, and the checks of links from 2.2% to 1.0%.
+The kernel has 46%, which includes the node's side of the loopback and the waking of its loop. The rest is cache misses, spread thinly. The largest is 7% to find a key's shard,
+since one process holds 64 copies of the catalog. To share those would flatter the client, so we did not.
+
+### What feeds a collapse
+
+We overloaded three small nodes at 65,000 a second, and counted the tries that were not a call's first.
+
+- **Not the retries.** We had guessed that every slow call would be sent three times. Extra tries were at most 5,900 in a second, and in most seconds under 200. They came in the seconds in which a client suspected a node.
+- **The loops were full.** Under overload an operation cost the generator 61 µs, so three loops sent what they could, and fell 400 ms behind. A loop has no reserve once it passes about 18,000 a second.
+- **Or they had lost their CPUs.** In another run they were 2.6 s late while they used only two CPUs of three. `perf` showed them off their CPUs for half of the time, 4 ms at a stretch.
+  Compilers were running there at idle priority, which does not yield to another session's processes while the kernel groups by session.
+
+We could not repeat the run at 140,000 in which only four loops were full, so its cause is still unknown.

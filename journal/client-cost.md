@@ -69,3 +69,30 @@ A cluster that is itself slow still gets up to three tries of each slow call fro
 - That a busy machine could judge a design by its CPU. There the timer for each worker looked like a third off, and we landed it. On the quiet one it more than doubled the p99 at 50,000.
 - That much of the lookups' tail is the client's. Once the generator has its own CPUs, a bare round trip from the same schedule has a p99 of 0.9 to 1.3 at 12,000, and a lookup 1.2 to 1.6. At 50,000 the two are equal. What is left is the schedule's lateness and the machine.
 - That the generator's collector mattered. It marks for 5 to 18 ms in about every 7 s, at 30,000 a second.
+
+## Later: a program with its own structs
+
+The generator reads documents in place, but most programs use `Table.Put`, `Index.Lookup` and `Decode`, which went by way of JSON. Reading one order took 5.8 µs and 14 allocations,
+so a page of 50 cost far more to decode than to fetch. `record/plain.go` now sets a struct's strings, integers and booleans directly, in 0.7 µs, and leaves every other field to the JSON library.
+A fuzz test holds the two ways to the same result.
+
+We timed one client with blocking calls from many goroutines, on four CPUs beside three nodes of two. Half of the lookups are logins, and half are decoded pages. The CPU is the whole program's.
+
+| | | Calls a second | µs each | Lookups' p99, ms |
+|---|---|--:|--:|--:|
+| 200 goroutines that pause, 60% writes | Before | 9,000 | 157 | 1.5 |
+| | **After** | 9,100 | 119, 110 | 1.1, 0.9 |
+| | With shared packets | 9,000 | 109, 101 | 0.9, 0.8 |
+| 256 that never pause, only lookups | Before | 25,000 | 148 | 39 |
+| | **After** | 67,000, 66,000 | 53, 55 | 15, 15 |
+| | With shared packets | 65,000, 71,000 | 55, 50 | 14, 12 |
+| 1,000 that never pause, 60% writes | Before | 47,000 | 82 | 63 |
+| | **After** | 87,000 | 42 | 21 |
+| | With shared packets | 76,000 | 41 | 13 |
+
+Second runs of the last two rows are left out, since the nodes refused writes in them. A later run of the second row, with a profile on and the machine busier, cost 142 µs and had a p99 of 4.2.
+
+**Shared packets** (13a983f6) had a caller yield before it wrote, whenever several other callers had replies and were waiting for a CPU. On contested CPUs it seemed to save an eighth or more.
+On free ones the difference was no larger than in the first case, where it should hardly ever act. In a program that is busy with other work, it could add a turn in Go's queue to a call. So we dropped it.
+
+At a low rate most of what remains is the write, and threads that wake each other.

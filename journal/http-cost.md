@@ -151,3 +151,45 @@ The connection's goroutine went from 83 and 87 µs to 74 and 74. Of that, the ca
 DynamoDB's heads never repeat, so it gains less. It cost 289 and 305 µs in the runs where HTTP cost 308 and the Go client 164 to 192, but some of its writes were refused.
 
 What limits the figure is the kernel: a call by HTTP has a packet each way to itself, and two calls in three have two more.
+
+## All the ways in
+
+Three nodes of two cores and a generator of four, with 127 shards, one run of 4 s for each figure. Other work shared the machine, so compare only within a column.
+
+| The nodes' µs; the slower lookup's p99 in ms | Before, at 20,000 a second | After, at 18,000 |
+|---|--:|--:|
+| The Go client | 157; 1.6 (blocking calls) | 197; 3.2 |
+| The same with TLS | 164; 1.3 | |
+| HTTP | 230; 3.8 | 260, 269; 4.7, 4.2 |
+| DynamoDB's protocol | 267; 46 | 281; 6.5 |
+| gRPC (`bench --grpc`) | 266; 27 | 282; 14 |
+| HTTP, with the lanes reading the second hop's replies (87a45924) | | 270, 271; 3.1, 14 |
+
+The ratios went from 1.46, 1.70 and 1.69 to 1.34, 1.43 and 1.43. Most of that may be the first row, which varies much from run to run: another run at 20,000 had 189.
+The first column's runs of the Go client, DynamoDB's protocol and gRPC also had profiles on.
+
+**Part of HTTP's tail was the generator's.** Its heap was sized for the Go client's garbage, so by HTTP it collected during the run. With a larger heap it sent 0.5 ms late instead of 6.2, and lookups took 3.8 instead of 15 (that run had a profile on).
+
+These changes were timed only together. The µs are what profiles showed for each part beforehand, and so bound its gain.
+
+| Change | At most, µs |
+|---|--:|
+| gRPC keeps goroutines whose stacks have grown | 6 |
+| gRPC and HTTPS make system calls that the runtime is not told of, as plain HTTP did | not shown |
+| An integer's size is counted without spelling it, for each row of a page in DynamoDB's protocol | 4 |
+| Strings that need no escape are copied, so that an order takes 0.38 µs to write instead of 0.62 | 2 |
+| Less garbage for bodies, requests, documents and expressions | about 5 |
+
+**We again did not serve HTTP on the lanes.** By the profile it would save three wake-ups and some cold caches, which we put at 40 µs of 230. But it would move about 50 µs of work
+to the threads that limit a node, and do nothing for gRPC. Coroutines cannot run there, since a lane changes threads, so every handler would have to be split in two.
+
+### The Python client
+
+`http.client` sent a request's headers and its body as two packets, and parsed each reply with the email package. Both Python clients now share one small parser, which the asynchronous one already needed.
+A reply is also decoded without a Python call for each map, unless it may hold bytes or a set. One caller, one run of a second for each figure:
+
+| | The caller's µs | Median wait, ms |
+|---|--:|--:|
+| A login | 268 → 145 | 0.59 → 0.42 |
+| A page of 50 | 426 → 287 | 0.89 → 0.66 |
+| A put | 432 → 286 | 2.4 → 1.7 |

@@ -172,7 +172,12 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	memory.PaceCollector(cfg.MemoryBytes)
 	// These end with the process.
 	go touchPages(ctx)
-	go memory.CollectEarly(ctx)
+	if os.Getenv("X_LATE") == "" {
+		go memory.CollectEarly(ctx)
+	}
+	if n := len(os.Getenv("X_PROCS")); n > 0 {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n)
+	}
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

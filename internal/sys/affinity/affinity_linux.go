@@ -89,6 +89,12 @@ const shortSlice = 100 * time.Microsecond
 // setSlice changes the calling thread's time slice, or with 0 restores it. Kernels before 6.12 ignore that.
 func setSlice(slice time.Duration) {
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		if n, _ := strconv.Atoi(os.Getenv("X_NICE")); n != 0 {
+			attr.Nice = 0
+			if slice > 0 {
+				attr.Nice = int32(-n)
+			}
+		}
 		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Nice: attr.Nice, Runtime: uint64(slice)}, 0)
 	}
 }

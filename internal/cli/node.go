@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/x"
 	"cmp"
 	"context"
 	"errors"
@@ -173,6 +174,7 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	// These end with the process.
 	go touchPages(ctx)
 	go memory.CollectEarly(ctx)
+	go x.Run()
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

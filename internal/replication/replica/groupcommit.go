@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/x"
 	"cmp"
 	"time"
 
@@ -42,7 +43,12 @@ type groupCommit struct {
 	hurries int
 }
 
-func (s *Set) commitInterval() time.Duration { return cmp.Or(s.CommitInterval, DefaultCommitInterval) }
+func (s *Set) commitInterval() time.Duration {
+	if x.On(3) {
+		return 3500 * time.Microsecond
+	}
+	return cmp.Or(s.CommitInterval, DefaultCommitInterval)
+}
 
 func (s *Set) tickGroupCommit() {
 	now, commands := s.Lane.Now(), s.Counters.Commands.Load()
@@ -79,7 +85,7 @@ func (s *Set) releaseGroup() {
 
 func (t *term) Hurry() {
 	s := t.r.set
-	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < hurryTicks*shard.TickInterval {
+	if s.hurries++; x.On(5) || time.Duration(s.hurries)*s.commitInterval() < hurryTicks*shard.TickInterval {
 		t.inGroup, t.hurried = false, true
 		t.r.touch()
 	}

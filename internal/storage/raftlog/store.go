@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/x"
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 	"cmp"
 	"context"
 	"errors"
@@ -190,8 +192,19 @@ func (s *Store) submit(records []byte, done []func(), expectsOthers bool) positi
 // failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.wake.Ring)()
+	var release func()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
-		s.linger()
+		if on := x.On(1); on && release == nil {
+			release = affinity.Confine(0, 1)
+			x.Nice(true)
+		} else if !on && release != nil {
+			x.Nice(false)
+			release()
+			release = nil
+		}
+		if !x.On(7) {
+			s.linger()
+		}
 		if _, err := s.Sync(); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"github.com/ledgerline/ledgerline/internal/sys/x"
 	"context"
 	"slices"
 	"sync"
@@ -121,6 +122,7 @@ func (p *Loop) drive(ctx context.Context) {
 	defer d.alarm.Stop()
 	defer d.roam()
 	var pace pace
+	niced := false
 	for ctx.Err() == nil {
 		start := p.clock.Now()
 		p.Sockets.Poll()
@@ -133,9 +135,16 @@ func (p *Loop) drive(ctx context.Context) {
 
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
+		if x.On(4) {
+			cycle *= 2
+		}
 		p.slice.Store(int64(cycle + napSlack))
 		if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || pace.load > lightLoad) {
 			d.release = p.Confine()
+		}
+		if d.release != nil && niced != x.On(0) {
+			niced = !niced
+			x.Nice(niced)
 		}
 		if busy {
 			if left := start + cycle - now; left > 0 {

@@ -173,6 +173,7 @@ func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
 	// These end with the process.
 	go touchPages(ctx)
 	go memory.CollectEarly(ctx)
+	go memory.ReleaseWhenIdle(ctx, cfg.MemoryBytes)
 }
 
 func newLogger(level slog.Level, asJSON bool) *slog.Logger {

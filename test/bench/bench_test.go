@@ -47,6 +47,12 @@ func TestSteadyOnItsOwnCluster(t *testing.T) {
 	}
 }
 
+func TestAShopThatIsLoadedAsByARestoreTakesAUniqueIndexUnderLoad(t *testing.T) {
+	t.Parallel()
+	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
+	expectRight(t, bench(t, "backfill --restore-load --runs load --index unique"+flags))
+}
+
 func TestLoadOnceAndRunManyTimes(t *testing.T) {
 	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
 	bench(t, "load --part 1/2"+flags)
@@ -69,6 +75,12 @@ func TestLoadOnceAndRunManyTimes(t *testing.T) {
 
 func TestLargeRestartsOneNodeAndRebuildsAnother(t *testing.T) {
 	if r := expectRight(t, bench(t, "large --audit"+small)); len(r.Runs) != 3 {
+		t.Errorf("it made %d runs", len(r.Runs))
+	}
+}
+
+func TestNeighbourRunsTheMixBesideLargePuts(t *testing.T) {
+	if r := expectRight(t, bench(t, "neighbour --callers 1"+small+" --duration 1s")); len(r.Runs) != 2 {
 		t.Errorf("it made %d runs", len(r.Runs))
 	}
 }

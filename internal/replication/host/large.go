@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +12,17 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Large writes are spaced out for so long after another tenant's small one. A tenant is an account's use of one table.
-const sharedFor = 2 * time.Second
+const (
+	// Large writes take turns for so long after another tenant's small one. A tenant is an account's use of one table.
+	sharedFor = 2 * time.Second
+	// A large write that has waited this long for its turn is refused.
+	maxLargeWait = time.Second
+	// A turn waits for its write's answer, but not for that of a distant or dead shard.
+	turnAwaitsAnswer = 12 * time.Millisecond
+	// It then waits for the log to be rid of large writes, which may be those of other nodes. That leaves gaps in which
+	// small writes find the disk free. The wait is bounded, since a flood of small writes also keeps the log full.
+	turnAwaitsLog, logPoll = 50 * time.Millisecond, 500 * time.Microsecond
+)
 
 // smallWrite is the last one that a lane was given. Its fields may be read from different writes, which does no harm.
 type smallWrite struct {
@@ -22,27 +32,56 @@ type smallWrite struct {
 
 // serveInTime gives a client's request to its replica, at once unless it is a large write.
 func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
-	switch wait, ok := w.spaceOut(id, r.Request); {
-	case !ok:
-		r.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes of this caller", w.host.cfg.Node))
-	case wait == 0:
+	if w.mustTakeTurn(id, r.Request) {
+		w.serveInTurn(id, r)
+	} else {
 		w.replicas.Serve(id, r)
-	default:
-		w.lane.After(min(wait, r.Deadline-w.lane.Now()), func() { w.replicas.Serve(id, r) })
 	}
 }
 
-// spaceOut returns how long a request should wait for the sake of other tenants, or false if it is to be refused.
-func (w *worker) spaceOut(id api.ShardID, req *wire.Request) (wait time.Duration, ok bool) {
+// serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
+func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
+	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
+	begin := func() {
+		if waiting := r; waiting != nil {
+			r = nil
+			end := sync.OnceFunc(func() { w.endTurn(write, w.lane.Now()+turnAwaitsLog) })
+			waiting.BeforeAnswer(end)
+			w.lane.After(turnAwaitsAnswer, end)
+			w.replicas.Serve(id, waiting)
+		}
+	}
+	w.lane.After(min(maxLargeWait, r.Deadline-w.lane.Now()), func() {
+		if waiting := r; waiting != nil {
+			r = nil
+			turns.End(write)
+			waiting.Fail(shard.Overloaded(w.lane.Rand(), "node %d has too many large writes", w.host.cfg.Node))
+		}
+	})
+	write.Begin = func() { w.lane.Post(begin) }
+	turns.Add(write)
+}
+
+// endTurn ends a write's turn once the log has little left to sync, or at the latest at some time.
+func (w *worker) endTurn(write *admission.LargeWrite, latest time.Duration) {
+	if w.host.cfg.Logs.Backlog() >= admission.LargeWindowBytes && w.lane.Now() < latest {
+		w.lane.After(logPoll, func() { w.endTurn(write, latest) })
+	} else {
+		w.host.largeWrites.End(write)
+	}
+}
+
+// mustTakeTurn reports whether a request is a large write, and another tenant has lately made a small one.
+func (w *worker) mustTakeTurn(id api.ShardID, req *wire.Request) bool {
 	h, write := w.host, req.GetWrite()
 	if write == nil {
-		return 0, true
+		return false
 	}
 	if len(write.Fields) < admission.LargeWriteBytes {
 		w.lastSmall.account.Store(req.Account)
 		w.lastSmall.shard.Store(uint64(id))
 		w.lastSmall.until.Store(int64(w.lane.Now() + sharedFor))
-		return 0, true
+		return false
 	}
 	now, view := w.lane.Now(), h.View()
 	tableOf := func(id api.ShardID) api.TableID { return view.Shard(id).GetTable() }
@@ -51,8 +90,5 @@ func (w *worker) spaceOut(id api.ShardID, req *wire.Request) (wait time.Duration
 		return now < time.Duration(last.until.Load()) &&
 			(last.account.Load() != req.Account || tableOf(api.ShardID(last.shard.Load())) != tableOf(id))
 	}
-	if !slices.ContainsFunc(h.workers, servesAnother) {
-		return 0, true
-	}
-	return h.largeWrites.Book(now, req.Account, len(write.Fields))
+	return slices.ContainsFunc(h.workers, servesAnother)
 }

@@ -100,6 +100,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.families.credit = map[family]int64{}
 	e.cfg.FS = timedFS{cfg.FS, &e.waited}
 	options := e.options()
+	options.Experimental.CompactionScheduler = newScheduler()
 	adjust(options)
 	e.baseLevelBytes = options.LBaseMaxBytes
 	options.Cache = pebble.NewCache(options.CacheSize)
@@ -120,7 +121,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	e.whenever(e.buffers.flushDue, e.flushIfDue)
 	e.whenever(e.buffers.mergeDue, e.buffers.mergeAll)
 	e.whenever(e.sweeps.asked, e.sweepAsked)
-	e.crew.Go(func() { e.watch(options.Cache) })
+	e.crew.Go(func() { e.watch(options.Cache, options.Experimental.CompactionScheduler) })
 	return e, nil
 }
 

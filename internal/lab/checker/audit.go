@@ -134,6 +134,8 @@ func (c *checker) count(op *history.Op) {
 	switch x := c.index(op.Table, op.Index); {
 	case c.isRandom(op) && (x == nil || !x.Online):
 		kind = "random table"
+	case op.Kind == history.KindCheck:
+		kind = string(history.KindUpdate) // It is no call of its own, and shares the fate of its transaction's writes.
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.

@@ -25,9 +25,9 @@ const (
 	// A node is busy if an interval would hold this many commands. A lone client that waits for each write never makes it
 	// so.
 	busyCommands = 2
-	// A lane hurries commands while it is asked to less than once in an interval, on average over about so many ticks.
-	// Beyond that it hurries none, since hurrying only some would cost syncs and not shorten the longest waits.
-	hurryTicks = 8
+	// A lane hurries commands while it is asked to less than maxHurries times in an interval, on average over about
+	// hurryTicks. Beyond that it hurries none, since hurrying only some would cost syncs and not shorten the longest waits.
+	maxHurries, hurryTicks = 3, 8
 )
 
 // groupCommit is a lane's part in that.
@@ -79,7 +79,7 @@ func (s *Set) releaseGroup() {
 
 func (t *term) Hurry() {
 	s := t.r.set
-	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < hurryTicks*shard.TickInterval {
+	if s.hurries++; time.Duration(s.hurries)*s.commitInterval() < maxHurries*hurryTicks*shard.TickInterval {
 		t.inGroup, t.hurried = false, true
 		t.r.touch()
 	}

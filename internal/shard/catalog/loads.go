@@ -21,6 +21,8 @@ const (
 	// An import loads the shards of each table alike. Thus so few comparisons are enough if the record misjudges how the
 	// load is shared within tables and indexes, as when a key has become hot. They outlast two of a leader's counts.
 	misjudgedSkewTimes = 9
+	// In overload the reports follow whichever lane refuses, and more hand-overs would only add to the trouble.
+	recordStandsFor = misjudgedTimes * weighInterval
 	// leastMisjudged is in requests and commands a second, and is about a hundredth of what a core can do.
 	leastMisjudged = 200
 )
@@ -44,10 +46,10 @@ func (l *leader) recordLoads(e *edit) {
 	}
 	m := &l.misjudgements
 	m.any, m.skew = count(m.any, func(*api.Shard) uint64 { return 0 }), count(m.skew, groupOf)
-	if m.any < misjudgedTimes && m.skew < misjudgedSkewTimes {
+	if m.any < misjudgedTimes && m.skew < misjudgedSkewTimes || now < l.recordStandsUntil {
 		return
 	}
-	m.any, m.skew = 0, 0
+	m.any, m.skew, l.recordStandsUntil = 0, 0, now+recordStandsFor
 	l.term.Log().Info("the load has shifted; placing leaders by the new one")
 	for _, s := range l.ahead.Shards() {
 		if s.Load != loads[s.Id] {

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"os"
+	"strconv"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,8 +42,15 @@ func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 	begin := func() {
 		if waiting := r; waiting != nil {
 			r = nil
-			waiting.BeforeAnswer(end)
-			w.lane.After(admission.LongestLargeTurn, end)
+			began := w.lane.Now()
+			waiting.BeforeAnswer(func() {
+				if restPercent == 0 {
+					end()
+				} else {
+					w.lane.After((w.lane.Now()-began)*time.Duration(restPercent)/100, end)
+				}
+			})
+			w.lane.After(time.Duration(turnMillis)*time.Millisecond, end)
 			w.replicas.Serve(id, waiting)
 		}
 	}
@@ -77,3 +86,6 @@ func (w *worker) mustTakeTurn(id api.ShardID, req *wire.Request) bool {
 	}
 	return slices.ContainsFunc(h.workers, servesAnother)
 }
+
+var restPercent, _ = strconv.Atoi(os.Getenv("REST"))
+var turnMillis, _ = strconv.Atoi(os.Getenv("TURN"))

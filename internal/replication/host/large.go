@@ -38,7 +38,14 @@ func (w *worker) serveInTime(id api.ShardID, r *shard.Request) {
 // serveInTurn lets go of the request once that is served or refused, or the timers would keep its bytes alive.
 func (w *worker) serveInTurn(id api.ShardID, r *shard.Request) {
 	turns, write := &w.host.largeWrites, &admission.LargeWrite{Account: r.Account, Bytes: len(r.GetWrite().Fields)}
-	end := func() { turns.End(write) }
+	var end func()
+	end = func() {
+		if drain > 0 && int(w.host.cfg.Logs.Backlog()) >= 256<<10 {
+			w.lane.After(500*time.Microsecond, end)
+			return
+		}
+		turns.End(write)
+	}
 	begin := func() {
 		if waiting := r; waiting != nil {
 			r = nil
@@ -89,3 +96,4 @@ func (w *worker) mustTakeTurn(id api.ShardID, req *wire.Request) bool {
 
 var restPercent, _ = strconv.Atoi(os.Getenv("REST"))
 var turnMillis, _ = strconv.Atoi(os.Getenv("TURN"))
+var drain, _ = strconv.Atoi(os.Getenv("DRAIN"))

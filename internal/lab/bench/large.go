@@ -85,6 +85,9 @@ func (c *Cluster) repair(ctx context.Context, fault string, victim int, data flo
 		listening = time.Since(began)
 		c.awaitJoin(ctx, victim)
 		joined, joinedAt = time.Since(began), int(time.Since(start)/time.Second)
+		if p := os.Getenv("RP"); p != "" && fault == "rebuild" {
+			go c.profileNodes(context.Background(), p, 3*time.Second)
+		}
 		err := c.awaitShards(ctx, false)
 		whole = time.Since(began)
 		return err

@@ -37,6 +37,7 @@ type filler struct {
 	// file is that of the table, and earlier that of the one before, which may not have been ingested yet.
 	file, earlier *tableFile
 	key           []byte
+	courtesy      courtesy
 }
 
 // Fill begins to fill a space.
@@ -67,6 +68,7 @@ func (f *filler) Add(key, value []byte) {
 		f.file = e.newTableFile()
 		f.table = sstable.NewWriter(f.file, e.tables)
 	}
+	f.courtesy.after(len(key) + len(value))
 	f.key = storedKey(f.key[:0], f.id, key)
 	e.must(addTo(f.table, f.key, value))
 	if f.table.Raw().EstimatedSize() >= uint64(cmp.Or(e.cfg.FillTableBytes, defaultFillTableBytes)) {

@@ -31,6 +31,8 @@ type segment struct {
 	header
 	file vfs.File
 	size int // of the file, padding and stale bytes included
+
+	fetchedAt readAhead
 }
 
 // write makes a frame durable, and returns its buffer for reuse.

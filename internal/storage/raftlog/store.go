@@ -306,6 +306,7 @@ func (s *Store) read(e slot) (record, error) {
 	i, _ := slices.BinarySearchFunc(s.mu.segments, e.at.segment(), func(g *segment, n uint32) int { return cmp.Compare(g.number, n) })
 	g := s.mu.segments[i]
 	s.mu.Unlock()
+	g.fetchAround(e.at.offset())
 	b := make([]byte, e.size)
 	_, err := g.file.ReadAt(b, int64(e.at.offset()))
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -33,3 +33,15 @@ We did not try simply having more processors, since the collector would run a wo
 
 **The roofline.** That benchmark also shows that this disk gives about 16,000 random reads a second, however many wait. The mix missed about 0.22 times for each operation, over all three nodes.
 So three nodes on one such disk cannot pass about 70,000 operations a second with memory for a fifth of their data, before any write.
+
+## What can still hold a lane up
+
+| | |
+|---|---|
+| Catching a follower up from a Raft log that has left the page cache | Nine parcels in ten take under 0.9 ms, and the worst 12 to 17. Fetching the log in stretches of 512 KB (571a09cb) made the worst 17 to 35: the kernel already reads ahead. The cure would be to read off the lane. |
+| A commit, once the write buffers hold three flushes | The node refuses its own writes before that, but it goes on applying other leaders'. |
+| A node's reads before it finds that its data is cold | It looks once a second, and wants to have waited for 60 ms of that. |
+| An index's fetch of old changes, and a replica's first trim after a start | They read the change log, which is as a rule still in the page cache. |
+| The apply of a change that may be stale, in a build; of a child's row, in a split | Each is one get, which the filters usually answer. |
+
+An ingestion or a compaction never does. Readers take only the lock of Pebble's list of tables, and Pebble gives up its main lock while it writes the manifest.

@@ -45,8 +45,8 @@ func FromNative(native *api.NativeRequest) (*Request, *api.Error) {
 }
 
 // Native returns a shard's reply as a client gets it.
-func (r *Reply) Native(id uint64) *api.NativeReply {
-	return &api.NativeReply{
+func (r *Reply) Native(id uint64) api.NativeReply {
+	return api.NativeReply{
 		Id: id, Error: r.Error, Leader: r.Leader, Write: r.GetWrite(), Get: r.GetGet(), Scan: r.GetScan(),
 		Query: r.GetQuery(), Changes: r.GetChanges(), Transact: r.GetTransact(), TransactGet: r.GetTransactGet(),
 		BulkWrite: r.GetBulkWrite(),

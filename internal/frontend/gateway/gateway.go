@@ -94,7 +94,7 @@ func (l local) submit(charged bool, memory *quota.Reservation, id api.ShardID, r
 	l.Host.Submit(id, req, cancelled, func(reply *wire.Reply) {
 		memory.Release()
 		timer.Stop(reply.Error)
-		respond(reply.Native(0))
+		respond(new(reply.Native(0)))
 	})
 }
 

@@ -283,7 +283,7 @@ func (r *request) respond(reply *wire.Reply) {
 	if waits {
 		s.slowUntil.Store(new(time.Now().Add(limits.MaxDebt)))
 	}
-	r.timer.Stop(s.put(reply.Native(r.id), r.shard, r.account))
+	r.timer.Stop(s.put(new(reply.Native(r.id)), r.shard, r.account))
 }
 
 // turnAway refuses a request that no shard has seen.

@@ -24,6 +24,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 )
 
 const (
@@ -89,7 +90,9 @@ func Encode(cluster uint64, table api.TableID, shard api.ShardID, era uint64, ls
 
 // String returns the token's text.
 func (t Token) String() string {
-	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 144), format), t.Cluster)
+	scratch := bufpool.Pool.Get(256) // One on the stack would escape through the checksum.
+	defer bufpool.Pool.Put(scratch)
+	b := binary.BigEndian.AppendUint64(append((*scratch)[:0], format), t.Cluster)
 	// Names come first, where a client that sorts by shard puts them, so merging a token with nothing leaves it as it is.
 	for _, n := range t.Names {
 		b = Position{Table: n.Table, Era: n.Hash, LSN: api.LSN(n.Table)}.append(b)

@@ -17,6 +17,7 @@ type outgoing struct {
 	entries  []*wire.RaftEntry
 	round    wire.Envelope_ReadIndex
 	confirm  wire.ReadIndex
+	told     told
 }
 
 // withEntries returns entries in their form for the wire. The caller drops their data once it has sent them.

@@ -101,6 +101,7 @@ func (r *replica) serve(req *shard.Request) {
 	case r.term != nil && r.term.leader != nil:
 		r.served = append(r.served, req)
 		r.term.serve(req)
+		r.dropIfAnswered(req)
 	case r.term != nil && r.term.readsAtStandstill(req):
 		r.served = append(r.served, req)
 		r.term.serveAtStandstill(req)
@@ -118,6 +119,14 @@ func (r *replica) serve(req *shard.Request) {
 		r.parked = append(r.parked, parked{req, min(req.Deadline, r.set.Lane.Now()+maxPark)})
 	}
 	r.expireSoon(req, r.set.Lane.Now())
+}
+
+// dropIfAnswered forgets a request that was answered at once, as most are. By the next sweep it would have left the
+// processor's caches.
+func (r *requests) dropIfAnswered(req *shard.Request) {
+	if last := len(r.served) - 1; req.Answered() && last >= 0 && r.served[last] == req && r.places == nil {
+		r.served[last], r.served = nil, r.served[:last]
+	}
 }
 
 // avoided reports whether a follower's callers are better off elsewhere: its node is sick and it knows a leader,
@@ -380,8 +389,18 @@ func (e env) CallFor(parent *shard.Request, to api.ShardID, req *wire.Request, t
 
 func (e env) Tell(to shard.Address, req *wire.Request) {
 	e.r.countLoad(req)
+	out := &e.r.set.scratch.told
 	if to.Node == e.r.set.Self { // For any other node it is encoded at once.
-		req = req.CloneVT()
+		out, req = &told{}, req.CloneVT()
 	}
-	e.r.set.Send(to.Node, &wire.Envelope{ToShard: to.Shard, FromShard: e.r.shard, Body: &wire.Envelope_Request{Request: req}})
+	out.body.Request, out.envelope.Body = req, &out.body
+	out.envelope.ToShard, out.envelope.FromShard = to.Shard, e.r.shard
+	e.r.set.Send(to.Node, &out.envelope)
+	e.r.set.scratch.told.body.Request = nil
+}
+
+// told is the envelope of a request that gets no answer.
+type told struct {
+	envelope wire.Envelope
+	body     wire.Envelope_Request
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -46,10 +47,16 @@ func (t *top) uncachedPart(lo, hi []byte) (from, to []byte) {
 
 // search returns how many rows are further from the end than a key.
 func (t *top) search(key []byte) int {
-	return sort.Search(len(t.rows), func(i int) bool {
+	reaches := func(i int) bool {
 		c := bytes.Compare(t.key(t.rows[i]), key)
 		return c == 0 || c > 0 == t.descending
-	})
+	}
+	// A new entry is usually the newest, and each step of a search waits for memory.
+	if n := len(t.rows); n == 0 || !reaches(n-1) {
+		return n
+	}
+	warm.Slice(t.rows)
+	return sort.Search(len(t.rows), reaches)
 }
 
 // rowsWithin returns which of the rows lie in [lo, hi). The usual bounds are those of the whole value, and cost no search.

@@ -145,9 +145,11 @@ func (c *Cache) Scan(p *schema.Plan, lo, hi []byte, visit func(state.Entry) bool
 		return
 	}
 	from, to := t.rowsWithin(p.Value, lo, hi)
-	warm.Slice(t.rows[from:to])
+	warm.Slice(t.rows)
+	for i := to - 1; i >= max(from, to-1-p.Limit); i-- {
+		warm.Slice(t.data[t.rows[i].at:t.rows[i].end])
+	}
 	for i := to - 1; i >= from; i-- {
-		warm.Slice(t.data[t.rows[i].at:t.rows[i].end]) // The reply is about to copy it.
 		if !visit(t.entry(t.rows[i])) {
 			return
 		}

@@ -121,9 +121,16 @@ func (s *Set) Idle() bool {
 func (s *Set) hasMany() bool { return len(s.replicas) > crowd }
 
 // shunsSickNode reports whether a leader should hand over because its node is sick. Thousands of hand-overs would make
-// the node slower still, and would help nobody, so among many replicas only those in use do.
+// the node slower still, and would help nobody, so among many replicas only those in use do. The same holds for an
+// index shard of a very large table, whose next leader would have to wake and ask thousands of sources.
 func (r *replica) shunsSickNode(now time.Duration) bool {
-	return r.set.Peer(r.set.Self).Sick && (now < r.inUseUntil || r.shard == api.CatalogShard || !r.set.hasMany())
+	if !r.set.Peer(r.set.Self).Sick {
+		return false
+	}
+	view := r.set.View()
+	plan := view.Shard(r.shard)
+	hasManySources := plan.GetKind() == api.Shard_INDEX && len(view.Table(plan.GetTable()).GetRanges()) > crowd
+	return now < r.inUseUntil || r.shard == api.CatalogShard || !r.set.hasMany() && !hasManySources
 }
 
 // showsUse reports whether a request is a client's, or a step of one. After a power cut every index shard

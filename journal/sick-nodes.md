@@ -30,6 +30,11 @@ It stays sick for 3 s after that, twice as long with each relapse, and its shard
   Ranking resting nodes between the well and the slow would still leave one node leading everything. Neither was built. The price is that two nodes which are each slow whenever they lead can take turns.
 - *Slow spells in the mean.* The test of that rule failed at first, since two peers' past spells had raised what was usual, and hid the third node's. A spell is now left out of the mean.
 
+- *Taking work for sickness.* On 900 machines, busy index nodes had called themselves sick. We reproduced that with three index nodes of one core, and 26,000 pages a second for one shard: its node handed over, and a quarter of the pages were refused.
+  Its leases held, with a lag of at most 551 ms. Timers and heartbeats wait behind a node's own work, just as on a starved machine. What tells the two apart is the CPU that the process gets.
+  So a node that uses half its cores now adds its timers' lateness to what is usual. The same run then had no hand-over, and refused 7% (one run each, and the machine was quieter in the second).
+  The price is that a machine whose cores have become slow, and are therefore full, keeps its leaderships.
+
 **False alarms.** On 27 machines the first rule called nodes that we had done nothing to sick three times in about three minutes, and the present one twice in as long. Each lasted 3 to 7 s. We do not know whether
 those virtual machines really were slow.
 

@@ -23,15 +23,18 @@ import (
 var (
 	binary      = flag.String("binary", "bin/ledgerline", "the program that the nodes run")
 	nodes       = flag.Int("nodes", 3, "how many nodes to start")
-	memory      = flag.String("memory", "8GiB", "the memory of each")
+	memory      = flag.String("memory", "2GiB", "the memory of each")
+	cores       = flag.String("cores", "2", "the cores of each")
 	rate        = flag.Float64("rate", 1e6, "inserts a second, at most")
 	maxOpen     = flag.Int("open", 2000, "inserts under way at once, at most")
-	duration    = flag.Duration("duration", 2*time.Second, "the length of a table's turn")
-	rounds      = flag.Int("rounds", 3, "how many turns each table has, after one that is not measured")
+	duration    = flag.Duration("duration", 3*time.Second, "the length of a table's turn")
+	rounds      = flag.Int("rounds", 3, "how many turns each table has")
 	tableShards = flag.Uint("table-shards", 24, "shards of each table")
 	indexShards = flag.Uint("index-shards", 6, "shards of each index")
 	only        = flag.String("tables", "", "a regular expression for the tables to measure (default: all)")
 )
+
+const warmUp = 700 * time.Millisecond
 
 // The others are compared with the first.
 var tables = []*table{
@@ -50,20 +53,35 @@ func main() {
 	}
 }
 
-func run(ctx context.Context) (err error) {
+func run(ctx context.Context) error {
 	wanted, err := regexp.Compile(*only)
 	if err != nil {
 		return err
 	}
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return !wanted.MatchString(t.name) })
+	for range max(*rounds, 1) {
+		for _, t := range tables {
+			if err := measure(ctx, t); err != nil {
+				return err
+			}
+		}
+	}
+	for _, t := range tables {
+		t.report(tables[0])
+	}
+	return nil
+}
+
+// measure gives a table a cluster of its own, so that it pays for no other's compactions.
+func measure(ctx context.Context, t *table) (err error) {
 	dir, err := os.MkdirTemp("", "writecost")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	cluster, err := local.Start(ctx, local.Config{
-		Binary: *binary, Nodes: *nodes, Dir: dir, OwnCPUs: true,
-		Args: func(int) []string { return []string{"--memory", *memory} },
+		Binary: *binary, Nodes: *nodes, Dir: dir,
+		Args: func(int) []string { return []string{"--memory", *memory, "--cores", *cores} },
 	})
 	if err != nil {
 		return err
@@ -74,28 +92,17 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
-	for _, t := range tables {
-		if err := t.create(ctx, db); err != nil {
-			return err
-		}
+	if err := t.create(ctx, db); err != nil {
+		return err
 	}
 	awaitCalm(cluster)
-	for round := range 1 + max(*rounds, 1) {
-		for _, t := range tables {
-			before := cpuSeconds(cluster)
-			inserts, err := t.takeTurn(ctx, db)
-			if err != nil {
-				return err
-			}
-			if round > 0 {
-				t.costs = append(t.costs, 1e6*(cpuSeconds(cluster)-before)/float64(inserts))
-			}
-		}
+	if _, err := t.takeTurn(ctx, db, warmUp); err != nil {
+		return err
 	}
-	for _, t := range tables {
-		t.report(tables[0])
-	}
-	return nil
+	before := cpuSeconds(cluster)
+	inserts, err := t.takeTurn(ctx, db, *duration)
+	t.costs = append(t.costs, 1e6*(cpuSeconds(cluster)-before)/float64(inserts))
+	return err
 }
 
 // awaitCalm waits until the nodes have warmed their memory, which takes each a core for some seconds after its start.

@@ -51,7 +51,7 @@ func (t *table) create(ctx context.Context, db *client.Client) error {
 }
 
 // takeTurn returns how many inserts were acknowledged.
-func (t *table) takeTurn(ctx context.Context, db *client.Client) (int64, error) {
+func (t *table) takeTurn(ctx context.Context, db *client.Client, length time.Duration) (int64, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var reader errgroup.Group
@@ -66,8 +66,8 @@ func (t *table) takeTurn(ctx context.Context, db *client.Client) (int64, error) 
 		<-open
 	}
 	sent, failedBefore := int64(0), t.failed.Load()
-	for began := time.Now(); time.Since(began) < *duration; time.Sleep(time.Millisecond) {
-		for due := int64(time.Since(began).Seconds() * *rate); sent < due && time.Since(began) < *duration; sent++ {
+	for began := time.Now(); time.Since(began) < length; time.Sleep(time.Millisecond) {
+		for due := int64(time.Since(began).Seconds() * *rate); sent < due && time.Since(began) < length; sent++ {
 			open <- struct{}{}
 			if err := db.StartWrite(&api.WriteRequest{Table: t.name, Fields: anyRecord()}, 0, ended); err != nil {
 				ended(nil, err)

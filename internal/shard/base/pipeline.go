@@ -35,6 +35,8 @@ const (
 	// left to other keys, and to refusing this one's excess. A key that has been slower may make up for keyBurst.
 	keyGap   = time.Second / 16_000
 	keyBurst = 8 * time.Millisecond
+	// Writes with several mutations take more of the lane, and so leave longer gaps, up to this.
+	maxKeyGap = time.Second / 3_000
 	// A key that is ahead of that pace pauses for so much longer, so that its writes need few timers.
 	keyPause = time.Millisecond
 
@@ -163,7 +165,7 @@ func (l *leader) beginInTurn(w *write) {
 		now := l.term.Now()
 		w.dueAt = now - keyBurst
 		if earlier, isWrite := before.Owner.(*write); isWrite {
-			w.dueAt = max(w.dueAt, earlier.dueAt+keyGap)
+			w.dueAt = max(w.dueAt, earlier.dueAt+earlier.gap())
 		}
 		if w.dueAt > now {
 			l.term.After(w.dueAt-now+keyPause, func() { l.term.Share(w.req, w.slot.onTurn) })
@@ -171,6 +173,11 @@ func (l *leader) beginInTurn(w *write) {
 		}
 	}
 	l.term.Share(w.req, w.slot.onTurn)
+}
+
+// gap returns how long after this write the next of its key is due. Each mutation beyond the first adds half.
+func (w *write) gap() time.Duration {
+	return min(keyGap*time.Duration(max(len(w.commit.GetMutations()), 1)+1)/2, maxKeyGap)
 }
 
 // lineTooLong refuses a write that has just begun to wait, if its key is offered more than it can take.

@@ -63,6 +63,14 @@ func TestAHotKeysWritesShareTheirMarks(t *testing.T) {
 	c.expect(c.isUnmarked(), "the last write has left its marks standing")
 }
 
+func TestAHotKeyWhoseWritesChangeMoreEntriesHasASlowerPace(t *testing.T) {
+	c := beginCounter(t)
+	began := c.Now()
+	c.increments(1000)[999].succeeds()
+	took := c.Now() - began
+	c.expect(took > 110*time.Millisecond && took < 140*time.Millisecond, "1,000 writes took %v", took)
+}
+
 func TestAnOverloadedKeyWithOneIndexSharesAMarkToo(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(unique("email"))

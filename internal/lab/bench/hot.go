@@ -51,6 +51,17 @@ func (c *Cluster) Hot(ctx context.Context, names []string) (*report.Result, erro
 	return result, c.noteSpreads(ctx, result)
 }
 
+// Sweep first builds by_status if the mix queries it, so that it shows what that index costs of the capacity.
+func (c *Cluster) Sweep(ctx context.Context) (*report.Result, error) {
+	if c.byStatus && c.local != nil {
+		if err := c.shop.Build(ctx, c.Layout.StatusIndex()); err != nil {
+			return nil, err
+		}
+		c.calm(ctx)
+	}
+	return c.Runner.Sweep(ctx)
+}
+
 // noteSpreads shows what a scenario has done for good to the merchants' pages.
 func (c *Cluster) noteSpreads(ctx context.Context, result *report.Result) error {
 	merchants, err := c.client.IndexStatus(ctx, c.Layout.MerchantIndex().Name)

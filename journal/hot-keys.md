@@ -58,5 +58,32 @@ So the pace gives up over half of the best rate, for a rate that holds. With a u
 
 The first limit on the line was 64 waiters and 100 ms. It refused a pool of 128 callers at a key with two indexes, though each had only one write open. It is now 256 and 250 ms.
 
-**Not built.** A write that changes two index shards places its marks before it is proposed, so such a key takes one write for each round trip. Passing the latch before the marks are placed would lift that,
-but an abort would then have to undo all that had followed.
+## Standing marks
+
+A write that changes two index shards places its marks before it is proposed, so such a key took one write for each round trip.
+
+| Option | |
+|---|---|
+| Pass the latch on before the marks are placed | The next write needs the last one's LSN, which is not known until that is proposed. An abort would have to undo all that had followed. Not built. |
+| Work each waiting write out twice, and send its marks ahead | Twice the work, and still four messages for each write. Not built. |
+| A mark that names a future attempt | Another key that ends its own mark early would end this one too. Not built. |
+| **A mark covers its record, and is handed on down the line** | One round trip for all who wait. The last of them ends it, so a key that is not busy pays nothing. |
+
+`model/standing.pml` holds in 157,921 states. Its first form broke: it trusted a mark whenever the leader last heard of was the one that had it. But a deposed leader's late fetch can come after its successor's lease.
+The code was right, since it starts afresh at every change of leader. The model now has that as `-DNO_LEADER_BETWEEN`.
+
+`go run ./bench/hotkey -duration 1200ms` on the quiet machine, three runs each in turn, of 1ed7a5ee and 0433a164:
+
+| Indexes | | A second | Offered three times that | Others then, ms |
+|---|---|--:|--:|--:|
+| None | before | 16,000 | 100%; 100%; 99% | 6; 9; 41 |
+| | after | 16,000 | 100% in each | 7; 14; 7 |
+| A unique one | before | 16,000 | 100%; 98%; 100% | 14; 59; 12 |
+| | after | 16,000 | 100% in each | 9; 10; 11 |
+| Two | before | 2,570; 2,570; 2,650 | 100%; 97%; 98% | 4; 5; 4 |
+| | after | 16,000 in each | 91%; 99%; 100% | **79; 43; 42** |
+
+Two other changes are in the fourth row, and were not timed apart. A key with one index shares a mark too once 256 writes wait, which saves an acknowledgement for each.
+And an index shard now renews a subscription before its 256 KB run out, which for a hot key was several times a second.
+
+In the last row other keys noticed. So a write's gap now grows with its mutations, which makes that key's pace 8,000.

@@ -34,7 +34,7 @@ An index that nobody uses now rests, and sends nothing. One that is in use still
 That is 0.05 cores for Quillmart, and would be 4 or 5 with ten times the shards on both sides.
 
 We looked for a refresh that names only the pairs which have changed. It needs state at the aggregator, and new rules for lost rounds. Nor would it end the product:
-each index shard logs a checkpoint for each source every few seconds, or no change log could be trimmed. Both would have to change together.
+each index shard logs a checkpoint for each source every few seconds, or no change log could be trimmed. Both would have to change together, and [later did](summaries.md).
 
 The first design of a rest woke only the shard that a change was for. Its resting fellows would then have held back the trim, fallen off the log, and been rebuilt.
 
@@ -48,6 +48,29 @@ The first design of a rest woke only the shard that a change was for. Its restin
 | With the encoding on arrival | 73 | 107 | 327, 365 | 16 to 18, or 0.22 to 0.25 |
 
 **The goal of a fifth is missed.** The profile is flat: the kernel, the engine's flushes, working out entries and taking pushes have about a tenth each.
+
+### Gathered pushes
+
+With 16 indexes, nearly half of what they cost was the way of a push: its envelope, its request, its place in the queue and its command. A pair that has many changes now sends one push in each tick (`base/push.go`).
+Measured against working out the writes, which did not change, that way fell from 3.0 to 2.0 in a profile of each (at 10,000 and 8,000 inserts a second).
+
+Gathering for every pair would cost the main job more than it saved: few of its changes would find company, and a query with a token would have to fetch. So an index shard that sees tokens asks for none.
+
+`go run ./bench/writecost` sends single inserts. In µs of the nodes' CPU:
+
+| | Bare | 2 indexes | 16 | Each of 2; of 16 |
+|---|--:|--:|--:|--:|
+| Quiet machine, nodes of ten cores: 1ed7a5ee | 172, 176, 186 | 224, 231, 237 | 391, 345, 363 | 26 to 28; 11 to 14 |
+| In turn with that: 0433a164 | 193, 201, 190 | 209, 234, 216 | 409, 352, 335 | 8 to 16; 9 to 14 |
+| Busy machine, nodes of two cores, a cluster for each table | 98, 89, 84 | 102, 120, 82 | 287, 210, 215 | 6; 8, by the medians |
+
+**The ratio flatters.** Each index adds a tenth of a bare insert in the last row. But a single insert costs more than a row of an `import`, and on nodes of ten cores most of it is wake-ups.
+Against the 60 µs above, 8 to 14 µs is 0.13 to 0.23. We did not time the `import` again, nor find why the second row's bare insert is dearer: it has other work in it too.
+
+Our first runs showed no gain at all. They had counted the warming of the nodes' memory, which was a fifth of the profile.
+
+**A feed** added 0.12 by the medians in the last row's runs, and 0.17 with a reader (99, 99, 120 and 104, 84, 123), which is within their noise. Changes reached the reader in 52 ms at p99, as in all six runs on the quiet machine.
+There the feed seemed to add 0.18 to 0.74, before and after alike. All tables then shared a cluster, and the feed's turn followed that of 16 indexes, so we suspect their compactions.
 
 ## `by_status`
 
@@ -68,6 +91,10 @@ A close that changes two indexes still marks first. We tried three ways round th
 | Commit first, mark all, and only then push | The marks would stand for a round trip instead of a commit. But pushes are in order, so a dead index would stop the feeds of a healthy one. |
 | Mark first at the less read index, and invalidate at the other | The same: the first must not show the change until the second has it. |
 | A mark that takes effect after a delay | Every such write would wait for that delay, and a new leader too. |
+
+We looked again later, with `model/two_indexes.pml`. It breaks for committing first, and for marking only one shard first. Holding the change back is safe, but one shard that is down stops the other's feed.
+Every source has such a close within milliseconds, so each election of an index shard would stall the token holders of all the others. An index shard could instead keep the old entry, marked, until it hears that the change is revealed.
+But that takes a third message, so it saves neither a message nor a round: a close is a commit and a round trip either way. Two rules remain.
 
 Nor does a close commit first while the second index is only being built. A restored source could not tell that it had already sent the end of its scan.
 Instead a leader coalesces pages once eight checks are under way. A merchant's marks grow with its writes, and its checks with marks times pages.

@@ -6,8 +6,8 @@ for every byte that is ahead of it there, on the leader and on a follower. A lan
 | Option | |
 |---|---|
 | A second log and second links for large entries | Not built. The disk is still shared, and one shard's entries would be in two logs. |
-| One large write at a time on a node | Not built. A write to a dead shard keeps its turn until it times out, as [had happened before](bug-turns-at-a-dead-shard.md). |
-| **Space an account's large writes out in time, while another tenant is writing** (`admission/large.go`, `host/large.go`) | Chosen. No write waits for another's end, and a tenant that is alone loses nothing. |
+| One large write at a time on a node | Not built at first, and [chosen later](#turns-in-place-of-a-rate). A write to a dead shard keeps its turn until it times out, as [had happened before](bug-turns-at-a-dead-shard.md). |
+| Space an account's large writes out in time, while another tenant is writing (1ed7a5ee) | Chosen at first. No write waits for another's end, and a tenant that is alone loses nothing. |
 
 A tenant is an account's use of one table, so that two applications which share a key or an address are still told apart. Writes of 64 KB or more get 33 MB a second for each account at each leader's node,
 for 2 s after another tenant's small write there. One that would wait for over a second is refused as `overloaded`.
@@ -25,5 +25,26 @@ for 2 s after another tenant's small write there. One that would wait for over a
 
 No call failed. So many large writers now do about the harm of two, and pay for that with two thirds of their rate.
 
-**What is left.** Two large writers still double a small write's median here. The rate is a constant, and does not follow the disk. Many accounts each get it. An update that makes a large
-entry from a small request is not counted, and neither is a tenant whose shards this node only follows.
+## Turns in place of a rate
+
+A constant rate is too low for a quick disk and too high for a slow one, and many accounts each got it. So large writes now take turns (`admission/large.go`, `host/large.go`), with about 256 KB under way for the whole node.
+What remained to choose was when a turn ends.
+
+**The measure** is `ledgerline bench neighbour --duration 3s`, with 16 callers beside the mix at 1,000 operations a second, on 15 shards. Three nodes had two CPUs each, and others were using the same disk.
+Each row is one run, and d99ddcd9 has all the variants. Alone, small writes had a median of 1.3 to 1.6 ms and a p99 of 5 to 12, and the large ones made 297 to 386 a second.
+
+| | Large puts a second | Small writes' median, ms | p99 | Lookups' p99 |
+|---|--:|--:|--:|--:|
+| No rule | 412 | 23.4 | 100 | 20 |
+| The constant rate | 132 | 4.7 | 26 | 5.7 |
+| A turn ends with its answer, or after 100 ms | 315 | 8.3 | 40 | 4.5 |
+| And a rest of half its length follows | 294 | 5.5 | 25 | 4.5 |
+| **It ends with its answer or after 12 ms, but only once the log holds under 256 KB that is not synced** | 347 | 5.0 | 30 | 4.1 |
+
+The last two are alike within the noise. We took the last since it also sees the large writes that other nodes lead, and since a distant or dead shard holds a turn for only 12 ms.
+A turn of at most 12 ms without the look at the log failed when the disk was slow: in an earlier run the small writes' median was 15 ms.
+
+**A trap.** The benchmark at first put the same bytes again and again. Those are stored as empty patches, so it reported 3,000 large puts a second.
+
+**What is left.** Small writes still take four times as long as when they are alone, and nothing but a second log and second links would end that. An update that makes a large entry from a small request
+is not counted, and neither is a batch, or a tenant whose shards this node only follows.

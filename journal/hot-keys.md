@@ -87,3 +87,4 @@ Two other changes are in the fourth row, and were not timed apart. A key with on
 And an index shard now renews a subscription before its 256 KB run out, which for a hot key was several times a second.
 
 In the last row other keys noticed. So a write's gap now grows with its mutations, which makes that key's pace 8,000.
+That has run only on a busy machine: it kept 99% in overload, and the others' p99 was 41 ms, where it was 24 and 34 for the other two tables.

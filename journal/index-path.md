@@ -84,6 +84,18 @@ On a 32-core machine of its own, with three nodes at 100,000 a second (3ee75bed;
 So it costs 8 to 17% more CPU. We did not find either capacity, and neither row holds the limits. Each run with it had 5,700 to 25,000 writes refused, counting the warm-up, which begins before `open` is spread.
 The busiest shard had 11 times the mean. That fits `closed`, which takes 22,000 entries a second and so stays under the rate at which a value is spread.
 
+`bench sweep` now builds the index if its `--mix` has `status_list`. On ten CPUs of a busy machine, with a third of the layout, one run each:
+
+| Offered | Without: answered; µs | With |
+|--:|--:|--:|
+| 30,000 | all; 136 | all; 156 |
+| 38,000 | all; 121 | 31,700; 170 |
+| 46,000 | 42,500; 120 | 30,500; 183 |
+| 54,000 | all; 98 | 45,500; 123 |
+| 62,000 | 58,900; 89 | 52,000; 110 |
+
+No row held the limits, and the middle ones show the noise. The most answered fell by an eighth, and the CPU at the top suggests a fifth. But the highest rate answered in full fell by 44%. **So the goal of a quarter is not shown.**
+
 A close that changes two indexes still marks first. We tried three ways round that, on paper:
 
 | | Why not |

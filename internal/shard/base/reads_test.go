@@ -90,3 +90,17 @@ func TestAPrefetchLooksForTheResultOfAnEarlierTry(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderKnowsThatARecordWhichItStoredWholeHasNoPatch(t *testing.T) {
+	space := &watchedSpace{Space: memkv.New().Space(1)}
+	m := Open(1, space, nil, Options{}).(*machine)
+	l := &leader{machine: m, cachedRecords: newCachedRecords(m, nil)}
+	m.state.Lsn, m.state.Patches = 1, 1
+	commit := &wire.Commit{Op: wire.Commit_CREATE, Key: []byte("key"), Record: make([]byte, 1500), Patchable: true}
+	m.store(commit)
+	l.remember(commit)
+	var stored *wire.Stored
+	if reads := space.readsOf(func() { stored = l.read(commit.Key) }); len(reads) > 0 || len(stored.Record) != 1500 {
+		t.Errorf("it read %q, and found %d bytes", reads, len(stored.Record))
+	}
+}

@@ -11,12 +11,12 @@ import (
 // Pebble's Get takes it that a key exists, and so does not look at the Bloom filters of the last level. Each insert
 // under a random key would then read a block from the disk only to learn that the key is new. An iterator does use
 // those filters, which are small enough to stay in memory, but it opens every level even if the first has the key.
-// So a space uses an iterator for as long as its gets keep finding nothing.
+// So a family of keys is read by an iterator for as long as its gets keep finding nothing.
 
 // One absent key in so many gets makes the filters worth reading.
 const getsPerAbsentKey = 4
 
-// absences tells how often a space's gets have lately found nothing. Its updates may race, since it is only a hint.
+// absences tells how often a family's gets have lately found nothing. Its updates may race, since it is only a hint.
 type absences struct{ score atomic.Int32 }
 
 func (a *absences) frequent() bool { return a.score.Load() > 0 }
@@ -37,12 +37,13 @@ func (v *view) get(key []byte) (value []byte) {
 			return bytes.Clone(value)
 		}
 	}
-	if v.absences.frequent() {
+	absences := &v.absences[int(familyOf(key)[prefixBytes])%len(v.absences)]
+	if absences.frequent() {
 		value = v.getFiltered(key)
 	} else {
 		value = v.getStored(key)
 	}
-	v.absences.note(value == nil)
+	absences.note(value == nil)
 	return value
 }
 

@@ -34,8 +34,9 @@ type view struct {
 	buffer *buffer
 	base   pebble.Reader
 	// holes are those of the space as it is now, so a snapshot has none.
-	holes    *holes
-	absences absences
+	holes *holes
+	// absences are by the first byte of a key. Each letter has a place of its own.
+	absences [32]absences
 }
 
 func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) }

@@ -44,3 +44,21 @@ By line, the dearest places were the first reads of objects: a session, its map 
 
 **Wrong guesses.** That 20 MB of code on small pages makes the processor wait for its instructions: neither of the first two rows shows that.
 That the congestion control paces our packets: it takes 0.25%, and no timer of its fired.
+
+## First touches
+
+On these virtual machines the host supplies memory when it is first touched, which takes 3 to 8 ms for a huge page. In runs of 10 to 30 s that was 7 to 15% of the nodes' CPU, since their heaps were still growing.
+It also sets the lookups' tail. We traced every switch of threads on one node of seven CPUs at 42,000 a second, and added up what its five loops waited beyond 0.5 ms in 4 s:
+
+| | Switches of the touching thread | ms |
+|---|--:|--:|
+| No page happened to be dear | 1 | 9 |
+| `MADV_POPULATE_WRITE` | 245 | 353, of which 59 in `mmap` |
+| A plain fault, which locks only its own mapping | 330 | 347, and none in `mmap` |
+| And the touching thread keeps to the last CPU | 133 | 152 |
+
+Each is one run, and we could not choose how many pages were dear. So the last row shows less than it seems to: for each switch it is no better than the third.
+The waits in `mmap` are gone for certain. The allocator makes such a call a few times a second, for its mark bits, and holds its own locks meanwhile.
+
+So the remedy is to touch less. Going from one collection in 10 s to one in 30 takes about 3 GB, or 4.5 s of CPU, and saves four collections a minute of about half a second each.
+Where pages are dear the heap's room now grows by at most 256 MB at each collection, and not by half. That is reckoned, and was not measured alone.

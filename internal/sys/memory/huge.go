@@ -3,6 +3,7 @@ package memory
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,7 +12,13 @@ const (
 	touchInterval = 500 * time.Millisecond
 	// Pages are touched this long before the heap should reach them, so an idle node touches few.
 	touchAhead = 8 * time.Second
+	// More than so many slow pages were not all slow by chance.
+	fewSlowPages = 32
 )
+
+// slowPages counts those that have taken over a millisecond, as they do where a virtual machine's host supplies memory
+// only when it is first touched.
+var slowPages atomic.Int64
 
 // UseHugePages must be called first, while the heap is small. For a large node,
 // touch then has the kernel supply the heap's pages before a lane needs them,

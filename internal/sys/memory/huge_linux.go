@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
 const hugePage = 2 << 20
@@ -41,11 +43,30 @@ func untouched(size int) []byte {
 // can take 5 ms for a page, which no lane can afford. It goes from the start each
 // time, for the runtime gives idle pages back. Those that are there cost next to nothing.
 func (p hugePages) touch(bytes int64) {
+	var release func()
 	for at := int64(0); at < min(bytes, p.size); at += hugePage {
 		start := time.Now()
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(at), hugePage, unix.MADV_POPULATE_WRITE) // It changes no contents.
-		if took := time.Since(start); took > time.Millisecond {
-			time.Sleep(took) // Let whoever waited for this CPU catch up.
+		supply(p.start + uintptr(at))
+		took := time.Since(start)
+		if took < time.Millisecond {
+			continue
 		}
+		if slowPages.Add(1); release == nil {
+			// The last CPU is in the largest of the loops' shares, so if any loop has another to go to, that one has.
+			cpus := len(affinity.Usable())
+			release = affinity.Confine(cpus-1, cpus)
+		}
+		time.Sleep(took) // Let whoever waited for this CPU catch up.
 	}
+	if release != nil {
+		release()
+	}
+}
+
+// supply covers the length of a huge page from an address on, and changes no contents.
+func supply(address uintptr) {
+	fault(address)
+	fault(address + hugePage - 1)
+	// This finds nothing left to do, unless the kernel has only small pages.
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePage, unix.MADV_POPULATE_WRITE)
 }

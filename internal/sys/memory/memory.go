@@ -24,6 +24,9 @@ const (
 	// which keeps them out of the 99th percentile. It takes steps, so that a short burst claims little memory.
 	wantedPeriod = 30 * time.Second
 	stepPercent  = 50
+	// Where new pages are dear, a step is no larger than this. It then costs about as much as a collection does, in CPU
+	// and in delayed requests, and so has paid for itself soon. See journal/cache-misses.md.
+	maxDearStep = 256 << 20
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
 	minGrowth = 8 << 20
@@ -89,13 +92,20 @@ type cycle struct {
 	began     time.Time
 	allocated int64 // until then
 	growth    int64
+	// dearPages says that the machine has been slow to supply new pages.
+	dearPages bool
 }
 
 // next returns the cycle that follows.
 func (c cycle) next(now time.Time, allocated, live int64) cycle {
 	wanted := float64(allocated-c.allocated) * float64(wantedPeriod) / float64(now.Sub(c.began)+1)
-	busy := int64(min(wanted, float64(min(c.growth*(100+stepPercent)/100, c.memory/3))))
-	return cycle{c.memory, now, allocated, max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))}
+	step := c.growth * stepPercent / 100
+	if c.dearPages {
+		step = min(step, maxDearStep)
+	}
+	busy := int64(min(wanted, float64(min(c.growth+step, c.memory/3))))
+	growth := max(busy, live*growthPercent/100+min(c.memory/8, maxHeadroom))
+	return cycle{memory: c.memory, began: now, allocated: allocated, growth: growth}
 }
 
 // goal is the heap at which the next collection is meant to end. The runtime's
@@ -105,6 +115,7 @@ var goal atomic.Int64
 // pace sets the goal of the next collection, and runs again after it.
 func pace(ended cycle) {
 	memory, live := ended.memory, max(metric("/gc/heap/live:bytes"), minLive)
+	ended.dearPages = slowPages.Load() > fewSlowPages
 	c := ended.next(time.Now(), metric("/gc/heap/allocs:bytes"), live)
 	goal.Store(live + c.growth)
 	debug.SetGCPercent(int(100 * c.growth / live))

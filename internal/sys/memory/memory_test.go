@@ -41,3 +41,10 @@ func TestANodeThatStaysBusyCollectsLessOftenWithinAThirdOfItsMemory(t *testing.T
 		}
 	}
 }
+
+func TestTheHeapGrowsInSmallStepsWhereNewPagesAreDear(t *testing.T) {
+	last := cycle{memory: 30 << 30, began: time.Now(), growth: 2 << 30, dearPages: true}
+	if next := last.next(last.began.Add(time.Second), last.growth, 256<<20); next.growth != last.growth+maxDearStep {
+		t.Errorf("it went from %d MiB to %d", last.growth>>20, next.growth>>20)
+	}
+}

@@ -117,6 +117,9 @@ func (n *Node) Commit() uint64 {
 	return n.library.BasicStatus().GetCommit()
 }
 
+// Replaying reports whether the library is being told what the fast path has done.
+func (n *Node) Replaying() bool { return n.replaying }
+
 // Replayed returns the last index that the next replay will not read.
 func (n *Node) Replayed() uint64 {
 	if n.Fast() {

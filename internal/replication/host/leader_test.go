@@ -28,6 +28,8 @@ type leading struct {
 	*site
 	shards       []api.ShardID
 	largestFrame int
+	// term is that of the shard which it has last come to lead.
+	term shard.Term
 }
 
 // idleLeader is a machine that can lead, and does nothing.
@@ -38,6 +40,17 @@ func (idleLeader) Apply([]byte) any                        { return nil }
 func (l idleLeader) Lead(shard.Term) shard.Leader          { return l }
 func (idleLeader) Prefetch(*shard.Request) func(kv.Reader) { return nil }
 func (idleLeader) Report(*wire.Report)                     {}
+
+// notedLeader lets a test use its term.
+type notedLeader struct {
+	idleLeader
+	at *leading
+}
+
+func (n notedLeader) Lead(term shard.Term) shard.Leader {
+	n.at.term = term
+	return n
+}
 
 func replicaOf(id api.ShardID, node api.NodeID) api.ReplicaID {
 	return api.ReplicaID(id)*10 + api.ReplicaID(node)
@@ -51,7 +64,7 @@ func newFollowing(t *testing.T, shards api.ShardID) *leading {
 		delta.Shards, l.shards = append(delta.Shards, &api.Shard{Id: id, PreferredLeader: 1, Members: members, Founders: members}), append(l.shards, id)
 	}
 	l.cfg.View, l.cfg.Network, l.cfg.Run, l.disk = new(topology.View).Apply(delta), l, 0, vfs.NewCrashableMem()
-	l.cfg.Open = func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return idleLeader{} }
+	l.cfg.Open = func(api.ShardID, api.Shard_Kind, kv.Space, []byte) shard.Machine { return notedLeader{at: l} }
 	l.restart()
 	return l
 }

@@ -44,8 +44,9 @@ type catchingUp struct {
 }
 
 // mayRead reports whether Raft is to be given the entries from an index on. If not, it sends them after a later answer.
+// A replay of the fast path cannot be put off like that: it does not end until Raft has read all that it has committed.
 func (r *replica) mayRead(index uint64) bool {
-	return r.term == nil || index+parcelEntries > r.applied.Index || r.set.readable > 0
+	return r.term == nil || index+parcelEntries > r.applied.Index || r.set.readable > 0 || r.raft.Replaying()
 }
 
 // backlog is the old entries that a lane has for one node.

@@ -17,6 +17,12 @@ func (r *NativeRequest) Writes() bool {
 	return r.Write != nil || r.Transact != nil || r.BulkWrite != nil
 }
 
+// AnswersWrite reports whether a reply has the result of such a request. No plain refusal may take its place,
+// since that would say that nothing was written.
+func (r *NativeReply) AnswersWrite() bool {
+	return r.Write != nil || r.Transact != nil || r.BulkWrite != nil
+}
+
 // IsRetry reports whether a request is a write or a transaction of which an earlier try may have been sent.
 func (r *NativeRequest) IsRetry() bool {
 	return r.Write.GetRetry() || r.Transact.GetRetry() || r.BulkWrite.GetRetry()

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -46,6 +48,28 @@ func TestACostlyMessageIsRefusedUndecoded(t *testing.T) {
 		if err != nil || reply.Id != 77 || reply.Error.GetCode() != api.Error_INVALID || allocations > 100 {
 			t.Errorf("%d conditions: %v, %v, after %v allocations", conditions, err, &reply, allocations)
 		}
+	}
+}
+
+// OVERLOADED would tell the caller that nothing was written, and it would make the writes again under new ids.
+func TestTheAnswerToABulkWriteNeverGivesWayToARefusal(t *testing.T) {
+	var reply api.NativeReply
+	host := &heldHost{}
+	s := testSession(host, func(message []byte) { _ = reply.UnmarshalVTUnsafe(message) })
+	s.Memory, s.Account = quota.NewPool(1<<20), quota.OfKey(1)
+	s.buffered = s.Memory.For(s.Account)
+	if err := s.receive(wire.Encode(&api.NativeRequest{Id: 1, Shard: 2, BulkWrite: &api.BulkWriteRequest{}})); err != nil {
+		t.Fatal(err)
+	}
+	s.buffered.Another().Overdraw(1 << 20)
+
+	made := &api.BatchWriteReply{}
+	for range api.MaxBulkWrites {
+		made.Results = append(made.Results, &api.WriteResult{Reply: &api.WriteReply{Token: strings.Repeat("t", 60)}})
+	}
+	host.held[0](&wire.Reply{Result: &wire.Reply_BulkWrite{BulkWrite: made}})
+	if !reply.BulkWrite.EqualVT(made) {
+		t.Errorf("the writes were made, and their caller is told: %v", reply.Error)
 	}
 }
 

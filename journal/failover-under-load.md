@@ -6,7 +6,7 @@ At 1ed7a5ee and 100,000 operations a second, that p99 was 8 to 130 ms, and up to
 **The budget.** A hundredth of the lookups may be slow. One node of three has a third of them, so its shards may be out for 300 ms, if no other lookup suffers at all.
 A freeze takes 140 ms to notice, and a kill costs the followers' promise of 125. The requests that have waited then come at once, to two nodes that already do the work of three. Nine nodes have 900 ms.
 
-**How we looked.** Commit 5cc9d064 has the generator count slow calls in steps of 50 ms, and has the nodes log when each shard is led, and when each index shard has all its leases.
+**How we looked.** Commit 5cc9d064, which only the history keeps, has the generator count slow calls in steps of 50 ms, and has the nodes log when each shard is led, and when each index shard has all its leases.
 Small runs had a third of the shards on ten CPUs of a busy machine, where 27,000 a second stands for 80,000. Each figure is one run.
 
 ## The causes
@@ -49,3 +49,5 @@ A profile of the first 100 ms after the elections is flat: fetches are 6% of it,
 Lookups get at most half of a lane while it has a backlog, which probably explains the last row. Shorter promises and timeouts would gain about 30 ms, and move leaders at shorter pauses. We did not try either.
 
 **Wrong guesses.** That scanning the change logs for 9,600 new subscriptions would be most of the burst. That the log kept for the dead node, or cold caches, would matter. None of these showed.
+
+**A bug that the parcels brought.** Their first form kept old entries from Raft also when it replayed the fast path, which can hold 256. The lane then spun for ever. Our runs and schedules missed that, and a review found it.

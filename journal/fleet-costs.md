@@ -16,7 +16,7 @@ Every timer that tells a slow call from a lost one was set for a single failure.
 | Every pair refreshed directly, 40,000 times a second (seen with 300 nodes) | Late aggregators are passed by, which made them later | A source whose direct answer was slow too is left to its aggregator for a second |
 
 With the first four changes, full service came after 17 s, where it had taken 30 to 41. With 60 nodes it takes 7 s.
-Links that open before they are needed were not built: dialling was a small part of the profile.
+Dialling was a small part of the profile.
 
 What remains grows with a table's shards times its indexes' shards. Each pair fetches, and under that load does so about seven times.
 
@@ -39,6 +39,45 @@ and mostly run when a peer's heartbeat has woken it anyway. Chores that come onc
 | Before, among 60 and among 120 | 850 and 790 | 3.7% and 2.7% |
 | After, among 90 | 280 | 1.5% |
 
-The aim of 1% is not met. The rest is ten heartbeats a second from each partner, which a quick failover needs, a ticker in Pebble, and the runtime.
+That left ten heartbeats a second from each partner, a ticker in Pebble, and the runtime.
 
 A resting node still probes its disk each second. With a probe in three seconds, one whose disk had turned slow learned that too late, and won an election in the simulation.
+
+### A deeper rest
+
+Half of what remained was the runtime's scheduler and monitor, so only fewer wake-ups could help. A resting node now sends four heartbeats a second and says so, and a frozen one is missed after 500 ms instead of 350.
+Idle lanes tick only along with those, a readiness probe keeps no leader awake, and Pebble runs without its ticker. Each figure is the median node in one reading of 5 s, on a busy machine.
+
+| Nodes; base shards | | Switches a second | Of a core | Own memory, MiB |
+|---|---|--:|--:|--:|
+| 30; 30 | before | 330 | 2.3% | 16 |
+| | after | 212 | 1.4% | 12 |
+| 90; 300 | and the chores wake with the heartbeats | 222 | 1.6% | 20 |
+| 300; 300 | the same, on CPUs that no other test had | 194 | 1.1% | 23 |
+| 90; 3,000 | likewise, 85 s after the last write | 158 | 1.1% | 57 |
+| 300; 3,000 | 40 s after it | 726 | 4.7% | 66 |
+
+**The aim of 1% is narrowly missed.** Ten times the shards cost no more CPU at rest. But their index shards take about 45 s to get there, since they settle their written sources a few at a time, and each begins the wait for a rest anew.
+On a machine that starved its nodes they never got there: nodes kept calling themselves sick, and each new index leader asked 2,700 sources. Such a shard now stays on a sick node until it is used.
+
+**Memory.** Of the 83 MB that a node seemed to need, 37 are the program's pages, which all processes share. Most of the rest was garbage. A node with under 1 GiB now gives that back once it is idle.
+Every base replica also kept its own list of its table's shards, which came to 17 MB on each of 90 nodes at 3,000 shards. They now share it. Each still logs and stores its own copy.
+
+## Ten times the shards
+
+`go test ./internal/shard/catalog -run - -bench At900Nodes`, one run:
+
+| | 300 shards | 3,000 |
+|---|--:|--:|
+| A tick of the catalog's leader | 0.6 ms | 0.9 ms |
+| A client's first copy of the catalog | 83 KB, 1.2 ms | 432 KB, 4.3 ms |
+| Applying a change of one shard to a copy | 14 µs | 95 µs |
+
+The leader's process took 4.6% of a core with 90 nodes and 3,000 shards, and 8.9% with 300 nodes and 300. So its cost follows the nodes' heartbeats.
+One product remains: every node sorts and saves its whole copy after each change, up to four times a second.
+
+## Links that open before they are needed
+
+`network/keepalive` is from 40ab17a, where leaders that returned after a cut had failed 4,500 requests while they dialled. There every node always probed its counterparts, which would undo a rest.
+So a node keeps its links only while it applies a hundred commands a second. Our first form counted any busy second, and an idle cluster then probed for a minute after each new index.
+It links to preferred leaders only, so two shards that fail over together still dial each other. On one machine a dial is too quick to show a gain.

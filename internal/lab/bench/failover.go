@@ -123,7 +123,7 @@ func (c *Cluster) failOnce(ctx context.Context, f Failure, fault string, rate fl
 	result.Note("token_queries_per_s", float64(result.Ops[report.TokenList.String()].Count)/c.Duration.Seconds())
 	result.Note("fetches_per_s_before", fetches[0])
 	result.Note("fetches_per_s_after", fetches[1])
-	printFailover(result, c.Log)
+	printFailover(result, c.Log); report.PrintFine()
 
 	if c.local == nil {
 		return result, nil

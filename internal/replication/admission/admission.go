@@ -24,6 +24,8 @@ const (
 	// A hiccup is not overload: a quota is set after so many ticks in a row at
 	// the full delay, or after more of them at less.
 	overloadTicks = 4
+	// After a failover a lane has this long to work off the requests that have waited, but only once in burstInterval.
+	burstTime, burstInterval = 2 * time.Second, 10 * time.Second
 	// At each tick it shrinks by between one and maxCuts times `cut`, or grows by `growth`.
 	cut, maxCuts = 0.04, 4
 	growth       = 0.02
@@ -56,6 +58,8 @@ type Controller struct {
 	helpless float64
 	quota    float64 // infinite while the lane keeps up
 	tickedAt time.Duration
+	// No quota is set before burstUntil, and no other burst is allowed for before nextBurst.
+	burstUntil, nextBurst time.Duration
 
 	lookups, writes demand
 	open            atomic.Int32 // clients' requests that are not yet answered
@@ -86,6 +90,25 @@ func (d *demand) allow(quota, backlog float64) {
 	d.refused.Store(int32(whole * min(max(d.offered-quota, 0)/max(d.offered, 1), 1)))
 }
 
+// ExpectBurst says that a peer has gone down. The requests that have waited for its shards will come all at once,
+// beside the work of the elections. That queue ends by itself, so a lane that was keeping up refuses nothing for it.
+func (c *Controller) ExpectBurst(now time.Duration) {
+	if now >= c.nextBurst {
+		c.burstUntil, c.nextBurst = now+burstTime, now+burstInterval
+	}
+}
+
+// Delay takes how long work has waited for the lane, on average and at least, and returns what to give to Tick.
+//
+// Refusing cures no stall, so only a standing queue begins it. From then on the average is bounded too, but more
+// loosely. If it had the same bound, a busy lane that had once begun to refuse would go on, at a load that it can carry.
+func (c *Controller) Delay(average, standing time.Duration) time.Duration {
+	if c.Refusing() {
+		return max(standing, average/leeway)
+	}
+	return standing
+}
+
 // Tick takes how long work has waited for the lane since the last.
 func (c *Controller) Tick(now, delay time.Duration) {
 	ticks := max(float64(now-c.tickedAt)/float64(shard.TickInterval), 0.5)
@@ -109,7 +132,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 
 	shedsLookups := c.lookups.refused.Load() > 0
 	switch {
-	case math.IsInf(c.quota, 1) && c.overdue < overloadTicks:
+	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || now < c.burstUntil):
 	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
 		c.quota += c.quota*growth + 1
 		if c.quota >= ample*offered {

@@ -162,3 +162,25 @@ func TestAnEngineThatIsBehindHasItsShareOfWritesRefused(t *testing.T) {
 		t.Errorf("%d of 1000 are refused", refused)
 	}
 }
+
+func TestTheBurstAfterAFailoverIsNoOverloadUnlessItLasts(t *testing.T) {
+	c, behind := newCrowd(), func(int) time.Duration { return 4 * DefaultShedAfter }
+	c.ExpectBurst(c.now)
+	if c.offer(int(burstTime/shard.TickInterval), 1000, behind); c.writes != 1000 {
+		t.Errorf("in the burst %d writes of 1000 were taken", c.writes)
+	}
+	c.ExpectBurst(c.now) // A peer that keeps going down must not switch the protection off.
+	if c.offer(overloadTicks, 1000, behind); c.writes == 1000 {
+		t.Error("after it all were still taken")
+	}
+}
+
+// A busy lane's work waits for some milliseconds on average, although its queue drains all the time.
+func TestRefusalsEndAtALoadThatWouldNotHaveBegunThem(t *testing.T) {
+	c := newCrowd()
+	c.offer(2*overloadTicks, 1000, func(int) time.Duration { return 4 * DefaultShedAfter })
+	c.offer(200, 1000, func(admitted int) time.Duration { return c.Delay(time.Duration(admitted)*2*time.Microsecond, 0) })
+	if c.writes != 1000 {
+		t.Errorf("%d writes of 1000 are taken", c.writes)
+	}
+}

@@ -144,6 +144,7 @@ func (r *Recorder) covers(at time.Duration) bool {
 
 // Record notes a wait.
 func (r *Recorder) Record(kind Kind, from, to time.Duration, failed bool) {
+	noteFine(kind, from, to, failed)
 	if kind < Operations && !failed && r.covers(to) {
 		r.seconds[to/time.Second].answered.Add(1)
 	}

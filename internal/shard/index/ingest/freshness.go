@@ -44,6 +44,7 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 		s.proven.current = fetched.sent
 	}
 	if fetched.lease && fetched.sent.Monotonic > s.proven.granted.Monotonic {
+ if s.proven.granted==freshness.Never { n:=0; for _,o:=range in.sources { if o.proven.granted==freshness.Never {n++} }; if n==1 {in.term.Log().Info("TR warm","kind","INDEX")} }
 		s.proven.granted = fetched.sent
 	}
 	in.overallOutdated = true

@@ -61,7 +61,11 @@ not look again. Those and the last six are caught by scripted races.
 
 ## What it costs
 
-**The goal of 20,000 checkouts a second within 25 ms on 32 cores is unmeasured.** In our one turn on such a machine,
+**The goal of 20,000 checkouts a second within 25 ms on 32 cores is missed:** three runs had a p99 of 52, 25.9 and 26.5 ms,
+at 509 to 564 µs of CPU for each. [The guide](../docs/transactions.md#speed) has them beside PostgreSQL's. That had no commit
+delay, since a busy item's lock is held through the commit. We tried no other settings for it in those runs.
+
+In our first turn on such a machine,
 `bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 5 s, with three nodes
 on 15 CPUs of an overloaded machine. There the goal is missed by far.
 

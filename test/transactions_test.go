@@ -65,7 +65,7 @@ func httpLimitsOfTransactions(c curl) {
 	for _, bad := range []struct{ writes, want, mention string }{
 		{`[]`, "400 invalid", "empty"},
 		{manyParts(101, put), "400 invalid", "part 100 "},
-		{manyParts(6, large), "400 invalid", "part 5 "},
+		{manyParts(11, large), "400 invalid", "part 10 "},
 		{manyParts(100, tooWordy), "400 invalid", "terms"},
 		{first + `{"table": "parts", "delete": {"key": {"id": 0.0}}}]`, "400 invalid", "part 0 has the same key"},
 		{first + `{"table": "parts", "delete": {"key": {"id": 1}}}]`, "404 not_found", "part 1 "},

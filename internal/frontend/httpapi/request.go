@@ -110,13 +110,13 @@ func timeoutParameter(r *http.Request) (uint32, error) {
 // decode reads the body as JSON whatever its content type, so that a plain
 // `curl -d` works. Guard is what keeps a web page's forms out. No body means {}.
 func decode(r *http.Request, large limits.Turns, into any) error {
-	text, err := ReadBody(r, MaxBodyBytes)
+	text, err := ReadBody(r, int64(BodyLimit(r)))
 	switch {
 	case err != nil:
 		return CutShort(r)
-	case len(text) > MaxBodyBytes:
+	case len(text) > BodyLimit(r):
 		Drain(r)
-		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", MaxBodyBytes>>20)
+		return invalid("the body is too large: its size may be at most %d MB, and a record's 400 KB", BodyLimit(r)>>20)
 	case len(text) == 0:
 		return nil
 	case string(bytes.TrimSpace(text)) == "null":
@@ -268,4 +268,13 @@ func describeType(t reflect.Type) string {
 
 func invalid(format string, args ...any) *api.Error {
 	return api.Errorf(api.Error_INVALID, format, args...)
+}
+
+// BodyLimit returns how long a request's body may be. A transaction's may be longer than the 4 MiB that it may store,
+// so that JSON's overhead fits, and one that is somewhat too large is refused with the part named.
+func BodyLimit(r *http.Request) int {
+	if r.URL.Path == "/v1/transact" {
+		return MaxBodyBytes + MaxBodyBytes/4
+	}
+	return MaxBodyBytes
 }

@@ -10,7 +10,9 @@ import (
 // A copy takes disk and network from its sender and its receiver, so few run
 // at once. Repairs may use more than is left to moves for balance.
 const (
-	repairsPerNode = 8
+	// The catalog takes about half a second over each repair, however small its shard. So a node gets this many for
+	// each lane that it can keep busy. Those lanes still read and write for only one at a time.
+	repairsPerSize = 8
 	movesPerNode   = 4
 	copiesInAll    = 128
 )
@@ -65,7 +67,7 @@ func (p *Plan) repair(s *shard) (Change, bool) {
 		return Change{}, false
 	}
 	to := p.target(s, from)
-	if to == nil || !p.hasRoom(s, to, repairsPerNode) {
+	if to == nil || !p.hasRoom(s, to, mostRepairs) {
 		p.waiting = p.waiting || to != nil
 		return Change{}, false
 	}
@@ -105,7 +107,7 @@ func (p *Plan) separate(s *shard) (Change, bool) {
 		return Change{}, false
 	}
 	to := p.target(s, from)
-	if to == nil || s.crowding(to, from) >= s.crowding(from, from) || !p.hasRoom(s, to, movesPerNode) {
+	if to == nil || s.crowding(to, from) >= s.crowding(from, from) || !p.hasRoom(s, to, mostMoves) {
 		return Change{}, false
 	}
 	return p.move(s, from, to), true
@@ -165,7 +167,7 @@ func (p *Plan) bestOffer(g *group, from *node, gains func(from, to *node) bool) 
 	return best
 }
 
-func (p *Plan) ready(o offer) bool { return o.shard.steady && p.hasRoom(o.shard, o.to, movesPerNode) }
+func (p *Plan) ready(o offer) bool { return o.shard.steady && p.hasRoom(o.shard, o.to, mostMoves) }
 
 // givers returns the open nodes that have too much beside the lightest one,
 // heaviest first.
@@ -184,9 +186,12 @@ func givers[T any](open []T, compare func(a, b T) int, gains func(from, to T) bo
 	return givers
 }
 
-func (p *Plan) hasRoom(s *shard, to *node, perNode int) bool {
-	return s.unborn || p.copies < copiesInAll && to.copies < perNode && s.sender.copies < perNode
+func (p *Plan) hasRoom(s *shard, to *node, most func(*node) int) bool {
+	return s.unborn || p.copies < copiesInAll && to.copies < most(to) && s.sender.copies < most(s.sender)
 }
+
+func mostRepairs(n *node) int { return repairsPerSize * min(n.Size, len(n.lanes)) }
+func mostMoves(*node) int     { return movesPerNode }
 
 func (p *Plan) countCopy(s *shard, to *node) {
 	p.copies++

@@ -91,7 +91,7 @@ func (c *cluster) apply(changes []Change) {
 			}
 			s.Staying = append(slices.DeleteFunc(s.Staying, func(id api.NodeID) bool { return id == change.Remove }), to)
 			received[to]++
-			if all++; received[to] > repairsPerNode || all > copiesInAll {
+			if all++; received[to] > repairsPerSize*c.largestSize() || all > copiesInAll {
 				c.Fatalf("too many copies at once: %v", received)
 			}
 		}
@@ -304,6 +304,23 @@ func TestCopiesUnderWayCount(t *testing.T) {
 	c.apply(c.plan().Changes())
 	if c.copies != movesPerNode {
 		t.Errorf("%d copies to one node at once", c.copies)
+	}
+}
+
+func (c *cluster) largestSize() int {
+	return max(slices.MaxFunc(c.nodes, func(a, b Node) int { return a.Size - b.Size }).Size, 1)
+}
+
+func TestALargerNodeTakesMoreRepairsAtOnce(t *testing.T) {
+	for size, want := range map[int]int{1: 8, 5: 40} {
+		c := newCluster(t, 3, 1, quillmart...)
+		c.addNode("zone0")
+		c.nodes[0].Size, c.nodes[1].Size, c.nodes[3].Size = 5, 5, size
+		c.nodes[0].Lanes, c.nodes[1].Lanes, c.nodes[3].Lanes = 5, 5, 5
+		c.nodes[2].Up, c.nodes[2].Emptying, c.nodes[2].Gone = false, true, true
+		if c.apply(c.plan().Changes()); c.copies != want {
+			t.Errorf("a node of size %d is sent %d copies at once, and not %d", size, c.copies, want)
+		}
 	}
 }
 

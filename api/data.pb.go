@@ -1404,7 +1404,11 @@ type ScanRequest struct {
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
 	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
 	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
-	Duplicates    bool `protobuf:"varint,275,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Duplicates bool `protobuf:"varint,275,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// The scan of a table takes only the time that other clients leave over, and is among the first calls to be refused.
+	// That keeps lookups quick beside it. It is off since its own pages may then wait. Turn it on to read a whole table
+	// with many readers, as `ledgerline export` does. See journal/bulk-speed.md.
+	Bulk          bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,6 +1537,13 @@ func (x *ScanRequest) GetSpan() *HashSpan {
 func (x *ScanRequest) GetDuplicates() bool {
 	if x != nil {
 		return x.Duplicates
+	}
+	return false
+}
+
+func (x *ScanRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
 	}
 	return false
 }
@@ -2555,7 +2566,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x94\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xa9\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2572,7 +2583,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
-	"duplicates\"4\n" +
+	"duplicates\x12\x13\n" +
+	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"\x93\x02\n" +

@@ -475,6 +475,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.MaxBytes = m.MaxBytes
 	r.Span = m.Span.CloneVT()
 	r.Duplicates = m.Duplicates
+	r.Bulk = m.Bulk
 	if rhs := m.Cursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1432,6 +1433,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 		return false
 	}
 	if !this.Span.EqualVT(that.Span) {
+		return false
+	}
+	if this.Bulk != that.Bulk {
 		return false
 	}
 	if this.Duplicates != that.Duplicates {
@@ -2967,6 +2971,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.Bulk {
+		i--
+		if m.Bulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Span != nil {
 		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4420,6 +4436,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Span != nil {
 		l = m.Span.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Bulk {
+		n += 3
 	}
 	if m.Duplicates {
 		n += 3
@@ -7730,6 +7749,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 255:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bulk = bool(v != 0)
 		case 275:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)

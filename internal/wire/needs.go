@@ -40,7 +40,7 @@ func (r *Request) Writes() bool {
 // Bulk reports whether a client's request is one that nobody waits for as they do for a lookup or a write. It is among the
 // first to be refused. Once taken it does not count as open, since it may wait for a change or for the lane's spare time.
 func (r *Request) Bulk() bool {
-	return r.GetChanges() != nil || r.GetLoad() != nil || r.GetBulkWrite() != nil
+	return r.GetChanges() != nil || r.GetLoad() != nil || r.GetBulkWrite() != nil || r.GetScan().GetBulk()
 }
 
 // OnlyReads reports whether a request has no effect, and its one barrier comes first.

@@ -33,6 +33,15 @@ func TestBulkWritesTakeEffectOnceThroughAFailover(t *testing.T) {
 	if n, err := table.ScanCount(ctx, client.Scan{}); n != records-1 {
 		t.Errorf("counted %d records (%v)", n, err)
 	}
+	scanned := 0
+	for req := (&api.ScanRequest{Table: "t", Limit: 1000, Bulk: true}); scanned == 0 || len(req.Cursor) > 0; {
+		page, err := r.client.Scan(ctx, req)
+		r.must(nil, err)
+		scanned, req.Cursor = scanned+len(page.Records), page.Cursor
+	}
+	if scanned != records-1 {
+		t.Errorf("a bulk scan found %d records", scanned)
+	}
 	for i, result := range table.WriteAll(ctx, writes[records-2*api.MaxBatch:]...) {
 		if !errors.Is(result.Err, client.ErrConditionFailed) {
 			t.Fatalf("write %d got %+v the second time", i, result)

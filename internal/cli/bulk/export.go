@@ -75,7 +75,7 @@ func Export(
 			for segment := first; segment < segments && err == nil; segment += readers {
 				req := &api.ScanRequest{Table: table, Limit: uint32(min(rowsUnderWay/readers, schema.MaxLimit))}
 				if segments > 1 {
-					req.Segment, req.Segments = uint32(segment), uint32(segments)
+					req.Segment, req.Segments, req.Bulk = uint32(segment), uint32(segments), true
 				}
 				err = readSegment(ctx, cluster, req, pages)
 			}

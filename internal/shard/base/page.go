@@ -10,12 +10,16 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 // A page is read after a barrier and without a break, so it shows the shard as it was at one instant.
 // That holds up the lane, so a page ends short, with a cursor, once it has examined this much.
 const maxExaminedRows, maxExaminedBytes = 2048, schema.MaxPageBytes
+
+// While the lane has other clients, a page of a bulk scan has at most so many rows, and its caller asks again.
+const busyBulkRows = 64
 
 func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
 	byShard := s.Span == nil && l.term.View().Shard(l.id).GetChild() // schema/shardcursor.go tells why.
@@ -34,6 +38,9 @@ func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
 	}
 	var pg page
 	if err == nil {
+		if s.Bulk && l.term.Spare() < sched.AllSpare {
+			p.Limit = min(p.Limit, busyBulkRows)
+		}
 		pg, err = l.readPage(o, p)
 	}
 	if err != nil {

@@ -26,7 +26,15 @@ func (f follower) Read(req *shard.Request) bool {
 // serveRead may read some time after its barrier. What it then finds was committed, and so was current at some instant of the call.
 func (l *leader) serveRead(req *shard.Request) {
 	l.term.Barrier(req, func() {
-		l.term.Share(req, func() { l.answerRead(req) })
+		if !req.Bulk() {
+			l.term.Share(req, func() { l.answerRead(req) })
+			return
+		}
+		// In the fair queue of reads, a caller's lookups would wait behind all of its pages.
+		l.term.Build(func(finish func()) {
+			l.answerRead(req)
+			finish()
+		})
 	})
 }
 

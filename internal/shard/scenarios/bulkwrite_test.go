@@ -65,3 +65,18 @@ func TestLoadsInAnyOrderCountEachRecordOnce(t *testing.T) {
 	}
 	s.expect(s.rows() == 8, "%d records are counted", s.rows())
 }
+
+// The stage's lanes always count as having clients.
+func TestABulkScanOfABusyLaneHasShortPagesAndMissesNothing(t *testing.T) {
+	s := begin(t)
+	for _, id := range s.neighbours("ann", 150) {
+		s.put(id, `"n":1`).succeeds()
+	}
+	var sizes []int
+	for cursor := []byte(nil); sizes == nil || len(cursor) > 0; {
+		op := &wire.Request_Scan{Scan: &api.ScanRequest{Limit: 1000, Cursor: cursor, Bulk: true}}
+		page := s.submit(s.home("ann"), &wire.Request{Op: op}).succeeds().reply.GetScan()
+		sizes, cursor = append(sizes, len(page.Records)), page.Cursor
+	}
+	s.expect(slices.Equal(sizes, []int{64, 64, 22}), "the pages have %v rows", sizes)
+}

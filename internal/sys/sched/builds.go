@@ -27,6 +27,9 @@ const (
 	calmWeight = 0.02
 )
 
+// AllSpare is what Spare returns while the lane has next to no clients.
+const AllSpare = idleJobs
+
 // allowance is the part of a lane's time that its clients have been found to bear builds for.
 type allowance struct {
 	share float64

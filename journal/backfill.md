@@ -168,3 +168,74 @@ Part of that is not the scan: from its start, each create and close also changes
 
 **A load into one shard with a unique index** made only 1,500 to 3,700 records a second, at a1792f80 too, since each change searched all of its source's thousands of claims. Stopping at its own made that 7,700, in one run
 side by side. We have not looked for the next limit.
+
+## By what clients can bear (70f6486d)
+
+**The roofline.** At 55,000 operations a second, three nodes of 7 CPUs have about 8 cores to spare, so 500,000 rows a second may cost 16 µs each, for all three replicas.
+We had assumed that the cost was the obstacle. But an idle build took only 8.4 to 10.4 µs a row, in three runs of 2 or 3 million rows, which end before most compactions. One node's profile:
+
+| | Share |
+|---|--:|
+| Reading records from Pebble | 18% |
+| Making entries; sorting and packing them | 11%; 5% |
+| Applying them; putting a commit's writes in order | 9%; 9% |
+| Merging runs in the write buffer; flushing | 11%; 8% |
+| The log, the network, Raft and all else | 29% |
+
+So tables that replicas ingest unseen could save at most the 37% of the middle rows, less what the source would spend on making them. They would also need a new rule for how a scanned row yields to a change.
+We did not build that, and **the rule is as it was**. The obstacle is what a build does to the tail, and a pace that took too little of what was free.
+
+### What changed
+
+| | Alone |
+|---|---|
+| Parts are gathered in reused memory, sorted off the lane, and compressed with S2 | An entry of `by_status` takes 32 bytes in frames and logs instead of 80; of random values 45 of 76; of a unique index 257 of 345 |
+| Rising keys are merged into a commit's writes, and not searched for one by one | Aimed at the 9% above. Not timed alone. |
+| A shard remembers 16,384 recent writes between its sources, not 64 of each | With few busy sources every entry had needed two reads. In a test with 1,000 changes, only the 10 overtaken entries do. |
+| A unique build is validated off the lane, at a build's pace | Not timed. The walk had taken whole lanes until it ended. |
+| Bulk work falls to 4% before the engine refuses writes, also a follower's engine | Builds used to stop only once writes were being refused. |
+| A first chunk has 512 rows, and 256 entries may always be under way | An overloaded node had built 394 rows a second. Not timed again. |
+| A shadow gets a build's pace if that is more than its steady eighth | Not timed. |
+
+**The pace** was the square of 2.5 ms over the mean wait. A proportional rule like that cannot give a build more without the wait being lower, and where replicas are far apart it gives nothing.
+Now a lane raises its allowance for as long as the mean wait and its own queue are within their limits (`sched/builds.go`).
+
+Fixed shares first showed where the limits belong, on 32 cores at 55,000 operations a second. A time limit of ours cut five of those six runs short, so only their ticks are left, and the host was short of CPU in five.
+
+| Share | None | 0.3 | 0.5 | 1 | 2 |
+|---|--:|--:|--:|--:|--:|
+| Median of the mean wait, ms | 2.0 to 5.0 | 2.9 | 6.0 | 25 | 10 |
+| Median of the lane's delay, ms | 0.3 to 0.8 | 0.5 | 1.0 | 6.2 | 2.0 |
+
+### On 32 cores
+
+`bench backfill --orders 8000000 --runs load --rate 55000 --cancel-after 14s`, on three nodes that had just been restarted, so with cold caches. One run each, with the switches of a329e846. No request failed in any.
+
+| | Thousand rows a second | Lookup p99 before, during | Write p99 before, during | Seconds of 15 with a sign-up p99 over 50 ms |
+|---|--:|--:|--:|--:|
+| The old pace, and no packing | 278 | 3.6, 6.9 | 12, 48 | 3 |
+| **The new one** | 356 | 3.8, 5.9 | 23, 40 | 4 |
+| And lanes never share threads (a disturbed host) | 152 | 4.5, 6.6 | 109, 56 | 4 |
+| And 16 processors for the runtime instead of 9 (disturbed) | 150 | 3.6, 6.9 | 13, 42 | 4 |
+| And limits half as high again | 394 | 3.7, 9.9 | 11, 67 | 6 |
+| As the fourth row, but random values | 255 | 3.8, 6.8 | 15, 39 | 3 |
+
+**The goal is still missed, in rate and in the writes' limit.** With the new pace most seconds have a sign-up p99 of 16 to 26 ms, and a few have 55 to 80, whatever the pace.
+We took the one at a build's start for the cost of 810 replicas decoding the new definition. On a smaller cluster it was a collection on all three nodes, during which two lanes stood still for 49 and 57 ms.
+A build makes those much more frequent: a lone node that built 344,000 rows a second allocated 1.2 GB a second, and 38% of that was Pebble's blocks, which are never reused without cgo. That is the next thing to mend.
+
+### What did not help
+
+On one node of 7 CPUs at 30,000 operations a second, with a fixed share, and a switch that was flipped twice a second:
+
+| | Median wait, ms | Slices read in a tick |
+|---|--:|--:|
+| As it is | 1.9 | 5.5 |
+| One scan reads at a time on a node | 1.8 | 5.7 |
+| A scan rests after each 64 rows | 1.8 | 4.1 |
+| 20 processors for the runtime | 1.5 | 6.9 |
+
+The last gain did not show on three nodes, by when resting compactions no longer kept processors.
+
+**Still slow.** A source reads, sends and logs one chunk after another, so a table of three shards built 217,000 rows a second when idle. Reading one chunk while the last is sent should more than double that.
+A unique index made about 80,000 on the lone node at 25,000 operations a second. It doubles the commits of each insert from its start, and the pace takes that for the scan's doing.

@@ -76,6 +76,7 @@ func (l *Lane) CountClients(open int) {
 		l.rate += (float64(l.arrived)/(now-l.countedAt).Seconds() - l.rate) * countWeight
 		l.arrived, l.countedAt = 0, now
 	}
+	if l.rate > 100 { println("TICK", len(l.builds.waiting)+l.builds.running > 0, int(l.open/l.rate*1e6), l.Delay().Microseconds(), l.loop.load.Load(), int(100*l.Spare())) }
 	l.startBackground()
 	l.startBuilds()
 }

@@ -22,6 +22,7 @@ func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Sp
 // Spare returns how much the lane has for builds. At 1 it runs a job all the time, and beyond that a job may have more
 // under way.
 func (l *Lane) Spare() float64 {
+	if fixedSpare > 0 && l.open > 2 { return fixedSpare }
 	if l.background.held {
 		return leastShare
 	}

@@ -58,6 +58,7 @@ type Loop struct {
 	sleeper
 	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
 	slice atomic.Int64
+	load atomic.Int64
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -134,6 +135,7 @@ func (p *Loop) drive(ctx context.Context) {
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
+		p.load.Store(int64(100*pace.load))
 		if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || pace.load > lightLoad) {
 			d.release = p.Confine()
 		}

@@ -26,7 +26,7 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// A run waits this long, at most, for leaders to be where they belong.
 	calmTimeout       = 30 * time.Second
-	compactionTimeout = 10 * time.Minute
+	compactionTimeout = 3 * time.Second
 	// Only so many nodes are profiled.
 	profiledNodes = 9
 )

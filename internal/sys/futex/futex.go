@@ -10,7 +10,7 @@
 // there a bell is a channel.
 package futex
 
-import "runtime"
+import ("runtime";"os";"strconv")
 
 // fewThreads is the most that a process can have and still spare none.
 const fewThreads = 3
@@ -20,6 +20,7 @@ const fewThreads = 3
 // Without those, a request could wait for a whole time slice of the runtime's. Calls by HTTP take nearly half of a
 // node's CPU outside the loops, so a large node spares that many: see journal/http-cost.md.
 func Threads(cores, loops int) int {
+	if n, _ := strconv.Atoi(os.Getenv("PS")); n > 0 { return n }
 	if cores == 1 && loops == 1 {
 		return fewThreads
 	}

@@ -1,6 +1,8 @@
 package sched
 
-import "time"
+import ("time";"os";"strconv")
+var old = os.Getenv("OLD") != ""
+var loose, _ = strconv.ParseFloat(os.Getenv("LOOSE"), 64)
 
 // Somebody waits for a build or an import, so it gets more than other background work. A lane that serves many requests
 // has many of them open even while each is quick, and then still has room. How much room cannot be worked out, since a
@@ -44,10 +46,12 @@ func (l *Lane) adjustAllowance() {
 		a.calmWait += (wait - a.calmWait) * calmWeight
 	}
 	strain := max(wait/max(easyWait.Seconds(), easySlowdown*a.calmWait), float64(l.Delay())/float64(easyDelay))
+	strain /= max(loose, 1)
 	if l.background.held || l.strained {
 		strain = maxStrain
 	}
 	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), LeastShare), 1)
+	if l.rate > 100 && l.open>1 { println("TICK", used, int(wait*1e6), l.Delay().Microseconds(), int(100*l.leftOver()), int(100*a.share)) }
 	if !used {
 		a.share = min(a.share, firstAllowance)
 	}
@@ -69,5 +73,6 @@ func (l *Lane) Spare() float64 {
 	if l.background.held || l.strained {
 		return LeastShare
 	}
+	if ease := min(0.0025*l.rate/max(l.open, 1), 1); old { return max(l.leftOver(), ease*ease) }
 	return max(l.leftOver(), l.allowance.share)
 }

@@ -1,6 +1,7 @@
 package sched
 
 import (
+"os"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -65,7 +66,7 @@ type duty struct {
 
 // NewTeam takes loops that have their lanes and sockets. Sockets.Join knows each by its place in the list.
 func NewTeam(loops ...*Loop) *Team {
-	t := &Team{loops: loops}
+	t := &Team{loops: loops}; t.separate.Store(os.Getenv("SPREAD") != "")
 	for i, p := range loops {
 		p.team, p.number = t, i
 	}

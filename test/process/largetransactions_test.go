@@ -121,4 +121,11 @@ func TestATransactionGainsThousandsOfUniqueValuesOrIsTooLarge(t *testing.T) {
 		return err
 	})
 	commits(t, c, "4,096 values", puts[:16])
+
+	// This one gains no value, but each of its entries is sent with a copy of its record.
+	commits(t, c, "4,096 more", puts[16:32])
+	isTooLarge(t, "8,192 entries of 2 KB", func() error {
+		_, err := c.Atomically(ctx, puts[:32]...)
+		return err
+	})
 }

@@ -48,6 +48,17 @@ func (l *leader) foreseeRoom(w *write, concerns func(*build) bool) *api.Error {
 	return w.req.LacksRoom(l.term.Rand(), min(commitCopies*size, maxCharge))
 }
 
+// carriedBytes returns the size of the copies of its record that an attempt's entries will be sent with. The commit
+// leaves those out, but a unique index over a list has one for each element.
+func (w *write) carriedBytes() (size int) {
+	for _, e := range w.commit.Mutations {
+		if e.Carries {
+			size += len(w.whole)
+		}
+	}
+	return size
+}
+
 // memory returns what an attempt holds beyond its request, which has been charged.
 func (w *write) memory(refusal *api.Error) int {
 	if refusal != nil {

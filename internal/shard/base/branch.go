@@ -136,7 +136,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		c.Capture.Change.Transaction = requestID.Bytes()
 	}
 	// A record that is read, logged whole and also returned counts once.
-	size = max(w.oldBytes, c.SizeVT(), len(w.returned)+len(w.returnedOld))
+	size = max(w.oldBytes, c.SizeVT()+w.carriedBytes(), len(w.returned)+len(w.returnedOld))
 	return nil, max(size, len(c.Mutations)*leastMutationBytes), true
 }
 

@@ -77,3 +77,12 @@ We overloaded three small nodes at 65,000 a second, and counted the tries that w
   Compilers were running there at idle priority, which does not yield to another session's processes while the kernel groups by session.
 
 We could not repeat the run at 140,000 in which only four loops were full, so its cause is still unknown.
+
+### On 32 cores
+
+Three runs of 3 s in turn at 150,000 a second, on 260,000 records, each commit with its own nodes. The host was short of CPU throughout, and the first four runs mostly show that. On a quiet one the CPUs wait about 2 s.
+
+| | The CPUs' wait for the host, s | Answered | Sent late, p99 ms | Generator, µs |
+|---|--:|--:|--:|--:|
+| 1ed7a5ee | 202, 181, 97 | 116,000, 54,000, 119,000 | 881, 2,048, 219 | 71, 123, 67 |
+| 61648073 | 207, 158, 101 | 86,000, 99,000, 149,500 | 1,270, 942, 7 | 82, 75, 51 |

@@ -168,6 +168,19 @@ Three nodes of two cores and a generator of four, with 127 shards, one run of 4 
 The ratios went from 1.46, 1.70 and 1.69 to 1.34, 1.43 and 1.43. Most of that may be the first row, which varies much from run to run: another run at 20,000 had 189.
 The first column's runs of the Go client, DynamoDB's protocol and gRPC also had profiles on.
 
+**So the goal of 1.5 is not met reliably.** A later series at 20,000 a second, with other changes to the nodes in it (61648073), gave:
+
+| | The nodes' µs | Ratio | The slower lookup's p99, ms |
+|---|--:|--:|--:|
+| The Go client, first and last | 132, 151 | | 0.8, 1.0 |
+| With TLS | 168 | 1.1–1.3 | 0.9 |
+| HTTP | 249 | 1.6–1.9 | 7.8 |
+| DynamoDB's protocol | 261 | 1.7–2.0 | 13 |
+| gRPC | 262 | 1.7–2.0 | 13 |
+
+On 32 cores at 60,000 a second, with a host that was short of CPU, that commit took 207 and 209 µs by HTTP against 146 and 155 by the Go client. Lookups by HTTP had a p99 of 54 and 41 ms, and a third run collapsed.
+1ed7a5ee took 228 against 155, with 65 ms, and collapsed twice. We did not trace that tail.
+
 **Part of HTTP's tail was the generator's.** Its heap was sized for the Go client's garbage, so by HTTP it collected during the run. With a larger heap it sent 0.5 ms late instead of 6.2, and lookups took 3.8 instead of 15 (that run had a profile on).
 
 These changes were timed only together. The µs are what profiles showed for each part beforehand, and so bound its gain.

@@ -31,22 +31,11 @@ type Sink interface {
 func Load(ctx context.Context, sink Sink, data *Data, part Part, progress func(done, total int64)) error {
 	accounts := part.Share(data.Accounts)
 	total := accounts + part.Share(data.Orders)
-	account := func(n int64) Account { return data.Account(part.After(0) + n*part.Count) }
-	order := func(n int64) Order { return data.Order(part.After(0) + (n-accounts)*part.Count) }
-	shop, _ := sink.(Shop)
-	if to, ok := shop.Cluster.(bulkWriter); ok && data.Accounts+data.Orders > bulkAbove {
-		return loadInBulk(ctx, to, total, func(n int64) *api.WriteRequest {
-			if n < accounts {
-				return &api.WriteRequest{Table: Accounts, Fields: account(n).Doc()}
-			}
-			return &api.WriteRequest{Table: Orders, Fields: order(n).Doc()}
-		}, progress)
-	}
 	put := func(ctx context.Context, n int64) error {
 		if n < accounts {
-			return sink.PutAccount(ctx, account(n))
+			return sink.PutAccount(ctx, data.Account(part.After(0)+n*part.Count))
 		}
-		_, err := sink.PutOrder(ctx, order(n))
+		_, err := sink.PutOrder(ctx, data.Order(part.After(0)+(n-accounts)*part.Count))
 		return err
 	}
 	return Each(ctx, total, put, progress)
@@ -68,11 +57,6 @@ func Each(ctx context.Context, total int64, do func(context.Context, int64) erro
 			return nil
 		})
 	}
-	return follow(group, &done, total, progress)
-}
-
-// follow waits for a group, and tells progress, unless that is nil, how much it has done.
-func follow(group *errgroup.Group, done *atomic.Int64, total int64, progress func(done, total int64)) error {
 	if progress == nil {
 		return group.Wait()
 	}

@@ -49,7 +49,7 @@ func Each(ctx context.Context, total int64, do func(context.Context, int64) erro
 	for range min(loaders, total) {
 		group.Go(func() error {
 			for n := next.Add(1) - 1; n < total; n = next.Add(1) - 1 {
-				if err := Persist(ctx, func() error { return do(ctx, n) }); err != nil {
+				if err := persistAmong(ctx, &done, func() error { return do(ctx, n) }); err != nil {
 					return err
 				}
 				done.Add(1)
@@ -68,6 +68,17 @@ func Each(ctx context.Context, total int64, do func(context.Context, int64) erro
 			progress(done.Load(), total)
 		case err := <-finished:
 			progress(done.Load(), total)
+			return err
+		}
+	}
+}
+
+// persistAmong is Persist for as long as other calls get done. When thousands of loaders overload one shard, some
+// record is refused for a whole minute by mere chance.
+func persistAmong(ctx context.Context, done *atomic.Int64, call func() error) error {
+	for {
+		before := done.Load()
+		if err := Persist(ctx, call); Code(err) != api.Error_OVERLOADED || done.Load() == before {
 			return err
 		}
 	}

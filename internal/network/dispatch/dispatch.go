@@ -37,6 +37,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
 )
 
@@ -76,8 +77,8 @@ type Dispatcher struct {
 	timer   timer
 	catalog catalog
 	stripes []stripe
-	// patience is shared by all links.
-	patience patience
+	// patience is how long a link waits before it pings, and again before it suspects its node.
+	patience *router.Patience
 	// started counts the asynchronous calls whose callbacks have yet to run.
 	started atomic.Int64
 
@@ -102,7 +103,7 @@ func New(config Config) *Dispatcher {
 	} else {
 		d.stripes = make([]stripe, 1) // One goroutine makes nearly all the calls, and more routers would only miss its cache.
 	}
-	d.patience.least = config.Silence / 2
+	d.patience = &router.Patience{Least: config.Silence / 2, PerAlarm: patiencePerAlarm, MaxExtra: maxExtraPatience}
 	d.timer.init(d)
 	d.catalog.view.Store(&topology.View{})
 	for i := range d.stripes {

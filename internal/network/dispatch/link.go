@@ -24,6 +24,9 @@ const (
 	// hangUpAfter ends a silent connection. After a long partition, a new connection
 	// gets through sooner than TCP would retransmit on the old one.
 	hangUpAfter = 5 * time.Second
+	// Each false alarm adds this to both halves of Config.Silence, which leaves about two false alarms a second.
+	// With the most that is added, a frozen node is still suspected before its peers have replaced it.
+	patiencePerAlarm, maxExtraPatience = 5 * time.Millisecond, 45 * time.Millisecond
 	// connectTimeout ends a dial before TCP's pauses between its attempts grow to seconds.
 	connectTimeout = 2 * time.Second
 )
@@ -38,7 +41,7 @@ var errSilent = errors.New("it does not answer")
 // half until it says anything. A node that is merely slow with some requests
 // answers the ping, and is left in peace. So is one whose answers this process
 // has been too busy to read: asking other replicas too would make it busier yet.
-// False alarms make both halves longer for a while: see patience.go.
+// False alarms make both halves longer for a while: see router.Patience.
 type link struct {
 	owner *Dispatcher
 	node  api.NodeID
@@ -120,7 +123,7 @@ func (l *link) expect() {
 	l.unheard = true
 	if !l.watching {
 		l.watching = true
-		l.owner.timer.watch(l, now, l.quietSince+l.owner.patience.at(now))
+		l.owner.timer.watch(l, now, l.quietSince+l.owner.patience.At(now))
 	}
 }
 
@@ -169,7 +172,7 @@ func (l *link) check() (suspected bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.owner.timer.now()
-	half := l.owner.patience.at(now)
+	half := l.owner.patience.At(now)
 	quiet, next := now-l.quietSince, now+half
 	l.watching = l.hangUp != nil && l.owes()
 	l.behind.Store(l.watching && quiet >= half && l.hasUnread())
@@ -275,7 +278,7 @@ func (l *link) receive(replies *replyReader) error {
 		now := l.owner.timer.now()
 		l.mu.Lock()
 		if l.pinged && l.suspect.Load() {
-			l.owner.patience.falseAlarm(now)
+			l.owner.patience.FalseAlarm(now)
 		}
 		l.quietSince, l.pinged, l.unheard = now, false, false
 		if l.suspect.Load() {

@@ -55,6 +55,9 @@ func (r *Router) Answered(c *Call, a Answer, now time.Duration) {
 		}
 		anyReplicaSaysSo := code == api.Error_UNAVAILABLE || code == api.Error_OUTCOME_UNKNOWN || code == api.Error_OVERLOADED
 		fromLeader := a.Node == rt.leader || !a.Follower && a.Leader == 0 && !anyReplicaSaysSo
+		if try.toLeader && a.Err == nil && try.sentAt < c.slowAt && now >= c.slowAt && c.redirects == 0 {
+			r.slowAfter.FalseAlarm(now)
+		}
 		if r.settles(c, a.Err, fromLeader) {
 			r.end(c, a.Err)
 		} else if a.Err != nil && !a.Err.Logged {

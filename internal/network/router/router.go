@@ -70,6 +70,8 @@ type Policy struct {
 	Persistent bool
 	// A call that has waited for SlowAfter makes the router probe the other replicas, once in SlowProbeInterval.
 	SlowAfter, SlowProbeInterval time.Duration
+	// A slow call that its leader answers after all adds SlowStep to SlowAfter for a while, up to MaxSlowExtra.
+	SlowStep, MaxSlowExtra time.Duration
 	// OutageProbeInterval is the pause, in a large cluster, between the probes of a shard that has had no leader for longer than
 	// a failover takes.
 	OutageProbeInterval time.Duration
@@ -84,6 +86,7 @@ type Policy struct {
 // ClientPolicy is for an application's requests, over connections that report what they lose.
 var ClientPolicy = Policy{
 	Persistent: true, ProbeLive: true, Bypass: true, AnyNode: true, SlowAfter: 150 * time.Millisecond, SlowProbeInterval: 150 * time.Millisecond,
+	SlowStep: 25 * time.Millisecond, MaxSlowExtra: 350 * time.Millisecond,
 }
 
 // Router holds a driver's open calls. The driver bounds how many there are.
@@ -93,6 +96,9 @@ type Router struct {
 	rand    *rand.Rand
 	// now is the time of the event that is being handled.
 	now time.Duration
+
+	// slowAfter is when a call that begins now will count as slow.
+	slowAfter *Patience
 
 	open dueCalls
 	// ended holds the calls whose drivers have yet to be told.
@@ -105,6 +111,7 @@ type Router struct {
 func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 	r := &Router{policy: policy, cluster: cluster, rand: rng}
 	r.routes, r.nextProbe = map[api.ShardID]*route{}, Never
+	r.slowAfter = &Patience{Least: policy.SlowAfter, PerAlarm: policy.SlowStep, MaxExtra: policy.MaxSlowExtra}
 	r.bypasses = map[api.NodeID]bypass{}
 	return r
 }
@@ -112,7 +119,7 @@ func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 // Start begins a call. The router keeps it until it calls Done.
 func (r *Router) Start(c *Call, now time.Duration) {
 	r.now = now
-	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + c.Dwell + r.policy.SlowAfter, waitingAt: -1, dueAt: Never}
+	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + c.Dwell + r.slowAfter.At(now), waitingAt: -1, dueAt: Never}
 	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
 	c.tries = c.space[:0]
 	heap.Push(&r.open, c)

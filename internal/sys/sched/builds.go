@@ -15,8 +15,11 @@ import "time"
 const (
 	// Requests may take this long on average, or so many times as long as they do without a build if that is more.
 	easyWait, easySlowdown = 3 * time.Millisecond, 1.5
-	// Work may wait this long for the lane, on average.
+	// Work may wait this long for the lane on average, or easySlowdown times as long as it does without a build. On a
+	// machine whose host takes CPUs away it waits several times this anyway, and a build would never get any time.
 	easyDelay = 600 * time.Microsecond
+	// No delay beyond this passes for usual, so that a build gives way before writes are refused.
+	mostCalmDelay = 3 * time.Millisecond
 	// At each tick the allowance changes by this part of how far the worse sign is from its limit.
 	allowanceGain = 0.15
 	// A sign counts as at most so many times its limit, since one stall of the machine says little about a build.
@@ -32,6 +35,8 @@ type allowance struct {
 	share float64
 	// calmWait is how many seconds requests take on average while builds take next to nothing.
 	calmWait float64
+	// calmDelay is the same for how long work waits for the lane.
+	calmDelay float64
 	// Some build is at work on the lane until then.
 	usedUntil time.Duration
 }
@@ -42,8 +47,12 @@ func (l *Lane) adjustAllowance() {
 	used := l.Now() < a.usedUntil
 	if (!used || a.share == LeastShare) && !l.background.held {
 		a.calmWait += (wait - a.calmWait) * calmWeight
+		a.calmDelay += (min(l.Delay(), mostCalmDelay).Seconds() - a.calmDelay) * calmWeight
 	}
-	strain := max(wait/max(easyWait.Seconds(), easySlowdown*a.calmWait), float64(l.Delay())/float64(easyDelay))
+	strain := max(
+		wait/max(easyWait.Seconds(), easySlowdown*a.calmWait),
+		l.Delay().Seconds()/max(easyDelay.Seconds(), easySlowdown*a.calmDelay),
+	)
 	if l.background.held || l.strained {
 		strain = maxStrain
 	}

@@ -35,7 +35,8 @@ func TestABuildSettlesAtWhatClientsCanBear(t *testing.T) {
 		"they are quick anyway":     {ms, 4 * ms, 0, 0.5},
 		"the replicas are far away": {20 * ms, 40 * ms, 0, 0.25},
 		"any of it hurts":           {2 * ms, time.Second, 0, LeastShare},
-		"the lane has a queue":      {2 * ms, 0, 2 * easyDelay, idleJobs / 40.0},
+		"the lane has a queue":      {2 * ms, 0, 2 * mostCalmDelay, idleJobs / 40.0},
+		"it always has a short one": {2 * ms, 0, 2 * easyDelay, 1},
 	} {
 		d := newDiary()
 		d.last.Store(int64(c.delay))
@@ -72,5 +73,19 @@ func TestABuildAdvancesInOverloadButWaitsForAnEngineThatIsBehind(t *testing.T) {
 	}
 	if len(starts) != 2 || starts[0] != time.Second || starts[1]-starts[0] != took+restFactor*took {
 		t.Errorf("the jobs started at %v", starts)
+	}
+}
+
+func TestABuildGivesWayToAQueueThatCameWithIt(t *testing.T) {
+	d := newDiary()
+	d.serve(2*time.Millisecond, 0, false)
+	d.last.Store(int64(2 * easyDelay))
+	d.Spare()
+	for range 10 {
+		d.clock.now += 50 * time.Millisecond
+		d.adjustAllowance()
+	}
+	if d.allowance.share > firstAllowance/4 {
+		t.Errorf("the build still has %.2f", d.allowance.share)
 	}
 }

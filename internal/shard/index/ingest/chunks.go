@@ -22,6 +22,9 @@ const (
 	maxShare = 0.75
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
+	// Nor does a chunk count for more than leastCostLimit, and costPerByte for its size. Between machines a round of the
+	// log takes 20 ms or more however small its entry is. That is time on the wire, and keeps nothing busy.
+	leastCostLimit, costPerByte = 2 * time.Millisecond, 125 * time.Nanosecond
 	// Sources begin together, and send again after a timeout. So a shard refuses chunks while its log has so many bytes of them to apply.
 	maxOpenBytes = 4 << 20
 )
@@ -42,8 +45,8 @@ func (p *pace) begin(now time.Duration) {
 }
 
 // end returns how long the chunk's source should wait.
-func (p *pace) end(now time.Duration, share float64) time.Duration {
-	cost := min(now-p.counted, maxChunkCost)
+func (p *pace) end(now time.Duration, bytes int, share float64) time.Duration {
+	cost := min(now-p.counted, maxChunkCost, leastCostLimit+time.Duration(bytes)*costPerByte)
 	p.open--
 	p.counted = now
 	p.freeAt = max(p.freeAt, now-cost) + time.Duration(float64(cost)/share)
@@ -71,7 +74,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
-		pause := in.pace.end(in.term.Now(), in.chunkShare())
+		pause := in.pace.end(in.term.Now(), size, in.chunkShare())
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))

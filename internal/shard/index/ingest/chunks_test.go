@@ -20,10 +20,19 @@ func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
 			if now += cost; now > length/2 {
 				busy += cost
 			}
-			due[next] = now + p.end(now, inUsePercent/100.0)
+			due[next] = now + p.end(now, 1000, inUsePercent/100.0)
 		}
 		if percent := int(100 * busy / (length / 2)); percent < inUsePercent-2 || percent > inUsePercent+2 {
 			t.Errorf("%d sources took %d%% of the time", sources, percent)
 		}
+	}
+}
+
+func TestDistantFollowersDoNotMakeASmallChunkDear(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	var p pace
+	p.begin(0)
+	if pause := p.end(roundTrip, 8000, 0.25); pause > roundTrip/2 {
+		t.Errorf("the source is to wait %v", pause)
 	}
 }

@@ -101,3 +101,13 @@ func TestTheLastBuildOfANameThatAClientSeesIsNeverAShadow(t *testing.T) {
 		t.Error("the node's own view has changed")
 	}
 }
+
+func TestABulkWriteNeedsTheRightToWrite(t *testing.T) {
+	for grant, wanted := range map[string]api.Error_Code{"orders:read": api.Error_FORBIDDEN, "orders:write": 0} {
+		view := twoTables(&api.APIKey{Id: 1, Name: "shop", Hash: Hash("s"), Grants: granted(t, grant)})
+		req := &api.NativeRequest{Shard: 11, BulkWrite: &api.BulkWriteRequest{}}
+		if err := (Caller{KeyHash: Hash("s")}).CheckNative(view, req); err.GetCode() != wanted {
+			t.Errorf("with %s: %v", grant, err)
+		}
+	}
+}

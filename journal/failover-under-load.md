@@ -42,6 +42,7 @@ The host stalled in the calm seconds of the nine nodes. There about 0.6% of the 
 In every run the second after the fault's own was calm again, at 1.2 to 3 ms. Pages were slow for 0.2 to 0.8 s, and the ratio leaps once that is over a hundredth of them.
 
 With all the cures, one small run at 27,000 had a ratio of 1.3 after a kill and 2.1 after the return, against a noisy calm of 4.6 ms. Nothing failed in it, where 41,000 calls had failed in the first run.
+Another had 2.9 after a freeze, and nothing failed then. But after the thaw the ratio was 3.6, and 2,074 writes were refused, the first of them by an index's back-pressure. We did not trace that.
 
 ## What is left
 

@@ -44,6 +44,15 @@ Each row is one run, and d99ddcd9 has all the variants. Alone, small writes had 
 The last two are alike within the noise. We took the last since it also sees the large writes that other nodes lead, and since a distant or dead shard holds a turn for only 12 ms.
 A turn of at most 12 ms without the look at the log failed when the disk was slow: in an earlier run the small writes' median was 15 ms.
 
+On 32 cores of their own, in one run each:
+
+| | Large puts a second: alone; beside | Small writes' median, ms | p99 | Lookups' p99 |
+|---|--:|--:|--:|--:|
+| The constant rate (1ed7a5ee) | 326; 229 | 1.0; 3.5 | 4.0; 15 | 1.7; 3.5 |
+| **Turns** (7d3c2cc7) | 657; 531 | 0.9; 3.4 | 1.6; 16 | 0.5; 1.7 |
+
+The rule does nothing to a tenant that is alone, so the first difference is from other changes, or from running first.
+
 **A trap.** The benchmark at first put the same bytes again and again. Those are stored as empty patches, so it reported 3,000 large puts a second.
 
 **What is left.** Small writes still take four times as long as when they are alone, and nothing but a second log and second links would end that. An update that makes a large entry from a small request

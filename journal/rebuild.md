@@ -61,3 +61,22 @@ gets cost no more. Here one that misses the block cache costs 3.5 µs more, wher
 **The goal is not shown to be met.** `bench large --orders 2000000 --accounts 5000 --order-shards 6 --rate 4000` on three nodes that shared eight busy CPUs rebuilt 617 MiB in 14.2 s, which is 46 MB/s.
 But the benchmark counts from the empty node's start, and a new store may now take a node's name only once the old one has been silent for eleven seconds. With next to no data it takes 12.8 s, where 07279f2b took 2.4.
 So the copying itself, of six shards side by side, probably took under three seconds. That is a difference of two single runs, and we have not timed one large replica.
+
+## Timed from the join
+
+The wait before a new store may join is a rule of safety ([long-absence](long-absence.md)), and it runs from the old store's last word. Replacing a real disk takes longer. So we left it, and `bench large` now counts its rate from the join.
+**The goal is missed,** and the guess above was too kind. Each row is one run.
+
+| A node's data | Where | Operations a second | MB/s | Lookup p99, against the calm |
+|---|---|--:|--:|--:|
+| 0.5 GB, nearly all in one shard | Two CPUs for each node, on a busy machine | 4,000 | 141; 180 | 7.7; 2.6 |
+| **The same, but readers and fillers call `sched_yield` after each 48 KB** | | | 172 | 1.1 |
+| 1.1 GB in 12 shards | | 12,000 | 151 | 0.7, of a calm 12 ms |
+| 1.9 GB in 380 shards | 32 cores, whose host was short of CPU | 50,000 | 78 | 1.2, of a calm 7 ms |
+
+- **One replica** is bound by one thread on each side. In a profile the sender's took 1.7 s for 500 MB, and the filler's 1.5 s, half of it in Snappy. So the roofline of this design is about 300 MB/s.
+  To pass it, a sender would have to ship Pebble's tables as they are.
+- **Many small shards** are bound by the catalog, which has 8 repairs under way for a node and takes half a second over each. That is 16 shards a second, whatever their size.
+  With 16 under way it was 23 a second, and taking a copy's last syncs out of its lane's line added nothing (b8c6173c). The lookups' p99 was then 5 to 7 times the calm one, against 1.6, so we left it.
+- **On cold data,** with two CPUs and 10,000 operations a second, one rebuild made only 5 MB/s and we ended it. Both surviving nodes took themselves for sick every few seconds, and each hand-over broke off the transfers.
+  96268284 has since changed that judgement, and we have not run this again.

@@ -56,6 +56,18 @@ so it now keeps open as many as a fifth of its limit on files, and not 1,000.
 
 **Wrong guess.** That families would be nearly all of the gain, and that random keys would gain nothing. One threshold was most of it.
 
+## Records of 2 KB on real nodes
+
+`bench churn --record-bytes 2000`, for one minute, in one run each. No answer was wrong.
+
+| | Lookup p99, ms | Slowest write's | The worst 10 s against the run: lookups; writes | Gets, of the nodes' CPU |
+|---|--:|--:|--:|--:|
+| A third of the layout at 16,000 a second, on ten CPUs of a busy machine | 5.6 | 80 | 1.3; 1.3 | 10.9% |
+| The full layout at 50,000, on 32 cores whose host took a tenth of the CPU, after the change below | 7.8 | **401** | 1.5; 1.3 | 2.2% |
+
+Most of those gets looked for a patch of a record that had just been stored whole. The leader's cache now says that there is none.
+**The writes' limit does not hold.** The three engines wrote 224 MB/s to one disk, beside the logs. We did not find out how much of the tail is that, and how much the host's.
+
 ## What is left
 
 Each compaction of level 0 rewrites the whole base level, which is two fifths of all bytes. A small node flushes a fifteenth of its memory at a time, and less than half of that reaches the table, so it needs a level more.

@@ -62,3 +62,30 @@ The waits in `mmap` are gone for certain. The allocator makes such a call a few 
 
 So the remedy is to touch less. Going from one collection in 10 s to one in 30 takes about 3 GB, or 4.5 s of CPU, and saves four collections a minute of about half a second each.
 Where pages are dear the heap's room now grows by at most 256 MB at each collection, and not by half. That is reckoned, and was not measured alone.
+
+## On 32 cores
+
+Three nodes of seven CPUs, the full layout and 330,000 records, in steps of 3 s, under one generator. "After" has the others' work of the same hours too. No step held the writes' limit.
+
+| At 150,000 a second | µs | Slower lookup's p99, ms | Slowest write's |
+|---|--:|--:|--:|
+| Before (1ed7a5ee) | 91, 94, 90 | 3.9, 4.0, 3.2 | 61, 67, 60 |
+| After | 89, 90, 88, 88 | 2.2, 4.8, 2.0, 3.2 | 35, 73, 42, 57 |
+| And built with a profile (PGO) | 90, 87, 86 | 2.6, 2.6, 4.1 | 43, 39, 50 |
+| And a cycle that goes to 500 µs as a loop's load goes from 0.55 to 0.85 | 85, 85 | 3.4, 2.5 | 80, 35 |
+
+**So all of the above is worth about 3% there, and the goal of 80 µs is missed.** Probably a miss is cheaper where nobody else uses the caches, and a loop that has time to spare spends it on more cycles.
+PGO gave about 1%, as [twice before](packets.md), and needs a second compilation of everything, so we left it out. We kept the longer cycle. At 100,000 it had 107 µs and 1.1 ms, against 108 and 1.5.
+
+| With PGO: µs; lookups; writes | Cycle up to | At 150,000 | At 180,000 | At 200,000 |
+|---|--:|--:|--:|--:|
+| Five lanes | 250 | see above | 82; 8.1; refused | |
+| | 500 | see above | 88; 5.3; 71 and 77; 3.6; 53 | 85; 25; refused |
+| Six lanes | 250 | | 87; 5.0; 77 and 90; 2.2; 25 | |
+| | 500 | 94; 2.8; 48 and 93; 2.1; 42 | 84; 6.0; 96 | 86; 10; 131 |
+
+Six lanes answered all of 200,000, and cost a tenth more at 150,000. At 200,000 the generator was 8 and 23 ms late, which is most of those lookups' wait.
+These steps were too short for compactions, which need the CPU that a sixth lane takes, so we left the default.
+
+180,000 no longer collapses, as it once did to 145,000 with lookups of 457 ms. We could not bring that back, and so do not know its cause.
+Three nodes of one lane that were offered 50,000 and 58,000 answered 38,000 and 39,000. They refused writes, and lookups took 10 and 42 ms, of which the generator's lateness was 1.5 and 21.

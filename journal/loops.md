@@ -99,7 +99,7 @@ So shares alone made collections worse, and a confined loop now has the short sl
 | 3 × 4 at 30,000: 100 µs; 250 µs | 0.76; 1.02 | 225; 181 |
 | 9 × 2 at 120,000: 100 µs; 250 µs | (the generator was full) | 124; 115 |
 
-So a loop with time to spare keeps 100 µs, and one that works for over half of the time goes towards 250 (`sched/pace.go`).
+So a loop with time to spare keeps 100 µs, and one that works for over half of the time goes towards 250 (`sched/pace.go`). That later became 500 ([cache-misses](cache-misses.md)).
 
 ## The way in and out
 

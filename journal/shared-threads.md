@@ -30,8 +30,9 @@ The peer hands them over to the right lane, which is free if it has gathered its
 ## When to gather
 
 Loads do not add up. Two loops that each work for a quarter of the time take about a third together, so a rule that goes by their sum would hardly ever gather.
-The rule is a trial instead: halve the threads after 250 ms in which none was over half full, and double them once one is over 70%.
-A halving that is undone within a second doubles the wait for the next, up to 4 s. A thread that has had no pause for 10 ms, or that is taken over, spreads all loops at once.
+The rule is a trial instead: halve the threads after 250 ms in which none was over one load, and double them once one is over another.
+A halving that is undone within a second doubles the wait for the next, up to 4 s. A thread that has had no pause for 10 ms doubles them too. After 20 ms, or a takeover, all loops spread at once.
+At first 10 ms spread them all. On a busy machine stalls then did that about once a second, and gathering again took most of that second.
 
 Two nodes of four lanes on four CPUs each, with the thresholds switched between steps of 3 s (the trials' commit is named in [cache-misses](cache-misses.md)).
 The machine was busy, and in the second half the generator was up to 22 ms late, so its waits say nothing.
@@ -44,3 +45,23 @@ The machine was busy, and in the second half the generator was up to 22 ms late,
 | 2,000 | never gather | 181, 209 | | |
 | | 0.75; 0.5 | 158, 166 | | |
 | | 0.9; 0.7 | 117, 122 | | |
+
+## What a quiet machine showed
+
+On those figures we chose 0.7 and 0.5, believing that the waits had not suffered. **That was wrong:** the busy machine's own tail had hidden the cost.
+These are three nodes of five lanes on 32 cores of their own, with 330,000 records, and one step of 3 s each. Each cell has the µs, the slower lookup's p99 and the slowest write's.
+The cells in brackets are from a run in which the host kept our CPUs waiting.
+
+| Spread at; gather below | Cycle, µs | At 12,000 a second | At 30,000 |
+|---|--:|--:|--:|
+| never gather | 100 | 401; 0.58; 5.9 (419; 0.83; 8.8) | 245; 0.73; 7.2 (260; 1.3; 17) |
+| 0.55; 0.38 | 20 | (350; 0.84; 11) | 241; 0.72; 8.6 |
+| 0.7; 0.5 | 20 | 361; 0.76; 8.4 (321; 1.1; 13) | 206; 0.78; 8.6 (240; 0.98; 15) |
+| 0.7; 0.5 | 100 | 321; 0.94; 9.9 (300; 1.0; 12) | 192; 0.92; 9.3 (252; 1.6; 18) |
+
+So a fifth of the CPU costs a quarter to two thirds more wait. We suspect the ticks, since one thread then does those of several lanes in a row. We did not try to stagger them.
+
+Lookups rank above CPU, so **the thresholds are now 0.25 and 0.15,** which should leave both rates above as they were. The goal of a cheaper operation there is missed.
+What remains is for nodes that have far more lanes than load, as several do that each take a whole machine for their own.
+Nine such nodes of eight lanes, on ten shared CPUs at 4,000 a second, went from 1,501 µs and a lookup p99 of 8.6 ms to 928 and 2.4 (one run each, with the former thresholds).
+At 12,000 and 20,000 those CPUs were short, and sharing gained nothing. A thread's load includes its waits for a CPU, so such a node spreads just when it should not.

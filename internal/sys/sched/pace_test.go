@@ -13,7 +13,7 @@ func TestALoopNapsOnlyWhenBusyAndLongerWhenFull(t *testing.T) {
 	}{
 		"a trickle":         {every: 1000 * µs, work: 30 * µs, cycle: shortCycle},
 		"many short cycles": {every: 150 * µs, work: 30 * µs, cycle: shortCycle, busy: true},
-		"nearly full":       {every: 300 * µs, work: 240 * µs, cycle: longCycle, busy: true},
+		"nearly full":       {every: 550 * µs, work: 500 * µs, cycle: longCycle, busy: true},
 	} {
 		var p pace
 		now, busy := time.Duration(0), false

@@ -42,7 +42,7 @@ func TestTheThreadsFollowTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		cores float64
 		want  []int
-	}{{4, []int{5}}, {0.1, []int{5, 3, 2, 1}}, {1.2, []int{1, 2}}, {4, []int{2, 4, 5}}} {
+	}{{4, []int{5}}, {0.1, []int{5, 3, 2, 1}}, {0.4, []int{1, 2}}, {4, []int{2, 4, 5}}} {
 		if got := threadsUnder(team, &now, step.cores); !slices.Equal(got, step.want) {
 			t.Errorf("with work for %v cores the threads were %v, want %v", step.cores, got, step.want)
 		}
@@ -54,7 +54,7 @@ func TestATeamSeldomRepeatsAHalvingThatFails(t *testing.T) {
 	var now time.Duration
 	changes := 0
 	for range 10 {
-		changes += len(threadsUnder(team, &now, 0.9)) - 1
+		changes += len(threadsUnder(team, &now, 0.28)) - 1
 	}
 	if changes < 2 || changes > 20 {
 		t.Errorf("the threads changed %d times in 20 s", changes)
@@ -66,7 +66,7 @@ func TestABurstGetsAllThreadsAtOnce(t *testing.T) {
 	var now time.Duration
 	threadsUnder(team, &now, 0)
 	before := team.Threads()
-	if team.review(team.arrangement.Load(), &pace{pausedAt: now}, now+2*burstAfter); before != 1 || team.Threads() != 16 {
+	if team.review(team.arrangement.Load(), &pace{pausedAt: now}, now+3*burstAfter); before != 1 || team.Threads() != 16 {
 		t.Errorf("went from %d threads to %d", before, team.Threads())
 	}
 }

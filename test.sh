@@ -88,6 +88,7 @@ install_for() {
   [[ $checks != *" models "* ]] || command -v spin >/dev/null || missing+=(spin)
   # Spin's verifiers and the race detector need a C compiler.
   [[ ! $checks =~ \ (models|tests)\  ]] || gcc -E -include stdio.h - </dev/null &>/dev/null || missing+=(gcc libc6-dev)
+  [[ $checks != *" tests "* ]] || command -v curl >/dev/null || missing+=(curl)
   [[ ! $checks =~ \ (python|dynamodb|openapi)\  ]] || python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3 python3-venv)
   [[ $checks != *" dynamodb "* ]] || command -v npm >/dev/null || missing+=(nodejs npm)
   ((${#missing[@]})) || return 0

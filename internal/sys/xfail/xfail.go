@@ -6,12 +6,12 @@ package xfail
 
 import "testing"
 
-// Known takes the verdict of a test of an open bug, which the README lists under "Known issues".
+// Known takes the verdict of a test of an open bug, which docs/known-issues.md lists.
 // The test passes while broken says what went wrong, and fails once it is nil.
 func Known(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Fatalf("%s no longer shows: make this an ordinary test, and take it out of the README's known issues", bug)
+		t.Fatalf("%s no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", bug)
 	}
 	t.Logf("expected failure, %s: %v", bug, broken)
 }

@@ -66,6 +66,7 @@ func (m *machine) cutsOverAgain(table *api.Table) bool {
 // since writes to these records stand still until both know.
 func (l *leader) announceFence() {
 	failpoint.Hit("parent-fenced")
+	l.sendAllGathered() // The feeds below say that no change has been left out.
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
 			if f := l.feeds[r.Shard]; f != nil && f.subscriber.Node != 0 {

@@ -56,6 +56,22 @@ func TestTheChangesOfABusyPairShareTheirPushes(t *testing.T) {
 	s.expect(*pushes == 100, "after a query with a token, 100 changes took %d pushes", *pushes)
 }
 
+func TestAParentsFenceDoesNotOvertakeItsGatheredChanges(t *testing.T) {
+	s := begin(t)
+	orders, r := s.ready(openOrders()), s.split("ann").catchesUp()
+	s.openSteadily(s.neighbours("ann", 200))
+	// The last write and the fence are applied together, with no tick between them.
+	held := s.Hold(commits(s.home("ann")))
+	last := s.open("ann", 2)
+	held.Await()
+	r.cutsOver().Run(2 * tick)
+	held.Release()
+	last.succeeds()
+	r.ends()
+	s.Run(2 * time.Second)
+	orders.query(&api.QueryRequest{Descending: true, Limit: 1}).shows("ann")
+}
+
 func TestASubscriptionIsRenewedBeforeItsBytesRunOut(t *testing.T) {
 	s := begin(t)
 	s.ready(openOrders())

@@ -820,6 +820,24 @@ The hole that `model/moves.pml` found is held by that model alone. Just before t
 
 [An attack on transactions and the new data path](attack-data-path.md) has its runs, the failed ones too, and its four finds.
 
+## A reading of `f650b484`
+
+It covered the product's code since `1ed7a5ee`, less the catalog's placement, and found [four bugs](bug-new-data-path.md).
+The runs had three real processes on a busy machine. Their drivers were not kept.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `61648073` | 2, 4, 12 and 32 callers put to one shard, for 8 s each | No error. The lane that spins showed only on a scripted host. |
+| `61648073` | A transaction of 100 records with 256 unique elements each, twice, on nodes of 256 MiB | **failed**: up to 1.4 GB on a node, and a stall of 5 s each time. No answer was wrong. |
+| `ffda752a` | The same, and then 32 callers with single writes of such records | Refused as too large. No node passed 200 MB. |
+| `ffda752a` | An import of 200,000 lines with repeated keys, under two indexes over lists, stopped four times, with three kills, a pause and resharding. Then export, `verify`, duplicates and 90 walks both ways, held to a model. Then all four again after a backup and a restore. | held |
+| `4c502943` | Three hot counters with 6, 40 and 500 callers, by single writes, bulk writes and transactions, under indexes over lists. 7 kills and pauses, and resharding. | **failed**: 430 wrong results with 40 callers, from a split that lost index changes. The one with 500 could not be judged: it was off by one from the start, most likely since a write of the driver's that was meant to fail its condition passed it. |
+| `f19cba5b` | The same with that condition mended, 8 faults, and an earlier resharding into more shards | held: 258,170 increments, each counted once, and 145,041 pages |
+| `f19cba5b` beside `07279f2b` | The main job at 2,000 a second for 35 s, while nodes went forward, back and forward again. Beside it imports, exports, and a unique build that failed. | No wrong answer and no error in the main job, and its audit passed |
+
+**Changed tests.** The checker had begun to tally a transaction's checks with updates. A store that refused every
+transaction with a check would then have passed. So checks have their own tally again, which is judged once there are 30.
+
 ## The tally
 
 The earlier `ledgerline chaos` runs on one machine, failed ones included, but not the short ones in the tests or those made to try a feature out. Nearly all

@@ -109,10 +109,11 @@ func (c *checker) checkProgress() {
 	if c.MinAnswered == 0 {
 		return
 	}
+	// Scans and checks are rare, and a share of so few says nothing. The audit demands one scan.
+	enough := map[string]int{"scan": 10, string(history.KindCheck): 30}
 	for _, kind := range slices.Sorted(maps.Keys(c.Calls)) {
-		// Scans are rare, and a share of so few says nothing. The audit demands one.
-		const enoughScans = 10
-		if t := c.Calls[kind]; kind != "new index" && kind != reusedName && (kind != "scan" || t.Sent >= enoughScans) && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
+		t, mayRefuse := c.Calls[kind], kind == "new index" || kind == reusedName
+		if !mayRefuse && t.Sent >= enough[kind] && float64(t.Answered) < c.MinAnswered*float64(t.Sent) {
 			c.lack(Progress, "only %d of %d calls of the kind %q were answered", t.Answered, t.Sent, kind)
 		}
 	}
@@ -135,7 +136,7 @@ func (c *checker) count(op *history.Op) {
 	case c.isRandom(op) && (x == nil || !x.Online):
 		kind = "random table"
 	case op.Kind == history.KindCheck:
-		kind = string(history.KindUpdate) // It is no call of its own, and shares the fate of its transaction's writes.
+		c.tally(string(history.KindUpdate), op) // A short run has too few checks to judge them by themselves.
 	case x == nil:
 	case x.Online:
 		kind = "new index" // It must refuse for a while. The audit demands its answers.

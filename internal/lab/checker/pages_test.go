@@ -195,6 +195,15 @@ func TestProgress(t *testing.T) {
 		}},
 		{"nothing was sent", Progress, func(*script) {}},
 		{"every query is refused", Progress, func(s *script) { s.shop().list(2, 3).fails(history.Unavailable) }},
+		{"every check is refused, among more updates that are answered", Progress, func(s *script) {
+			s.shop().list(2, 3, a, b, c)
+			for id := range int64(40) {
+				s.update(0, 1, 100+id, rec{}).fails(history.NotFound)
+				s.update(0, 1, 200+id, rec{}).fails(history.NotFound)
+				s.check(0, 1, 300+id, 1).fails(history.Unavailable)
+				s.put(int(id), int(id)+1, rec{"id": 400 + id}).ok(1)
+			}
+		}},
 		{"every page reports a vast lag", Progress, func(s *script) { s.shop().list(2, 3).lag(1e6) }},
 		{"a few slow failures fill most of the run", Progress, func(s *script) {
 			for id := range int64(100) {

@@ -34,6 +34,24 @@ We did not try simply having more processors, since the collector would run a wo
 **The roofline.** That benchmark also shows that this disk gives about 16,000 random reads a second, however many wait. The mix missed about 0.22 times for each operation, over all three nodes.
 So three nodes on one such disk cannot pass about 70,000 operations a second with memory for a fifth of their data, before any write.
 
+## On 32 cores the goal is missed
+
+Three nodes held 11.9 million records in 70 shards, with `--memory-cap 700MiB`, by eviction and not by a cgroup (f650b484). Each row is one run, of 25 s under the cap and 5 s without, just after a restart. No answer was wrong.
+
+| Offered | Answered | Lookup p99, ms | Writes | Nodes' µs | Tables for a read |
+|---|--:|--:|--:|--:|--:|
+| 50,000, without the cap | all | 1.4 | 13 ms | 198 | |
+| 40,000 | 38,100 | 62 | 8% refused | 403 | 10 |
+| 70,000 | 44,300 | errors | 61% refused | 362 | 9 |
+
+That is harsher than the goal's 40 million records, since the same rates meet a third of the memory. We have not run that size, nor the earlier code on this one.
+At 70,000, prefetched scans took 26% of the CPU and scans on the lanes 6%, the collector 9%, compactions 8% and gets 8%. So the next steps are in the scans:
+
+- A login seeks in every level, since no filter knows a unique value. Filters by value, or entries under the value alone, would make it a get.
+- Level 0 was twice as deep as it is meant to be, probably since compactions rest until it has seven sublevels.
+- Something still scans on the lanes. We suspect pages whose prefetch a commit or a pending write has voided.
+- The caches are divided among all replicas, though mostly leaders use them.
+
 ## What can still hold a lane up
 
 | | |

@@ -72,6 +72,7 @@ The wait before a new store may join is a rule of safety ([long-absence](long-ab
 | 0.5 GB, nearly all in one shard | Two CPUs for each node, on a busy machine | 4,000 | 141; 180 | 7.7; 2.6 |
 | **The same, but readers and fillers call `sched_yield` after each 48 KB** | | | 172 | 1.1 |
 | 1.1 GB in 12 shards | | 12,000 | 151 | 0.7, of a calm 12 ms |
+| 3.9 GB in 70 shards | 32 cores | 50,000 | **242** | **3.1**, of a calm 1.4 ms |
 | 1.9 GB in 380 shards | 32 cores, whose host was short of CPU | 50,000 | 78 | 1.2, of a calm 7 ms |
 
 - **One replica** is bound by one thread on each side. In a profile the sender's took 1.7 s for 500 MB, and the filler's 1.5 s, half of it in Snappy. So the roofline of this design is about 300 MB/s.

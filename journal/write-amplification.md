@@ -56,6 +56,18 @@ so it now keeps open as many as a fifth of its limit on files, and not 1,000.
 
 **Wrong guess.** That families would be nearly all of the gain, and that random keys would gain nothing. One threshold was most of it.
 
+## On real nodes
+
+One run of `bench churn --rate 100000 --duration 240s` on 32 cores (f650b484, with other speed work) kept the limits, and gave no wrong answer. It is too short for any request id to expire.
+
+| Minute | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| The slower lookup's p99, ms | 1.3 | 1.5 | 1.3 | 1.2 |
+| The slowest write's | 17 | 21 | 18 | 14 |
+| The nodes' µs for an operation | 117 | 128 | 134 | 122 |
+
+The engines wrote 1,028 B for an operation, which is 570 for a write on each replica. The worst 10 s had four times the run's p99 for lookups, and twice for writes. We did not trace those.
+
 ## Records of 2 KB on real nodes
 
 `bench churn --record-bytes 2000`, for one minute, in one run each. No answer was wrong.

@@ -2,9 +2,9 @@ package dispatch
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/framed"
 )
 
 // Each of a node's lanes reads its own connections. Any connection serves any shard, but a request that comes to
@@ -17,18 +17,16 @@ import (
 const (
 	// linksPerNode bounds a node's links. A request's id, modulo this, is the side of the link that carries it.
 	linksPerNode = 64
-	// A side link is opened for a lane that gets so many calls within busyWindow.
-	busyCalls  = 16
-	busyWindow = time.Second
+	// A side link is opened for a lane that gets so many calls in a second, if the node is near.
+	busyCalls = 16
 )
 
 // lanes is a link's part in that.
 type lanes struct {
 	// sides holds a main link's side links. That of lane n has side n+1.
 	sides [linksPerNode]atomic.Pointer[link]
-	// A side link has been wanted by so many calls since wantedSince. These are under its lock.
-	wanted      int
-	wantedSince time.Duration
+	// wanted counts the calls that a side link could not take. It is under that link's lock.
+	wanted framed.Demand
 }
 
 // toward returns the link by which a request for a shard should go.
@@ -51,18 +49,15 @@ func (l *link) toward(shard api.ShardID) *link {
 	if side.open.Load() != nil && !side.suspect.Load() {
 		return side
 	}
-	side.want(shard)
+	side.want(shard, open)
 	return l
 }
 
 // want counts a call that a side link could not take, and dials at most once in a window.
-func (l *link) want(shard api.ShardID) {
+func (l *link) want(shard api.ShardID, main *connection) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now := l.owner.timer.now(); now-l.wantedSince > busyWindow {
-		l.wanted, l.wantedSince = 0, now
-	}
-	if l.wanted++; l.wanted == busyCalls && l.hangUp == nil && l.dial(shard) {
+	if l.wanted.Count(l.owner.timer.now(), busyCalls, main.conn.Socket().Distant) && l.hangUp == nil && l.dial(shard) {
 		l.expect() // The ping that follows bounds the handshake, and its answer clears an earlier suspicion.
 	}
 }

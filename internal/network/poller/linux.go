@@ -351,16 +351,32 @@ func ready(set uintptr, events []unix.EpollEvent) int {
 	return int(n)
 }
 
-// Segments returns the kernel's counts, or zeros unless the connection is being served.
+// Segments returns the kernel's counts, or zeros once the connection is closed.
 func (c *Conn) Segments() Segments {
+	info := c.tcpInfo()
+	return Segments{Sent: info.Data_segs_out, Resent: info.Total_retrans}
+}
+
+// Distant reports whether even the quickest round trip so far has taken distantAfter or more.
+func (c *Conn) Distant() bool {
+	return time.Duration(c.tcpInfo().Min_rtt)*time.Microsecond >= distantAfter
+}
+
+// tcpInfo returns zeros once the connection is closed.
+func (c *Conn) tcpInfo() (info unix.TCPInfo) {
+	read := func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.fd < 0 || c.closed {
-		return Segments{}
+	if bare, ok := c.Conn.(syscall.Conn); ok && c.fd < 0 {
+		if raw, err := bare.SyscallConn(); err == nil {
+			_ = raw.Control(read)
+		}
+	} else if c.fd >= 0 && !c.closed {
+		read(uintptr(c.fd))
 	}
-	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return Segments{}
-	}
-	return Segments{Sent: info.Data_segs_out, Resent: info.Total_retrans}
+	return info
 }

@@ -104,6 +104,9 @@ func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 // Segments knows nothing here.
 func (c *Conn) Segments() Segments { return Segments{} }
 
+// Distant knows nothing here.
+func (*Conn) Distant() bool { return false }
+
 // HangUps cannot be had here.
 type HangUps struct{}
 

@@ -43,5 +43,8 @@ func (drained) Error() string   { return "nothing more to read for now" }
 func (drained) Timeout() bool   { return true }
 func (drained) Temporary() bool { return true }
 
+// Beside a round trip of this length, nobody notices a hand-over between two cores.
+const distantAfter = 500 * time.Microsecond
+
 // Segments counts those with data that TCP has sent, and of them those that were repeats. Both wrap around.
 type Segments struct{ Sent, Resent uint32 }

@@ -19,29 +19,17 @@ import (
 // A side link is only a short cut. While there is none, frames go by the main link, and its loss is told to nobody.
 // They also go by the main link while the side link is silent, as it is when a router loses just that one connection.
 
-// A lane gets a side link once it has written to a peer so often within demandWindow. Ticks alone stay below that.
-const (
-	sideWrites   = 64
-	demandWindow = time.Second
-)
+// A lane gets a side link once it has written to a near peer so often in a second. Ticks alone stay below that.
+const sideWrites = 64
 
 // A side link is passed by once an acknowledgement is this late. It stays open until ackTimeout, so a peer that
 // was merely slow loses no frame, and its next word brings the link back into use.
 const sideSilence = 75 * time.Millisecond
 
-// demand counts a lane's writes to a peer's main link.
-type demand struct {
-	writes int
-	since  time.Duration
-}
-
-// countWrite reports whether this write shows that a side link is wanted. It does so at most once in a window.
-func (d *demand) countWrite(now time.Duration) bool {
-	if now-d.since > demandWindow {
-		*d = demand{since: now}
-	}
-	d.writes++
-	return d.writes == sideWrites
+// distant reports whether the peer is across a slow network.
+func (p *peer) distant() bool {
+	c := p.current.Load()
+	return c != nil && c.Socket().Distant()
 }
 
 // sideSlot is the place for one side link.

@@ -42,7 +42,7 @@ type route struct {
 	way              flusher
 	waiting          bool
 	flushedAt, dueAt time.Duration
-	demand
+	demand           framed.Demand
 }
 
 // A flusher is a client, a peer's main link or a side link.
@@ -180,7 +180,7 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, clients int, next time.Du
 			next = min(next, r.dueAt-now)
 			return false
 		}
-		if r.way == flusher(r.peer) && r.countWrite(now) {
+		if r.way == flusher(r.peer) && r.demand.Count(now, sideWrites, r.peer.distant) {
 			r.peer.openSide(r.peer.sideOf(s.lane))
 		}
 		r.waiting, r.flushedAt = false, now

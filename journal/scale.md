@@ -150,3 +150,4 @@ On one machine of 32 cores the new data path keeps its limits to about 100,000 o
 1. **What does a machine carry when its packets cross a network,** and do pinned loops and side links suit that? Six servers of eight cores are the fewest with two copysets.
 2. **Do four times the machines give 3.2 times the rate?** That needs 24 servers. A rate holds if the lookups' p99 is within twice the floor's or 10 ms, and at most 0.01% fail.
 3. **Does the worst hour hold?** 100 million records need about 150 GB, and 200,000 operations a second twice what one machine carries. Six servers carried 60,000, so with one down and a zone cut off it takes all 24.
+4. **After the fixes that the first worst hour led to, does the build end, and do the limits hold at 120,000 a second?** The same 24 servers, and six more for a few minutes, so that both sizes are swept with one version.

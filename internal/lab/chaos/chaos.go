@@ -150,7 +150,7 @@ func Record(ctx context.Context, cfg workload.Config, duration time.Duration, au
 		err = w.Run(load)
 		w.Resolve()
 		if audit {
-			err = errors.Join(err, w.Audit(ctx))
+			err = errors.Join(err, w.LeaveOthersTables(ctx), w.Audit(ctx))
 		}
 		return err
 	})

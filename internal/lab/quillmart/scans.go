@@ -2,7 +2,9 @@ package quillmart
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,9 +16,13 @@ import (
 
 const (
 	scanRows = 1000
-	// A table is scanned in so many segments at once.
-	scanSegments = 48
+	// A table is scanned in segments, some at once and in random order. In the same order, all the parts of a run
+	// would crowd onto the same few shards.
+	scanSegments, scanners = 256, 12
 )
+
+// pagesRead shows a call that is refused that the audit as a whole still advances.
+var pagesRead atomic.Int64
 
 // EachListed visits all of a merchant's open orders as the index has them, oldest first.
 func (s Shop) EachListed(ctx context.Context, merchant int64, visit func(Order)) error {
@@ -38,12 +44,13 @@ func (s Shop) EachWithStatus(ctx context.Context, status string, p Period, visit
 func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, visit func(Order)) error {
 	for cursor := ""; ; {
 		var reply *api.QueryReply
-		err := Persist(ctx, func() (err error) {
+		err := persistAmong(ctx, &pagesRead, func() (err error) {
 			req := query.CloneVT()
 			req.Limit, req.Cursor = scanRows, cursor
 			reply, err = s.Cluster.Query(ctx, req)
 			return err
 		})
+		pagesRead.Add(1)
 		for _, doc := range reply.GetRecords() {
 			visit(parseOrder(doc))
 		}
@@ -76,18 +83,20 @@ func scan[T any](
 ) error {
 	var visiting sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for segment := range uint32(scanSegments) {
+	group.SetLimit(scanners)
+	for _, segment := range rand.Perm(scanSegments) {
 		group.Go(func() error {
 			var page []T
 			for cursor := []byte(nil); ; page = page[:0] {
 				var reply *api.ScanReply
-				err := Persist(ctx, func() (err error) {
+				err := persistAmong(ctx, &pagesRead, func() (err error) {
 					reply, err = cluster.Scan(ctx, &api.ScanRequest{
-						Table: table, Project: fields, Segment: segment, Segments: scanSegments,
+						Table: table, Project: fields, Segment: uint32(segment), Segments: scanSegments,
 						Limit: scanRows, Cursor: cursor,
 					})
 					return err
 				})
+				pagesRead.Add(1)
 				for _, doc := range reply.GetRecords() {
 					page = append(page, parse(doc))
 				}

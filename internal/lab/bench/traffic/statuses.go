@@ -21,7 +21,7 @@ const (
 	// stripeIDs is how many ids a stripe has.
 	stripeIDs = 1 << 17
 	// Each of their pages is gathered from many shards, so only a few stripes are listed at once.
-	stripesAtOnce = 8
+	stripesAtOnce = 4
 )
 
 // StatusStore is a Store that has the index by status. quillmart.Shop describes the calls.

@@ -170,3 +170,20 @@ func values(x *api.IndexDefinition, rows []history.Row) []record {
 	}
 	return slices.Collect(maps.Values(all))
 }
+
+// LeaveOthersTables keeps the audit from comparing the replicas of the tables that are not this workload's own.
+// On somebody's cluster they may hold hundreds of gigabytes.
+func (w *Workload) LeaveOthersTables(ctx context.Context) error {
+	catalog, err := w.Admin().Catalog(ctx)
+	w.othersShards = map[api.ShardID]bool{}
+	for _, table := range catalog.GetTables() {
+		ranges := table.Ranges
+		for _, index := range table.Indexes {
+			ranges = slices.Concat(ranges, index.Ranges)
+		}
+		for _, r := range ranges {
+			w.othersShards[r.Shard] = !w.owns(table.Name) && !slices.Contains(w.tables(), table.Name)
+		}
+	}
+	return err
+}

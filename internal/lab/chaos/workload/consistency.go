@@ -54,7 +54,9 @@ func (w *Workload) auditReplicas(ctx context.Context) error {
 	}
 	var shards []api.ShardID
 	for _, s := range status.Shards {
-		shards = append(shards, s.Shard.Id)
+		if !w.othersShards[s.Shard.Id] {
+			shards = append(shards, s.Shard.Id)
+		}
 		if s.Consistency.GetDifferences() > 0 && !w.ExpectsDifference(s.Shard.Id) {
 			err = errors.Join(err, fmt.Errorf("the replicas of shard %d have differed: %v", s.Shard.Id, s.Consistency))
 		}

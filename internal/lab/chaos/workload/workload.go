@@ -56,6 +56,9 @@ type Config struct {
 
 // Workload is one recorder's clients.
 type Workload struct {
+	// othersShards is nil unless LeaveOthersTables was called.
+	othersShards map[api.ShardID]bool
+
 	Config
 	schema
 	recorder *history.Recorder

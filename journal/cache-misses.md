@@ -65,7 +65,7 @@ Where pages are dear the heap's room now grows by at most 256 MB at each collect
 
 ## On 32 cores
 
-Three nodes of seven CPUs, the full layout and 330,000 records, in steps of 3 s, under one generator. "After" has the others' work of the same hours too. No step held the writes' limit.
+Three nodes of seven CPUs, the full layout and 330,000 records, in steps of 3 s, under one generator. "After" has the others' work of the same hours too, and [shared threads](shared-threads.md), which do nothing at these rates. No step held the writes' limit.
 
 | At 150,000 a second | µs | Slower lookup's p99, ms | Slowest write's |
 |---|--:|--:|--:|

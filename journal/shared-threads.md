@@ -1,5 +1,7 @@
 # Lanes that share a thread
 
+**This design lost, and was taken out.** 0df5cc1e has it, with its tests (`sched/team.go`).
+
 **The problem.** An operation cost the nodes 440 µs at 12,000 a second and 260 at 30,000, against 95 at 150,000 ([data-path-runs](data-path-runs.md)).
 [loops](loops.md) had found that each loop which is not full costs a third of a core, and had put that down to waking.
 
@@ -22,7 +24,7 @@ So sleeping itself is small. Most goes to the steps of a group commit, which eac
 | Fewer lanes | The cheapest, but a node then cannot grow without a restart. |
 | Move replicas between lanes as the load changes | Clients and peers connect by lane, so every connection would be in the wrong place. |
 | Longer naps | A cycle of 450 µs saved 13 to 15% at a medium load, but every lookup waits for it. |
-| **One thread runs several loops** | Chosen. Their timers, syncs and frames fall into the same cycles, and a hand-over between them wakes nobody. |
+| **One thread runs several loops** | Built. Their timers, syncs and frames fall into the same cycles, and a hand-over between them wakes nobody. |
 
 The joined loop's epoll set goes into its carrier's, so the carrier still polls and sleeps with one call. Its frames go by the carrier's link, in the same packets.
 The peer hands them over to the right lane, which is free if it has gathered its loops too. Lookups of all the lanes interrupt any lane's turn.
@@ -61,7 +63,19 @@ The cells in brackets are from a run in which the host kept our CPUs waiting.
 
 So a fifth of the CPU costs a quarter to two thirds more wait. We suspect the ticks, since one thread then does those of several lanes in a row. We did not try to stagger them.
 
-Lookups rank above CPU, so **the thresholds are now 0.25 and 0.15,** which should leave both rates above as they were. The goal of a cheaper operation there is missed.
-What remains is for nodes that have far more lanes than load, as several do that each take a whole machine for their own.
+Lookups rank above CPU, so we lowered the thresholds to 0.25 and 0.15, to leave both rates above as they were. **The goal of a cheaper operation there is missed.**
+What remained was meant for nodes that have far more lanes than load, as several do that each take a whole machine for their own.
 Nine such nodes of eight lanes, on ten shared CPUs at 4,000 a second, went from 1,501 µs and a lookup p99 of 8.6 ms to 928 and 2.4 (one run each, with the former thresholds).
 At 12,000 and 20,000 those CPUs were short, and sharing gained nothing. A thread's load includes its waits for a CPU, so such a node spreads just when it should not.
+
+With the lower thresholds we ran those nine nodes again, in turn with 1ed7a5ee, which also lacks the others' work of those hours. The first two runs of each were on a very busy machine.
+
+| | µs at 1,000 a second | At 4,000 | Slower lookup's p99 at 4,000, ms |
+|---|--:|--:|--:|
+| 1ed7a5ee | 3671, 3576, 3234, 2976, 2968 | 1132, 1120, 1449, 1427, 1393 | 96, 120, 6.9, 4.3, 5.8 |
+| Shared threads | 2496, 2456, 3255, 2758, 1996 | 720, 661, 1590, 1418, 1361 | 532, 1745, 40, 11, 5.8 |
+| The same code without them (beside the last runs) | 3569, 2762 | 1488, 1406 | 19, 8.5 |
+
+So it saves about a fifth on nearly idle nodes, and nothing at 4,000. The last row shows that the longer waits of the quieter runs may be noise, or have another cause.
+But in both runs that were short of CPU it was far slower, and we did not trace that. Fewer threads get a smaller share of a crowded machine, which may be all of it.
+That is too little gain for such a risk and for 300 lines. `--lanes` still gives the saving to whoever prefers it.

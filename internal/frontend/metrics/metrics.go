@@ -110,7 +110,6 @@ func (s scrape) host(h host.Stats) {
 	s.counter("replicas_discarded", "Replicas that gave up their state, to be rebuilt from the others.", h.Rebuilds)
 	s.counter("requests_shed", "Requests refused because a lane or the log was behind.", h.Refused)
 	s.counter("frames_dropped", "Frames from other nodes that met a full lane.", h.Dropped)
-	s.gauge("lane_threads", "Threads that run the lanes: fewer while the load is light.", float64(h.LaneThreads), nil)
 	s.gauge("lane_delay_seconds", "How long work waits for the busiest lane.", h.LaneDelay.Seconds(), nil)
 }
 

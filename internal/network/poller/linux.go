@@ -33,13 +33,9 @@ type Poller struct {
 	outer    *os.File
 	readable chan struct{}
 	watcher  sync.WaitGroup
-	// carrier is the poller that this one has joined, or nil. It belongs to the caller of Join.
-	carrier *Poller
 
-	mu    sync.Mutex // held while polling, so no socket is closed under a read
-	conns map[int32]*Conn
-	// joined has the pollers that this one polls for, by the descriptors of their sets.
-	joined map[int32]*Poller
+	mu     sync.Mutex // held while polling, so no socket is closed under a read
+	conns  map[int32]*Conn
 	events [128]unix.EpollEvent
 }
 
@@ -66,7 +62,7 @@ type Conn struct {
 
 // New makes a poller.
 func New() (_ *Poller, err error) {
-	p := &Poller{conns: map[int32]*Conn{}, joined: map[int32]*Poller{}, readable: make(chan struct{}, 1)}
+	p := &Poller{conns: map[int32]*Conn{}, readable: make(chan struct{}, 1)}
 	if p.sockets, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
@@ -146,10 +142,6 @@ func (p *Poller) Poll() {
 	}
 	for _, event := range events {
 		c := p.conns[event.Fd]
-		if c == nil {
-			p.joined[event.Fd].Poll()
-			continue
-		}
 		c.Parts.Fetch()
 		c.reads = c.ReadsPerPoll
 		if c.resuming {
@@ -165,29 +157,6 @@ func (p *Poller) Poll() {
 			c.ended <- err
 		}
 	}
-}
-
-// Join has another poller's Poll, Await and Readable cover this one's sockets too, and reports whether they do.
-// A poller leaves again by joining itself, which never fails. Join is for one goroutine at a time.
-func (p *Poller) Join(carrier *Poller) bool {
-	if old := p.carrier; old != nil {
-		old.mu.Lock()
-		delete(old.joined, int32(p.sockets))
-		_ = unix.EpollCtl(old.sockets, unix.EPOLL_CTL_DEL, p.sockets, nil) // It is in the set.
-		old.mu.Unlock()
-		p.carrier = nil
-	}
-	if carrier == p {
-		return true
-	}
-	carrier.mu.Lock()
-	defer carrier.mu.Unlock()
-	event := &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.sockets)}
-	if unix.EpollCtl(carrier.sockets, unix.EPOLL_CTL_ADD, p.sockets, event) != nil {
-		return false
-	}
-	p.carrier, carrier.joined[event.Fd] = carrier, p
-	return true
 }
 
 // resume also watches for room to write, which is a way to have the next poll read a socket that has nothing new.

@@ -52,9 +52,6 @@ func (p *Poller) Interrupt() {
 	}
 }
 
-// Join works here only for a poller that joins itself.
-func (p *Poller) Join(carrier *Poller) bool { return carrier == p }
-
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
 

@@ -3,7 +3,6 @@ package transport
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -24,8 +23,6 @@ type Sockets struct {
 	*poller.Poller
 	t    *Transport
 	lane int
-	// carrier is the Sockets that these have joined, or themselves. It changes under the lock.
-	carrier atomic.Pointer[Sockets]
 
 	mu     sync.Mutex
 	queued func()
@@ -52,47 +49,7 @@ var epoch = time.Now()
 
 func newSockets(t *Transport, lane int) (*Sockets, error) {
 	polled, err := poller.New()
-	s := &Sockets{Poller: polled, t: t, lane: lane, queued: func() {}, routes: map[api.NodeID]*route{}}
-	s.carrier.Store(s)
-	return s, err
-}
-
-// Join has another lane's Sockets read these connections, and send whatever is queued here by its own links.
-// It reports whether that is so. Joining their own lane ends it, and never fails. It is for one goroutine at a time.
-func (s *Sockets) Join(lane int) bool {
-	old, carrier := s.carrier.Load(), s.t.sockets[lane]
-	if old == carrier {
-		return true
-	}
-	joined := s.Poller.Join(carrier.Poller)
-	if !joined {
-		carrier = s
-	}
-	s.mu.Lock()
-	s.carrier.Store(carrier)
-	s.mu.Unlock()
-	old.flushAll() // Nobody else may do that, and later frames should not overtake those that are held back.
-	return joined
-}
-
-func (s *Sockets) flushAll() {
-	s.mu.Lock()
-	for _, r := range s.waitingRoutes {
-		r.dueAt = 0
-	}
-	s.mu.Unlock()
-	s.Flush()
-}
-
-// lockCarrier returns the Sockets that write for these, locked.
-func (s *Sockets) lockCarrier() *Sockets {
-	for {
-		s = s.carrier.Load()
-		if s.mu.Lock(); s.carrier.Load() == s {
-			return s
-		}
-		s.mu.Unlock()
-	}
+	return &Sockets{Poller: polled, t: t, lane: lane, queued: func() {}, routes: map[api.NodeID]*route{}}, err
 }
 
 // OnQueued has a function called whenever Flush has more to do. It must not block.
@@ -104,7 +61,7 @@ func (s *Sockets) OnQueued(queued func()) {
 
 // Send queues a copy of a frame, or drops it if too much is queued for that peer.
 func (s *Sockets) Send(to api.NodeID, frame []byte, patience time.Duration) {
-	s = s.lockCarrier()
+	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.routes[to]
 	if r == nil {
@@ -136,7 +93,7 @@ func (s *Sockets) Send(to api.NodeID, frame []byte, patience time.Duration) {
 }
 
 func (s *Sockets) flushSoon(c *ClientConn) {
-	s = s.lockCarrier()
+	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.waitingClients); n == 0 || s.waitingClients[n-1] != c {
 		s.waitingClients = append(s.waitingClients, c)

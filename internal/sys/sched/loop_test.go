@@ -24,7 +24,6 @@ type links struct {
 	polls       atomic.Int32
 	onQueued    atomic.Pointer[func()]
 	interrupted atomic.Bool
-	join        func(carrier int) bool
 }
 
 func (k *links) Await(timeout time.Duration) {
@@ -34,8 +33,6 @@ func (k *links) Await(timeout time.Duration) {
 }
 
 func (k *links) OnQueued(f func()) { k.onQueued.Store(&f) }
-
-func (k *links) Join(carrier int) bool { return k.join == nil || k.join(carrier) }
 
 func (k *links) Interrupt() { k.interrupted.Store(true) }
 
@@ -63,7 +60,7 @@ func run(t *testing.T) (a, b *Lane, k *links, stop func()) {
 	loop.Sockets, b.Vital = k, true
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { NewTeam(loop).Run(ctx) })
+	running.Go(func() { loop.Run(ctx) })
 	t.Cleanup(running.Wait)
 	return a, b, k, func() {
 		cancel()
@@ -175,7 +172,7 @@ func TestTheSocketsOfEveryStuckLoopAreStillRead(t *testing.T) {
 			<-stall
 		})
 		loops = append(loops, loop)
-		running.Go(func() { NewTeam(loop).Run(t.Context()) })
+		running.Go(func() { loop.Run(t.Context()) })
 	}
 	t.Cleanup(running.Wait)
 	stalled.Wait()

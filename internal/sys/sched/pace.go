@@ -25,7 +25,6 @@ const (
 type pace struct {
 	load      float64
 	endedAt   time.Duration // the last cycle
-	pausedAt  time.Duration // when the last nap or sleep ended
 	busyUntil time.Duration
 	empty     int // cycles in a row
 }
@@ -40,9 +39,6 @@ func (p *pace) cycle() time.Duration {
 func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	if elapsed := float64(end - p.endedAt); elapsed > 0 {
 		p.load += (float64(end-start)/elapsed - p.load) * min(elapsed/float64(loadWindow), 1)
-	}
-	if start-p.endedAt > napSlack/2 {
-		p.pausedAt = start
 	}
 	p.endedAt = end
 	p.empty++

@@ -41,11 +41,8 @@ type Lane struct {
 	posted, urgent queue
 	loop           *Loop
 	// inTurn is set while some goroutine has the lane. Others then leave it alone.
-	inTurn atomic.Bool
-	// driver gives the present turn. It is nil in a simulation.
-	driver *driver
-	// unflushed says that urgent events have run outside a turn, so that one must follow.
-	unflushed atomic.Bool
+	inTurn    atomic.Bool
+	yieldAt   time.Duration
 	nextTimer atomic.Int64
 	// wakeAt is later than nextTimer by the slack at most.
 	wakeAt atomic.Int64
@@ -118,14 +115,13 @@ func (l *Lane) OffloadUrgent(work, done func()) {
 // Turn takes one turn, and reports whether there was anything to do.
 func (l *Lane) Turn() bool {
 	l.Writes.spent = 0
-	worked := l.unflushed.Swap(false)
-	if l.driver != nil {
-		worked = l.driver.beginTurn(l) || worked
-	} else {
-		worked = l.runUrgent()
+	worked := l.runUrgent()
+	if worked && l.loop.Sockets != nil {
+		l.loop.Sockets.Flush() // The answers to lookups need not wait for the rest of the turn.
 	}
 	events, since := l.posted.take()
 	now := l.Now()
+	l.yieldAt = now + time.Duration(l.loop.slice.Load())
 	l.posts.add((now-since)/2, len(events))
 	for _, f := range events {
 		f()
@@ -148,11 +144,14 @@ func (l *Lane) Turn() bool {
 // Yield runs the urgent events, if they have had to wait for a slice. It may be
 // called wherever any event could begin, but not from an urgent one.
 func (l *Lane) Yield() {
-	if l.driver != nil {
-		l.driver.yield(l)
-	} else if l.loop.Postpone != nil {
-		l.runUrgent()
+	start := l.Now()
+	if start < l.yieldAt && l.loop.Postpone == nil {
+		return
 	}
+	l.loop.interrupt(l, start)
+	// The rest gets at least half of the time, or a flood of lookups would stop Raft.
+	now := l.Now()
+	l.yieldAt = now + max(time.Duration(l.loop.slice.Load()), now-start)
 }
 
 func (l *Lane) runUrgent() bool {

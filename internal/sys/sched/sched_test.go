@@ -45,8 +45,8 @@ func TestATurnRunsPostsThenDueTimersThenFlushesOnce(t *testing.T) {
 	d.clock.now = 2
 	d.turn(t, "a", "b", "first", "second", "third", "flush")
 	d.turn(t)
-	if nextTimer(d.loop.lanes, d.Now()) != 3 || d.Backlog() != 0 {
-		t.Errorf("next timer %v, backlog %d", nextTimer(d.loop.lanes, d.Now()), d.Backlog())
+	if d.loop.nextTimer(d.Now()) != 3 || d.Backlog() != 0 {
+		t.Errorf("next timer %v, backlog %d", d.loop.nextTimer(d.Now()), d.Backlog())
 	}
 }
 
@@ -64,8 +64,8 @@ func TestEveryKeepsItsPhaseAndSkipsWhatItMissed(t *testing.T) {
 	d.Every(10, d.note("tick"))
 	d.clock.now = 47
 	d.turn(t, "tick", "flush")
-	if nextTimer(d.loop.lanes, d.Now()) != 50 {
-		t.Errorf("the next tick is at %d", nextTimer(d.loop.lanes, d.Now()))
+	if d.loop.nextTimer(d.Now()) != 50 {
+		t.Errorf("the next tick is at %d", d.loop.nextTimer(d.Now()))
 	}
 }
 
@@ -204,12 +204,12 @@ func TestSlackDelaysOnlyTheWakeUpForPeriodicTimers(t *testing.T) {
 	d := newDiary()
 	d.SetSlack(60)
 	d.Every(50, d.note("tick"))
-	if d.turn(t); nextTimer(d.loop.lanes, 0) != 110 {
-		t.Errorf("the loop wakes at %d", nextTimer(d.loop.lanes, 0))
+	if d.turn(t); d.loop.nextTimer(0) != 110 {
+		t.Errorf("the loop wakes at %d", d.loop.nextTimer(0))
 	}
 	d.After(70, d.note("timer"))
-	if d.turn(t); nextTimer(d.loop.lanes, 0) != 70 {
-		t.Errorf("with another timer the loop wakes at %d", nextTimer(d.loop.lanes, 0))
+	if d.turn(t); d.loop.nextTimer(0) != 70 {
+		t.Errorf("with another timer the loop wakes at %d", d.loop.nextTimer(0))
 	}
 	d.clock.now = 55
 	d.turn(t, "tick", "flush")

@@ -1,7 +1,6 @@
 package sched
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 )
@@ -29,13 +28,6 @@ type sleeper struct {
 
 // driver is what belongs to the goroutine that drives a loop.
 type driver struct {
-	arrangement *arrangement
-	duty
-	pace pace
-	// begun says that this cycle has run the urgent events of all lanes. The present slice ends at yieldAt.
-	begun   bool
-	yieldAt time.Duration
-
 	alarm      *time.Timer
 	usualSleep time.Duration
 	// release is nil unless the goroutine is confined.
@@ -53,9 +45,7 @@ func (d *driver) roam() {
 }
 
 // rouse sees to it that another cycle follows.
-func (p *Loop) rouse() { p.carrier.Load().rouseThread() }
-
-func (p *Loop) rouseThread() {
+func (p *Loop) rouse() {
 	if p.state.Load() == roused {
 		return
 	}
@@ -68,16 +58,6 @@ func (p *Loop) rouseThread() {
 		default:
 		}
 	}
-}
-
-// standBy waits while another loop carries this one. It may return early.
-func (p *Loop) standBy(ctx context.Context, d *driver) {
-	p.state.Store(parked)
-	if !p.mustGoOn(ctx, d, 0) {
-		<-p.wake
-	}
-	p.state.Store(awake)
-	p.watch.Reset(stuckAfter)
 }
 
 // sleep returns once there may be work, and at once if the loop has been roused in this cycle.

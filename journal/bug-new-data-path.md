@@ -21,6 +21,10 @@ the source, and a search for every use of `subscriber` found it.
 planted `fence-overtakes-gathered-changes` hold it. A first form of the test passed without the fix, since the tick that
 proposes the fence also pushes. The write has to be in the log by then, and not yet applied.
 
+**What is left.** The schedules seldom if ever have the load at which a source gathers. `e944e30d` has a third of them
+gather every push, and is not merged: 150 schedules passed with it, but the tests with fixed seeds were not run to their
+end. It is not enough either. With every push gathered and the fix taken out, 20 schedules of the kind `23%25` passed.
+
 ## A lane could spin for ever
 
 **How it showed.** By comparing two constants. Raft may read only the latest 128 entries outside a follower's turn, since

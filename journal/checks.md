@@ -834,6 +834,9 @@ The runs had three real processes on a busy machine. Their drivers were not kept
 | `4c502943` | Three hot counters with 6, 40 and 500 callers, by single writes, bulk writes and transactions, under indexes over lists. 7 kills and pauses, and resharding. | **failed**: 430 wrong results with 40 callers, from a split that lost index changes. The one with 500 could not be judged: it was off by one from the start, most likely since a write of the driver's that was meant to fail its condition passed it. |
 | `f19cba5b` | The same with that condition mended, 8 faults, and an earlier resharding into more shards | held: 258,170 increments, each counted once, and 145,041 pages |
 | `f19cba5b` beside `07279f2b` | The main job at 2,000 a second for 35 s, while nodes went forward, back and forward again. Beside it imports, exports, and a unique build that failed. | No wrong answer and no error in the main job, and its audit passed |
+| `f19cba5b`, with every push gathered | 400 schedules | **no result**: the run reached its limit of 9 minutes, at idle priority under a load of up to 220 |
+| `e944e30d` | 150 schedules | passed. The simulation's other tests were stopped after 110 s. |
+| `1431c488` | Planted `each-only-first-marked`, `invalidation-not-waited-out` and `fence-overtakes-gathered-changes` | All were caught, the first two by the changed oracle of leases. |
 
 **Changed tests.** The checker had begun to tally a transaction's checks with updates. A store that refused every
 transaction with a check would then have passed. So checks have their own tally again, which is judged once there are 30.

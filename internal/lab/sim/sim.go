@@ -237,6 +237,8 @@ type settings struct {
 	markFirst   bool
 	// manyPairs is 1 where summaries stand for refreshes. It goes by the seed.
 	manyPairs int
+	// alwaysGather has even a quiet source gather its pushes. It goes by the seed too.
+	alwaysGather bool
 	// Where clocks are drifting, some run fast or slow. Machines are suspended, or else their wall clocks jump.
 	drifting, suspending bool
 	// A deposing schedule does nothing but test leaders' leases.
@@ -302,6 +304,7 @@ func newWorld(seed uint64, trace Trace) *world {
 		relayed:            oneOf(s, 0, 30, 90),
 		spanSources:        oneOf(s, 0, 2, 3),
 		manyPairs:          min(int(seed%3), 1),
+		alwaysGather:       seed%17 < 6,
 		markFirst:          s.chance(30),
 		forwarded:          oneOf(s, 0, 0, 10, 60),
 		retention:          oneOf[time.Duration](s, 0, 0, 0, 1, 3) * time.Second,

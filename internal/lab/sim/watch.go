@@ -110,6 +110,7 @@ func (p *process) open(id api.ShardID, kind api.Shard_Kind, space kv.Space, stat
 		w.Machine = catalog.Open(space, state, catalog.Options{AwayAfter: p.awayAfter, AbsentAfter: p.absentAfter, Node: p.node, Sizing: p.sizingLimits()})
 	case api.Shard_BASE:
 		options := base.Options{MaxLogBytes: p.maxLogBytes, ChunkRows: p.chunkRows, MarkFirst: p.markFirst, Retention: p.retention, PatchBytes: p.patchBytes}
+		options.AlwaysGather = p.alwaysGather
 		if r := p.resharding; r != nil {
 			options.PullRows, options.MinDirtyCommits = r.pullRows, r.dirtyCommits
 		}

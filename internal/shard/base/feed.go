@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -168,6 +169,9 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 	f, now := l.feedOf(b, from.Shard), l.term.Now()
 	l.sendGathered(f)
 	f.decideOnGathering(fetch, now-f.fetchedAt)
+	if l.options.AlwaysGather {
+		f.gathers = !b.Definition.Unique && !version.Behind(l.term.View().Format)
+	}
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == from {
 		// The next push still follows on from the last, for it may overtake this reply.

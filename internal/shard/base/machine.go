@@ -121,6 +121,10 @@ type Options struct {
 	// It gains only that coverage, which was not measured. It is off since pages then read base shards more: 0.056 to 0.098 reads for a
 	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/invalidation.md.
 	MarkFirst bool
+	// AlwaysGather gathers changes however few there are, so that a simulation with little load meets those rules. It is
+	// off since each change then reaches its index up to a tick later. Turn it on only in tests.
+	// See journal/bug-new-data-path.md.
+	AlwaysGather bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes cache.Size
 	// PatchBytes is the size from which a record's changes are stored as patches.

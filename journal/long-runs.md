@@ -40,3 +40,16 @@ This one had one node of six CPUs at 48,000 a second for 110 s, with its files i
 | A syncer that does not linger | +10 | +5 | 0 |
 
 With one node and no disk, the rows on the syncer and on entries could hardly have shown anything. In 20 s on three small nodes, hurrying cost 4% more CPU and longer cycles saved 8%.
+
+## A minute at 150,000, and how many lanes
+
+1431c488 on 32 cores, with three nodes of seven CPUs, in turn. The host's share is how long our CPUs waited for it in each run of about 80 s.
+
+| Lanes | The host's share, s | Slower lookup's p99, ms | Slowest write's | Writes refused | Nodes, µs |
+|--:|--:|--:|--:|--:|--:|
+| 5 | 141, 65, 2.7 | 8.7, 3.6, 2.8 | refused, 73, 70 | 107,917; 3,186; 5,669 | 101, 95, 96 |
+| **6** | 113, 18, 1.1 | 4.8, 3.3, 2.0 | 82, 156, 40 | 710; 0; 0 | 102, 103, 101 |
+
+The host grew quieter from run to run, which favours the second row. But five lanes refused writes even when it was quiet, so a node now has four lanes for five cores, and not three for four.
+
+**No run held the writes' limit.** In the quietest, a sign-up's p99 was 12 to 25 ms in most seconds, and about 100 in six of the sixty. That is about how often the three nodes collect, though we did not match the times.

@@ -158,11 +158,11 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	return cmd
 }
 
-// defaultLanes leaves a quarter of the cores to the log's syncer, the engine and the collector. With fewer lanes an
+// defaultLanes leaves a fifth of the cores to the log's syncer, the engine and the collector. With fewer lanes an
 // operation costs less, but the node is full while cores are idle. journal/loops.md has the measurements.
 func defaultLanes(cores int) int {
 	const most = 16 // All lanes share one log and one engine.
-	return min((3*cores+2)/4, most)
+	return min((4*cores+2)/5, most)
 }
 
 // tuneRuntime fits the Go runtime to a node that has the process to itself.

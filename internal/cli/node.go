@@ -115,7 +115,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	// second. It is off since a node alone on its machine gains nothing, and a busy one cannot borrow. Turn it on if nodes share a
 	// machine. See journal/wake-ups.md.
 	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
-	f.IntVar(&cfg.Lanes, "lanes", 0, "how many threads run the replicas (default: three for every four cores, up to 16)")
+	f.IntVar(&cfg.Lanes, "lanes", 0, "how many threads run the replicas (default: four for every five cores, up to 16)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
 	f.Var((*byteSize)(&cfg.DiskReserveBytes), "disk-reserve", "the free disk space below which writes are refused (default: half of --memory, up to 1GiB or a quarter of the disk)")
 	f.Var((*byteSize)(&cfg.LogRetainBytes), "log-retain", "how much Raft log to keep for replicas that fall behind (0: the default)")

@@ -111,6 +111,9 @@ func (r *run) exercise(ctx context.Context) error {
 	if err := r.addTable(ctx, &load.Table{Name: "parted", Partitioned: true}, true); err != nil {
 		return err
 	}
+	if err := r.addTable(ctx, &load.Table{Name: "listed", Listed: true}, true); err != nil {
+		return err
+	}
 	r.sleepy = &load.Table{Name: "sleepy"}
 	if err := r.create(ctx, r.sleepy, true); err != nil {
 		return err
@@ -122,12 +125,16 @@ func (r *run) exercise(ctx context.Context) error {
 	for _, t := range r.tables {
 		r.users.Go(func() { t.Stampede(ctx, r.users.working) })
 		r.users.Go(func() { t.Reshard(r.users.working) })
+		r.users.Go(func() { t.ListDuplicates(r.users.working) })
 		for range 3 {
 			r.consumers.Go(func() {
 				load.Rest(r.users.working, r.length)
 				t.Follow(ctx, r.consumers.working.Done(), true)
 			})
 		}
+	}
+	if !r.withLosses {
+		r.users.Go(func() { r.importFiles(ctx, r.users.working) })
 	}
 	b := backups{run: r}
 	r.users.Go(func() { b.follow(r.users.working) })

@@ -37,6 +37,7 @@ type Key struct {
 const Shared = "shared"
 
 // Record is a record of the load. The zero Record stands for an absent one.
+// An Email or a Team that has spaces stands for the list of its words.
 type Record struct {
 	Key
 	Stamp int64   `json:"stamp"` // Each write leaves a number that no other has.
@@ -111,7 +112,8 @@ type Scope struct {
 
 // Has reports whether a read of this scope should return the record.
 func (s Scope) Has(r Record) bool {
-	return r.Exists() && s.HasKey(r.Key) && (s.Email == "" || s.Email == r.Email) && (s.Team == "" || s.Team == r.Team)
+	return r.Exists() && s.HasKey(r.Key) &&
+		(s.Email == "" || Overlap(s.Email, r.Email)) && (s.Team == "" || Overlap(s.Team, r.Team))
 }
 
 // HasKey reports whether any record with this key could be in the scope.
@@ -134,16 +136,17 @@ const (
 
 // Read is all the pages of one read. For a Restore, the call's times are the bounds of the backup's moment.
 type Read struct {
-	Kind    string
-	Via     string `json:",omitempty"`
-	Txn     string `json:",omitempty"` // The reads of one Snapshot in several tables share this.
-	Scope   Scope
-	Pages   int `json:",omitempty"`
-	Rows    []Record
-	Count   *int  `json:",omitempty"` // It stands in place of the rows.
-	Partial bool  `json:",omitempty"` // The rows have only their keys and teams.
-	Lag     Time  `json:",omitempty"` // The most that any page has reported.
-	Tokens  []Key `json:",omitempty"` // The read carried tokens of these keys' last writes.
+	Kind     string
+	Via      string `json:",omitempty"`
+	Txn      string `json:",omitempty"` // The reads of one Snapshot in several tables share this.
+	Scope    Scope
+	Pages    int `json:",omitempty"`
+	Rows     []Record
+	Count    *int  `json:",omitempty"` // It stands in place of the rows.
+	Partial  bool  `json:",omitempty"` // The rows have only their keys and teams, and their stamps if those are included.
+	Backward bool  `json:",omitempty"` // The pages were read from the last to the first.
+	Lag      Time  `json:",omitempty"` // The most that any page has reported.
+	Tokens   []Key `json:",omitempty"` // The read carried tokens of these keys' last writes.
 }
 
 // Change is an item of a change feed.
@@ -163,6 +166,14 @@ type Page struct {
 	CaughtUp bool
 }
 
+// Import is a file that was imported into a new table, and what that table held afterwards.
+type Import struct {
+	Lines   []Record
+	Puts    []Record // The records in the table's change feed.
+	Rows    []Record
+	Indexed []Record // The rows of an index that was created while the import ran.
+}
+
 // Breach is a broken rule.
 type Breach struct{ Rule, Detail string }
 
@@ -174,6 +185,7 @@ type Call struct {
 	Retry      *Write  `json:",omitempty"` // A later answer to a write that already had a final one.
 	Read       *Read   `json:",omitempty"`
 	Page       *Page   `json:",omitempty"`
+	Import     *Import `json:",omitempty"`
 	Breach     *Breach `json:",omitempty"` // One that needs no judging, such as a node's panic.
 	LostToken  string  `json:",omitempty"` // OK or an error: what a query got for the token of a lost write.
 	Served     string  `json:",omitempty"` // OK or an error: how the cluster served beside a dead node.

@@ -35,12 +35,22 @@ func (t *Table) stampede(ctx context.Context, before history.Record) {
 			w := increment(before.Key)
 			w.Below = pick(0, 0, before.N+1+rand.Int64N(80))
 			if changesIndexes && oneIn(3) {
-				w.Args.Email, w.Args.Team = email(rand.N(emails)), team(rand.N(teams))
+				w.Args.Email, w.Args.Team = t.drawEmail(), t.drawTeam()
 			}
 			writes[i] = w.in(t)
 		}
 		all = append(all, writes...)
 		crowd.Go(func() { t.settle(ctx, via, writes...) })
+	}
+	if before.Email != "" {
+		// The unique index holds a copy of the counter, which must keep up with every increment.
+		crowd.Go(func() {
+			reading, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			for range 10 {
+				_ = t.read(reading, &history.Read{Kind: history.Login, Scope: history.Scope{Email: before.Email}})
+			}
+		})
 	}
 	watching(ctx, all, crowd.Wait)
 }

@@ -25,6 +25,7 @@ type object = map[string]any
 type Table struct {
 	Name        string
 	Partitioned bool // It has a partition and a local index, and is also used by DynamoDB's protocol.
+	Listed      bool // Its emails and teams may be lists, and its indexes have an entry for each element.
 	URLs        []string
 	Log         *history.Log
 	Gate        *sync.RWMutex // Whoever locks it holds the writers between two writes.

@@ -11,23 +11,36 @@ import (
 // unknownLag is longer than any run, so a page that reports no lag is held to none.
 const unknownLag = 1e6 * history.Second
 
+// lagOf rounds a page's lag up, since the reply has whole milliseconds.
+func lagOf(ms *float64) history.Time {
+	if ms == nil {
+		return unknownLag
+	}
+	return history.Time(*ms+1) * history.Millisecond
+}
+
 // read makes a read and records it. A page that fails is asked for again, so cursors cross faults and splits.
 func (t *Table) read(ctx context.Context, r *history.Read, tokens ...string) error {
 	sent := history.Now()
 	err := t.fetch(ctx, r, tokens)
-	isRebuilding := hasCode(err, history.NotReady) && len(t.Log.Losses()) > 0
 	if err == nil {
 		t.Log.Add(history.Call{Sent: sent, Table: t.Name, Read: r})
-	} else if !isPassing(err) && !isRebuilding {
+	} else if !t.isExcused(err) {
 		t.Log.Breachf("errors", "a %s of %s %+v: %v", r.Kind, t.Name, r.Scope, err)
 	}
 	return err
+}
+
+// isExcused reports whether a fault, or the rebuild of an index after a loss, explains a read's error.
+func (t *Table) isExcused(err error) bool {
+	return isPassing(err) || hasCode(err, history.NotReady) && len(t.Log.Losses()) > 0
 }
 
 func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) error {
 	if r.Via == dynamoDB {
 		return t.dynamoPages(ctx, r)
 	}
+	r.Scope.Email, r.Scope.Team = anyElement(r.Scope.Email), anyElement(r.Scope.Team)
 	byOwner := object{"match": object{"owner": r.Scope.Owner}, "limit": pick(3, 100)}
 	switch r.Kind {
 	case history.Get:
@@ -59,31 +72,40 @@ func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) err
 	return nil
 }
 
+// pages reads to the last page. A backward read keeps only that one, and then reads the others again from there.
 func (t *Table) pages(ctx context.Context, path string, body object, r *history.Read) error {
 	if r.Count != nil {
 		body["count"] = true
 	}
-	for {
+	for goesBack := false; ; {
 		var page struct {
-			Rows   []struct{ Record history.Record }
-			Count  int
-			Cursor string
-			Lag    *float64 `json:"lag_ms"`
+			Rows     []struct{ Record history.Record }
+			Count    int
+			Cursor   string
+			Previous string   `json:"previous_cursor"`
+			Lag      *float64 `json:"lag_ms"`
 		}
 		if err := t.ask(ctx, http.MethodPost, path, body, &page); err != nil {
 			return err
 		}
 		r.Pages++
+		var rows []history.Record
 		for _, row := range page.Rows {
-			r.Rows = append(r.Rows, row.Record)
+			rows = append(rows, row.Record)
+		}
+		if r.Backward && !goesBack && page.Cursor == "" {
+			goesBack, r.Rows = true, nil
+		}
+		if goesBack {
+			r.Rows, page.Cursor = append(rows, r.Rows...), page.Previous
+		} else {
+			r.Rows = append(r.Rows, rows...)
 		}
 		if r.Count != nil {
 			*r.Count += page.Count
 		}
-		if r.Kind == history.Global && page.Lag == nil {
-			r.Lag = unknownLag
-		} else if r.Kind == history.Global {
-			r.Lag = max(r.Lag, history.Time(*page.Lag+1)*history.Millisecond) // The reply has whole milliseconds.
+		if r.Kind == history.Global {
+			r.Lag = max(r.Lag, lagOf(page.Lag))
 		}
 		if page.Cursor == "" {
 			return nil

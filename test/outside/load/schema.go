@@ -17,10 +17,15 @@ func (t *Table) Create(ctx context.Context) error {
 			{"name": "by_n", "local": true, "partition": []string{"owner"}, "sort": []string{"n"}, "include_all": true},
 		}
 	}
+	byEmail := object{"partition": []string{"email"}, "unique": true, "shards": 2}
+	byTeam := object{"partition": []string{"team"}, "shards": 2}
+	if t.Listed {
+		byEmail["each"], byTeam["each"], byTeam["include"] = "email", "team", []string{"stamp"}
+	}
 	return errors.Join(
 		t.ask(ctx, http.MethodPut, "", definition, &object{}),
-		t.createIndex(ctx, "by_email", object{"partition": []string{"email"}, "unique": true, "shards": 2}),
-		t.createIndex(ctx, "by_team", object{"partition": []string{"team"}, "shards": 2}))
+		t.createIndex(ctx, "by_email", byEmail),
+		t.createIndex(ctx, "by_team", byTeam))
 }
 
 func (t *Table) createIndex(ctx context.Context, name string, definition object) error {

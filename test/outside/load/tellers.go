@@ -59,11 +59,15 @@ func (c Teller) mixture(context.Context) (parts []*write) {
 // swap deals the ring's emails afresh. If it leaves one record out, it may meet a duplicate there.
 func (c Teller) swap(context.Context) (parts []*write) {
 	t := pick(c.tables...)
+	second := rand.Perm(ring)
 	for i, dealt := range rand.Perm(ring)[:pick(ring, ring, ring-1)] {
 		parts = append(parts, newWrite(pick(history.Put, history.Put, history.Move), history.Record{
 			Key:   history.Key{Owner: owner(c.writer), ID: lasting + expiring + i},
 			Email: fmt.Sprint(owner(c.writer), "-", email(dealt)), Team: team(rand.N(teams)),
 		}).in(t))
+		if t.Listed {
+			parts[i].Args.Email += fmt.Sprint(" ", owner(c.writer), "-", email(ring+second[i]))
+		}
 		// Records of one partition share a shard, and a swap across shards is the harder one.
 		parts[i].Args.Owner += fmt.Sprint("-", i)
 	}

@@ -114,7 +114,7 @@ var errServed = errors.New(history.OK)
 
 // draw chooses a write to a key that has one writer.
 func (t *Table) draw(key history.Key) *write {
-	args := history.Record{Key: key, N: 1 + rand.Int64N(9), Email: email(rand.N(emails)), Team: team(rand.N(teams))}
+	args := history.Record{Key: key, N: 1 + rand.Int64N(9), Email: t.drawEmail(), Team: t.drawTeam()}
 	if oneIn(30) {
 		args.Pad = 30000
 	}
@@ -184,6 +184,7 @@ func (t *Table) lookOnce(ctx context.Context) {
 		r.Scope.Owner = owner(rand.N(owners))
 		t.vary(&r)
 	}
+	r.Backward = isModern && r.Kind != history.Get && r.Count == nil && r.Via == "" && oneIn(3)
 	_ = t.read(ctx, &r) // It has recorded any error that matters.
 }
 
@@ -192,7 +193,7 @@ func (t *Table) Scan(ctx context.Context) {
 	for Rest(ctx, 400*time.Millisecond) {
 		r := history.Read{Kind: history.Scan}
 		if t.isModern.Load() {
-			if t.vary(&r); r.Via != dynamoDB && oneIn(3) {
+			if t.vary(&r); r.Via != dynamoDB && !t.Listed && oneIn(3) {
 				r.Scope.Team = team(rand.N(teams))
 			}
 		}

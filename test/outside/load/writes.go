@@ -160,12 +160,13 @@ func spell(w *write) (verb string, body object) {
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp}, "add": object{"n": a.N}}
 		body["upsert"] = true
 		if a.Team != "" {
-			body["set"] = object{"stamp": a.Stamp, "email": a.Email, "team": a.Team}
+			body["set"] = object{"stamp": a.Stamp, "email": value(a.Email), "team": value(a.Team)}
 		}
 	case history.Check:
 		verb, body = "check", object{"key": a.Key}
 	case history.Move:
-		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp, "email": a.Email, "team": a.Team}}
+		verb, body = "update", object{"key": a.Key}
+		body["set"] = object{"stamp": a.Stamp, "email": value(a.Email), "team": value(a.Team)}
 	case history.Renew:
 		verb, body = "update", object{"key": a.Key, "set": object{"stamp": a.Stamp, "until": a.Until}}
 	}
@@ -182,9 +183,9 @@ func spell(w *write) (verb string, body object) {
 }
 
 func fields(r history.Record) object {
-	all := object{"owner": r.Owner, "id": r.ID, "stamp": r.Stamp, "n": r.N, "team": r.Team}
+	all := object{"owner": r.Owner, "id": r.ID, "stamp": r.Stamp, "n": r.N, "team": value(r.Team)}
 	if r.Email != "" {
-		all["email"] = r.Email
+		all["email"] = value(r.Email)
 	}
 	if r.Until != 0 {
 		all["until"] = r.Until

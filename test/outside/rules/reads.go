@@ -37,6 +37,7 @@ func (t table) checkRead(c history.Call) {
 		was := states.find(row) >= 0
 		if r.Partial {
 			was, _ = states.matches(r.Scope)
+			t.checkIncluded(c, row)
 		}
 		t.demand(was && r.Scope.Has(row), r.Kind, c, "%+v has %+v, which was %+v", r.Scope, row, states)
 		t.demand(!listed[row.Key] || mayMove && len(states) > 1, "order", c, "a %s has %v twice", r.Kind, row.Key)
@@ -79,6 +80,20 @@ func (t table) checkRead(c history.Call) {
 	}
 }
 
+// checkIncluded demands that a row's included stamp is no older than the lag, or than the query's token.
+func (t table) checkIncluded(c history.Call, row history.Record) {
+	if row.Stamp == 0 {
+		return
+	}
+	window := span{c.Sent - c.Read.Lag, c.Done}
+	if slices.Contains(c.Read.Tokens, row.Key) {
+		window.from = c.Sent
+	}
+	states := t.lives[row.Key].during(window)
+	was := slices.ContainsFunc(states, func(s state) bool { return s.Stamp == row.Stamp && s.Team == row.Team })
+	t.demand(was, "included", c, "%+v has %+v, which was %+v", c.Read.Scope, row, states)
+}
+
 func inOrder(r *history.Read) bool {
 	return slices.IsSortedFunc(r.Rows, func(a, b history.Record) int {
 		byKey := cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.ID, b.ID))
@@ -100,8 +115,10 @@ func (t table) checkRestore(c history.Call, cuts map[span]span) {
 	t.checkWhole(c)
 	taken := map[string]bool{}
 	for _, row := range c.Read.Rows {
-		t.demand(row.Email == "" || !taken[row.Email], "unique", c, "a restore has %s twice", row.Email)
-		taken[row.Email] = true
+		for _, email := range history.Elements(row.Email) {
+			t.demand(!taken[email], "unique", c, "a restore has %s twice", email)
+			taken[email] = true
+		}
 		states := t.lives[row.Key].during(bounds)
 		if i := states.find(row); i >= 0 {
 			cut.from = max(cut.from, states[i].began.from)

@@ -29,6 +29,9 @@ func Judge(calls []history.Call) Verdict {
 		if c.Served != "" {
 			verdict.demand(c.Served == history.OK, "serves", c, "%s", c.Served)
 		}
+		if c.Import != nil {
+			verdict.checkImport(c)
+		}
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
 	cuts, events := map[span]span{}, newEvents()

@@ -80,19 +80,25 @@ func (t table) timesOwned() map[string][]span {
 	// For each gain of an email, this has the event by which that record lost it again, or nil.
 	lossAfter, isLoss := map[handover]*event{}, map[handover]bool{}
 	for _, l := range t.lives {
-		var gain handover
+		held := map[string]handover{}
 		for _, s := range l {
-			if s.Email == gain.email {
-				continue
+			for email, gain := range held {
+				if !history.Overlap(email, s.Email) {
+					lossAfter[gain], isLoss[handover{email, s.by}] = s.by, true
+					delete(held, email)
+				}
 			}
-			lossAfter[gain], isLoss[handover{gain.email, s.by}] = s.by, true
-			gain = handover{s.Email, s.by}
-			lossAfter[gain] = nil
+			for _, email := range history.Elements(s.Email) {
+				if _, isHeld := held[email]; !isHeld {
+					held[email] = handover{email, s.by}
+					lossAfter[held[email]] = nil
+				}
+			}
 		}
 	}
 	owned := map[string][]span{}
 	for gain, loss := range lossAfter {
-		if gain.email == "" || isLoss[gain] {
+		if isLoss[gain] {
 			continue
 		}
 		for range lossAfter { // This bounds the walk, since a wrong history may have a circle.

@@ -116,7 +116,8 @@ func (t table) checkUnique(calls []history.Call) {
 		for key, l := range t.lives {
 			some, all := l.during(span{c.Sent, c.Done}).matches(history.Scope{Email: w.Args.Email})
 			if email, isSet := finalEmails[w.Txn][key]; isSet {
-				some, all = email == w.Args.Email, email == w.Args.Email
+				some = history.Overlap(email, w.Args.Email)
+				all = some
 			}
 			if some && key != w.Args.Key {
 				possible = append(possible, key)

@@ -147,6 +147,8 @@ type Read struct {
 	Backward bool  `json:",omitempty"` // The pages were read from the last to the first.
 	Lag      Time  `json:",omitempty"` // The most that any page has reported.
 	Tokens   []Key `json:",omitempty"` // The read carried tokens of these keys' last writes.
+	// TokenStamp names the write that gave a counter's token, since others may have written the counter after it.
+	TokenStamp int64 `json:",omitempty"`
 }
 
 // Change is an item of a change feed.

@@ -94,7 +94,7 @@ func (t *Table) lookBack(ctx context.Context, last, earlier *write) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	r := history.Read{Kind: history.Global, Partial: oneIn(2), Tokens: []history.Key{last.Args.Key}}
-	r.Scope.Team = cmp.Or(last.Args.Team, team(0))
+	r.Scope.Team, r.TokenStamp = cmp.Or(last.Args.Team, team(0)), last.Args.Stamp
 	if t.Log.Losses().Touch(earlier.done, earlier.done) {
 		if earlier.token != "" {
 			err := t.fetch(ctx, &r, []string{earlier.token})

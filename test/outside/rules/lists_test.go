@@ -40,6 +40,13 @@ func newStoryOfLists() story {
 	s["give"].Write.Txn, s["take"].Write.Txn = "move", "move"
 	s["backward"].Read.Backward, s["listing"].Read.Partial = true, true
 	s["trailing"].Read.Partial, s["trailing"].Read.Lag = true, 17*history.Second
+	hot := record{Key: counter.Key, Stamp: 7, N: 1, Team: "green"}
+	s["first"] = write(50, history.Add, hot, history.OK, record{})
+	s["second"] = write(52, history.Add, record{Key: hot.Key, Stamp: 8, N: 1}, history.OK, hot)
+	s["overtaken"] = at(&history.Call{Read: &history.Read{
+		Kind: history.Global, Scope: history.Scope{Team: hot.Team}, Rows: records{hot}, Partial: true,
+		Lag: 5 * history.Second, Tokens: []history.Key{hot.Key}, TokenStamp: hot.Stamp,
+	}}, 54, 55)
 	return s
 }
 
@@ -65,6 +72,7 @@ func TestEachOutsideRuleOfListsAndImportsCanFail(t *testing.T) {
 		{"order", "going back reverses rows", func(s story) { slices.Reverse(s["backward"].Read.Rows) }},
 		{"included", "it is older than the lag", func(s story) { s["trailing"].Read.Lag = 15 * history.Second }},
 		{"included", "it is older than a token", func(s story) { s["trailing"].Read.Tokens = []history.Key{kim.Key} }},
+		{"included", "a counter is older than its token", func(s story) { s["overtaken"].Read.TokenStamp++ }},
 		{"import", "a line is put twice", func(s story) { s["import"].Import.Puts[1] = ann }},
 		{"import", "a line is lost", func(s story) { s["import"].Import.Rows = records{ann} }},
 		{"import", "the feed lacks a line", func(s story) { s["import"].Import.Puts = records{ann} }},

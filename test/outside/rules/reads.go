@@ -86,7 +86,10 @@ func (t table) checkIncluded(c history.Call, row history.Record) {
 		return
 	}
 	window := span{c.Sent - c.Read.Lag, c.Done}
-	if slices.Contains(c.Read.Tokens, row.Key) {
+	if hasToken := slices.Contains(c.Read.Tokens, row.Key); hasToken && row.Owner == history.Shared {
+		t.demand(t.places[row.Stamp] >= t.places[c.Read.TokenStamp], "included", c,
+			"%+v is older than the token of %d", row, c.Read.TokenStamp)
+	} else if hasToken {
 		window.from = c.Sent
 	}
 	states := t.lives[row.Key].during(window)

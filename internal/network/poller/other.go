@@ -52,9 +52,6 @@ func (p *Poller) Interrupt() {
 	}
 }
 
-// Join works here only for a poller that joins itself.
-func (p *Poller) Join(carrier *Poller) bool { return carrier == p }
-
 // Wrap prepares a connection for Serve.
 func Wrap(conn net.Conn) *Conn { return &Conn{Conn: conn} }
 
@@ -103,6 +100,9 @@ func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 
 // Segments knows nothing here.
 func (c *Conn) Segments() Segments { return Segments{} }
+
+// Distant knows nothing here.
+func (*Conn) Distant() bool { return false }
 
 // HangUps cannot be had here.
 type HangUps struct{}

@@ -9,8 +9,8 @@ import "time"
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
 	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
-	shortCycle, longCycle = 100 * time.Microsecond, 250 * time.Microsecond
-	lightLoad, heavyLoad  = 0.5, 0.7
+	shortCycle, longCycle = 100 * time.Microsecond, 500 * time.Microsecond
+	lightLoad, heavyLoad  = 0.55, 0.85
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond
 	// The kernel makes a nap longer by about this much.
@@ -25,7 +25,6 @@ const (
 type pace struct {
 	load      float64
 	endedAt   time.Duration // the last cycle
-	pausedAt  time.Duration // when the last nap or sleep ended
 	busyUntil time.Duration
 	empty     int // cycles in a row
 }
@@ -40,9 +39,6 @@ func (p *pace) cycle() time.Duration {
 func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	if elapsed := float64(end - p.endedAt); elapsed > 0 {
 		p.load += (float64(end-start)/elapsed - p.load) * min(elapsed/float64(loadWindow), 1)
-	}
-	if start-p.endedAt > napSlack/2 {
-		p.pausedAt = start
 	}
 	p.endedAt = end
 	p.empty++

@@ -885,3 +885,21 @@ Three earlier runs, on a machine with a load of 300 to 900, had passed three, fo
 
 **All checks at f22cf018,** on an idle machine, failed twice. One test of the engine had a race on its own list. And a quiet table was never merged, in 8 of 30 repeats:
 each node's readiness probe counted as a shard's load, which came to one a second, and the test's low limit asks for none. Probes no longer count.
+
+## Lists, backward pages, duplicates and imports, from outside
+
+The runner wrote none of the product. The load was 30 to 230 on 32 cores. The runs of test/outside were short, with `--for` at 25 to 120 s.
+Its new rules have been tried on doctored histories, but not on bugs planted in real nodes.
+
+| Commit | Run | Result |
+|---|---|---|
+| `8c8f0e23` | The saved check, seed 270921, 33 plans, 1,418,135 calls | held |
+| `8c8f0e23` | The reproductions | **Unfinished** when this was written: 85 had passed, and none had failed. `late_snapshot_answer_crashes_the_follower` could not be staged, as ever since its fix. |
+| `8c8f0e23` | test/outside 931, 38,762 calls | held |
+| `8c8f0e23` | 932, 105,570 calls | **Broke `included`** once, by the error of the check that is told below. It was not run again. |
+| `00a14b62` | 933, 142,656 calls; and 936, begun on `07279f2b`, 106,359 calls | held |
+| `00a14b62` | 940, with `--losses` | **Unfinished** when this was written |
+
+**Seed 932.** A client incremented a shared counter to 643, and queried with that write's token. Another client's increment to 644 had been acknowledged 5 ms before the query.
+The row showed the first write, with a lag of 400 ms, which the promises allow. The new rule had taken a token to cover every earlier write of its record, which is so only
+where the record has one writer. Since `680df033` it demands the token's own write or a later one. The rule `global` still makes that assumption, and could raise the same false alarm.

@@ -894,7 +894,7 @@ Its new rules have been tried on doctored histories, but not on bugs planted in 
 | Commit | Run | Result |
 |---|---|---|
 | `8c8f0e23` | The saved check, seed 270921, 33 plans, 1,418,135 calls | held |
-| `8c8f0e23` | The reproductions | **Unfinished** when this was written: 85 had passed, and none had failed. `late_snapshot_answer_crashes_the_follower` could not be staged, as ever since its fix. |
+| `8c8f0e23` | The reproductions | **Stopped** when 88 had passed, and none had failed. `late_snapshot_answer_crashes_the_follower` could not be staged, as ever since its fix. Nor could those in `mended` after the first: under a nested `TMPDIR` their wrapper takes all clusters for one, and runs `init` only once. |
 | `8c8f0e23` | test/outside 931, 38,762 calls | held |
 | `8c8f0e23` | 932, 105,570 calls | **Broke `included`** once, by the error of the check that is told below. It was not run again. |
 | `00a14b62` | 933, 142,656 calls; and 936, begun on `07279f2b`, 106,359 calls | held |

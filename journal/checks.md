@@ -898,7 +898,7 @@ Its new rules have been tried on doctored histories, but not on bugs planted in 
 | `8c8f0e23` | test/outside 931, 38,762 calls | held |
 | `8c8f0e23` | 932, 105,570 calls | **Broke `included`** once, by the error of the check that is told below. It was not run again. |
 | `00a14b62` | 933, 142,656 calls; and 936, begun on `07279f2b`, 106,359 calls | held |
-| `00a14b62` | 940, with `--losses` | **Unfinished** when this was written |
+| `00a14b62` | 940, with `--losses` | held |
 
 **Seed 932.** A client incremented a shared counter to 643, and queried with that write's token. Another client's increment to 644 had been acknowledged 5 ms before the query.
 The row showed the first write, with a lag of 400 ms, which the promises allow. The new rule had taken a token to cover every earlier write of its record, which is so only

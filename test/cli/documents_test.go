@@ -14,8 +14,8 @@ import (
 
 var (
 	shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
-	// The test builds the program and starts the cluster itself.
-	setUpLine = regexp.MustCompile(`(?m)^(.*go (run|build) |\./test\.sh|.*ledgerline dev ).*$`)
+	// The test builds the program and starts the cluster itself, and runs no benchmark.
+	setUpLine = regexp.MustCompile(`(?m)^(.*go (run|build) |\./test\.sh|.*ledgerline (dev|bench) ).*$`)
 )
 
 // documentPrelude makes a refusal fail the script, and gives each call time for a slow machine.

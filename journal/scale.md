@@ -1,5 +1,7 @@
 # Hundreds of processes, and hundreds of machines
 
+**The latest runs** are [at the end](#the-new-data-path-on-eight-core-machines). The sections before it are about the first version.
+
 **In short.** The largest cluster that ran had 300 one-core machines, and the most data was 20 million records, on 275 of them. There was no wrong
 answer and no collapse. In the last of three runs, 300 machines kept the limits at 16,000 operations a second, went through their faults unaided, and answered 184,000 of
 200,000 far outside the limits. That misses the goals for speed by far.
@@ -150,4 +152,79 @@ On one machine of 32 cores the new data path keeps its limits to about 100,000 o
 1. **What does a machine carry when its packets cross a network,** and do pinned loops and side links suit that? Six servers of eight cores are the fewest with two copysets.
 2. **Do four times the machines give 3.2 times the rate?** That needs 24 servers. A rate holds if the lookups' p99 is within twice the floor's or 10 ms, and at most 0.01% fail.
 3. **Does the worst hour hold?** 100 million records need about 150 GB, and 200,000 operations a second twice what one machine carries. Six servers carried 60,000, so with one down and a zone cut off it takes all 24.
-4. **After the fixes that the first worst hour led to, does the build end, and do the limits hold at 120,000 a second?** The same 24 servers, and six more for a few minutes, so that both sizes are swept with one version.
+4. **After the fixes that the first worst hour led to, does the build end, and do the limits hold?** The same 24 servers, and six more for a few minutes, so that both sizes are swept with one version.
+   (We wrote this down for 120,000 a second. The sweeps then went so well that we ran the full 200,000.)
+
+### The machines
+
+They were virtual, with eight cores, 32 GiB and 24 GB of disk. Every packet passed through a tunnel that has one thread, on the machine's own cores. That thread was full at about 80,000 packets a second, in and out.
+So a bare round trip took 2 ms when idle, and under load 4 to 10 ms at the median. The hosts withheld 2 to 9% of the CPU on average, and from one or two machines of each set 25 to 50%.
+Each cluster was a new set of machines. **Every figure is one run.** Waits are p99s in ms. Packets are the TCP segments that the servers sent for an operation, the tunnels' own included.
+
+### Do more machines give more?
+
+At 4851101d, with default flags, 2.6 million records, 64 clients and 15 s for each rate. Every answer was right, and every audit passed.
+
+| Servers | Offered | Slower lookup | Floor | Slowest write | Failed | Busy: median; most | Node, µs | Machine, µs | Packets |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 50,000 | 16 | 15 | 89 | | 56%; 61% | 255 | 439 | 9.6 |
+| 6 | 80,000 | 31 | 27 | 129 | | 65%; 72% | 183 | 296 | 7.1 |
+| 6 | 110,000 (two runs) | 48, 28 | 29, 24 | 172, 136 | | 67%; 72% | 157 | 250 | 5.9 |
+| 6 | **125,000** | 54 | 37 | 168 | | 62%; 78% | 142 | 231 | 6.2 |
+| 6 | 140,000 | 127 | 84 | refused | 0.6% | 71%; 74% | 146 | 227 | 5.7 |
+| 24 | 160,000 | 27 | 23 | 106 | | 50%; 63% | 253 | 480 | 10.3 |
+| 24 | 200,000 | 30 | 24 | 122 | | 54%; 67% | 239 | 425 | 9.2 |
+| 24 | 260,000 | 41 | 32 | 150 | | 51%; 67% | 182 | 325 | 8.1 |
+| 24 | **300,000** | 48 | 33 | 176 | | 55%; 67% | 171 | 296 | 7.5 |
+| 24 | 400,000 | failed | 79 | 549 | 0.67% | 66%; 82% | 147 | 241 | 6.3 |
+
+An empty cell under "Failed" is within 0.01%. **Four times the machines gave at least 2.4 times the rate, and less than 3.2.** We tried nothing between 300,000 and 400,000.
+
+**Earlier versions did far worse.** At 7a4c58df six servers held 40,000, and collapsed from 80,000, though three generators were also too few: their own tunnels dropped packets at 20,000 operations a second each.
+At 92dc9991, 24 servers held 160,000. They missed 200,000 and 230,000 with 0.05 and 0.07% failing, and collapsed at 260,000. There the top merchant's leader was on a machine that lost 40% of its CPU.
+It called itself sick, rested, took its shards back and stalled again. We lost the results of two more sweeps: one began too late, and we gave the other's machines back without seeing that its files had been too large to fetch.
+
+### What we changed, and what we tried
+
+| | What we saw | Result |
+|---|---|---|
+| **A client's patience with silent nodes** | Clients pinged after 15 ms and suspected after 30, and pings often took longer. The pings and the copies of calls then made the network slower still. | Kept. In turn on the same 24 servers at 200,000, for 8 s each: tries at followers fell from 130,000 a second to 1,750, the slower lookup from 301 to 55, the floor from 137 to 43, and failures from 0.11% to within the limit. |
+| **The same for slow leaders** | In the first worst hour writes passed 150 ms, and clients sent followers 77,000 tries a second. We take most of those for probes of slow leaders. | Kept. Not measured alone. A leader that is cut from its followers may now be doubted after 500 ms, not 150. |
+| **Side links only for much traffic, if the other end is distant** | In a long run every client came to have a connection to every lane, and over a quarter of their packets were bare acknowledgements. | Kept. Not measured alone. A threshold of 64 calls for 16 had halved the connections, and saved about 2% of the packets. |
+| **A build's pace** | See below. | Kept. |
+| No side links between nodes | A tenth fewer packets, and a tenth more CPU in the nodes. | Dropped. |
+| Three lanes for six | An eighth fewer packets on 24 servers. On six, two or three lanes refused 7% and 2% of 60,000 a second, where four and six held. | Dropped. |
+| Loading by bulk writes (b0ed37ac) | 315,000 orders a second, against 380,000 by single writes on another set. | Removed. Single writes load 100 million records in under four minutes. |
+
+**Wrong guesses.** We expected pinned loops to starve the tunnel, and a fault of ours in the lookups' tail. But the lookups' median equalled the floor's whenever the limits held. What hurt was our own reaction to a slow network.
+
+### The first worst hour failed (ebee9d56)
+
+24 servers, 100 million records and 200,000 operations a second for ten minutes. One machine was gone throughout, and its replicas began to be rebuilt after about 255 s. `by_status` was created at 40 s.
+The top merchant's leader was killed at 180 s and started at 220 s. Its zone, which was also the lost machine's, was cut off from 444 s to 474 s. The checker ran beside it, and made and dropped indexes of its own all the time.
+
+**8.4% of the operations failed,** and in most seconds over 1% of the pages. The floor was 129 ms, and the servers were 75% busy. Before the build about 0.1% failed.
+
+- **`by_status` costs packets from its first moment.** A close then changes three index shards, so it marks before it commits. Pages met those marks, and their reads at base shards rose from about 1,000 a second to 25,000. The busiest tunnels filled.
+- **The build made about 4,000 rows a second.** An index shard charged each chunk a whole round of its log, which took 100 ms or more, and lanes that always have a queue of 1 to 3 ms gave builds their least share.
+- **It stayed that slow once the cluster was idle.** By our reckoning the pauses that had been handed out added up to half an hour. A chunk's cost is now capped by its size, and a lane's queue is judged against its own without the build. Restarted with that, the idle cluster built 3 to 5 million rows a second.
+- **Twelve of sixteen audits gave up.** All parts scanned the same shards at once, and were refused for a minute. The other four passed. The checker's audit ran out of time comparing the replicas of the shop's tables.
+- An earlier load had failed, when one record among 6 million accounts was refused for a minute by a full shard of `by_email`. The loader now goes on while others get through, and these runs had 3 million accounts.
+
+No answer was wrong, and the checker found no violation in 244,441 calls.
+
+We considered letting closes commit first while the index is being built. It needs a logged point after which they stop, and a model. And they would mark again once it is ready, so it would not change what must be rented. Not built.
+
+### So did the second, by half as much (4851101d)
+
+The plan was the same, but the zone was cut off from 501 s to 531 s. **4.3% of the operations failed.** The floor was 42 ms, and the servers were 71% busy. Nearly all failures were refusals, and only a fortieth of them came just after a fault.
+The p99 of a match's appearing was 3.7 s. Of 5,254 tokens that were held across the death, 628 got an error. No answer was wrong, and the checker passed with its audit, on 281,711 calls.
+**The benchmark's audit did not end:** one part of sixteen passed after 444 s, and we stopped the others at 484 s. Each part still scans every record, which is the next thing to divide among them.
+
+- **The trouble began at one shard.** In the first two minutes, which are all that we traced, tries at followers were 3,000 to 20,000 a second, and nearly all refusals came from the three machines that held the top merchant.
+  One of them lost a quarter of its CPU to its host. Whichever led that shard refused pages, and two of them called themselves sick in turn and passed it on. That began before the build did.
+- **Those pages were refused although no loop was full.** In one profile the leader refused 4,100 queries a second, while its busiest loop had 40% of a core and the tunnel 78%. The merchant was never spread, and it is far below the reads at which others help.
+- **The build did a third of the rows** in 560 s, which is about its least pace. The rest took little more than a minute once the load had ended.
+
+**What to try next.** Let a shard that refuses pages get help with its hottest value, whatever the rate. Keep a node that relapses from taking its shards back within seconds.
+Move a hot shard out of a copyset whose machines are all slow. Spare pages their reads of marked rows when a close changes two indexes.

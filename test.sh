@@ -49,8 +49,10 @@ check_planted() {
 }
 
 # Every package but the simulation. Many tests start clusters of processes, so few packages run at once on a small machine.
+# The catalog's tests and the scenarios also run in one goroutine each, and under the race detector they would starve those clusters.
 check_tests() {
-  go list ./... | grep -v '/internal/lab/sim$' |
+  go test ./internal/shard/catalog ./internal/shard/scenarios
+  go list ./... | grep -vE '/internal/(lab/sim|shard/catalog|shard/scenarios)$' |
     xargs go test -race -timeout 30m -p $(((cores + 3) / 4))
 }
 

@@ -44,6 +44,15 @@ func TestThePageThatWakesAnIndexIsFreshAndChecksNothing(t *testing.T) {
 	s.expect(s.quiet(time.Second), "the index does not rest again")
 }
 
+func TestThePageThatWakesAnIndexWaitsForSourcesThatAreSlowButHealthy(t *testing.T) {
+	s, orders := resting(t, openOrders())
+	answers := s.Hold(answered(fetch))
+	page := orders.list().waits(700 * time.Millisecond)
+	answers.Release()
+	lag := page.succeeds().shows("ann", "bob").lag()
+	s.expect(lag < 2*time.Second, "the page shows the rest as a lag of %v", lag)
+}
+
 func TestARestingIndexTrustsNoRow(t *testing.T) {
 	s, orders := resting(t, openOrders())
 	s.Hold(of(orders.shard(), sent(func(r *wire.Request) bool { return !check(r) })))

@@ -22,8 +22,9 @@ const (
 	// seldom a shard is read, few of its queries wait for its sources.
 	patienceGrowth = 4
 	maxPatience    = 10 * time.Minute
-	// Pages are held for at most this long, since a source may be down.
-	wakeWait = 500 * time.Millisecond
+	// Pages are held for at most this long, since a source may be down. One that answers sooner is healthy, and a page
+	// that did not wait for it would show the whole rest as lag.
+	wakeWait = HealthyLag
 )
 
 type rest struct {

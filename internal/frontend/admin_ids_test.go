@@ -3,6 +3,7 @@ package frontend
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,13 +21,13 @@ type pickyCatalog struct {
 	forgets bool
 	// busy has it refuse such a change as overloaded.
 	busy    bool
-	changes int
+	changes atomic.Int64
 }
 
 func (h *pickyCatalog) CallFor(_ shardrpc.Parent, _ api.ShardID, req *wire.Request, _ time.Duration, done func(*wire.Reply)) {
 	change := req.GetCatalog().GetAlter()
 	if change != nil {
-		h.changes++
+		h.changes.Add(1)
 	}
 	if change != nil && h.busy {
 		done(&wire.Reply{Error: api.Errorf(api.Error_OVERLOADED, "busy")})
@@ -45,7 +46,7 @@ func TestAChangeIsDrawnAgainOnlyIfNoCopyOfItWasSent(t *testing.T) {
 		forgets bool
 		busy    bool
 		want    api.Error_Code
-		changes int
+		changes int64
 	}{
 		"the node's id":       {changes: 1},
 		"the caller's id":     {id: 1, want: api.Error_INVALID},
@@ -57,8 +58,8 @@ func TestAChangeIsDrawnAgainOnlyIfNoCopyOfItWasSent(t *testing.T) {
 			host := &pickyCatalog{usable: 1e12, forgets: test.forgets, busy: test.busy}
 			s.Attach(Backend{Host: host})
 			_, err := api.NewAdminClient(conn).Alter(t.Context(), &api.AlterRequest{RequestId: test.id, Change: &api.AlterRequest_DropTable{DropTable: "t"}})
-			if wantCode(t, err, test.want); host.changes != test.changes {
-				t.Errorf("the change was sent %d times", host.changes)
+			if wantCode(t, err, test.want); host.changes.Load() != test.changes {
+				t.Errorf("the change was sent %d times", host.changes.Load())
 			}
 		})
 	}

@@ -154,3 +154,19 @@ func TestARestingPeerMayBeSilentForLongerAndARestingNodeSendsFewerHeartbeats(t *
 		t.Errorf("%d heartbeats went to two peers in four intervals", n.heartbeats-before-2)
 	}
 }
+
+// By a clock that runs 1.7 times too fast, a resting peer's heartbeats are 425 ms apart, and no trip can be timed.
+func TestAFastClockDoesNotMakeANodeSickBesideRestingPeers(t *testing.T) {
+	n := newNode()
+	resting := &wire.PeerHeartbeat{Run: 20, Hearing: true, Resting: true, Usual: []int64{roundTrip: 1000}}
+	for i := range 400 {
+		if n.now += 25 * time.Millisecond; i%17 == 0 {
+			n.Heard(2, resting, n.now)
+		} else if i%17 == 8 {
+			n.Heard(3, resting, n.now)
+		}
+		if n.judgeSelf(n.now); n.Sick() {
+			t.Fatalf("the node is sick at %v", n.now)
+		}
+	}
+}

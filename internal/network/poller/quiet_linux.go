@@ -40,6 +40,7 @@ func (q *quiet) read(into []byte) (int, error) {
 	q.in.data = into
 	err := q.raw.Read(q.readStep)
 	q.in.data = nil
+	orderForRaceDetector()
 	switch {
 	case err != nil:
 		return 0, err
@@ -52,6 +53,7 @@ func (q *quiet) read(into []byte) (int, error) {
 }
 
 func (q *quiet) tryWrite(data []byte) (int, error) {
+	orderForRaceDetector()
 	q.out.data = data
 	err := q.raw.Control(q.writeStep)
 	q.out.data = nil

@@ -903,3 +903,11 @@ Its new rules have been tried on doctored histories, but not on bugs planted in 
 **Seed 932.** A client incremented a shared counter to 643, and queried with that write's token. Another client's increment to 644 had been acknowledged 5 ms before the query.
 The row showed the first write, with a lag of 400 ms, which the promises allow. The new rule had taken a token to cover every earlier write of its record, which is so only
 where the record has one writer. Since `680df033` it demands the token's own write or a later one. The rule `global` still makes that assumption, and could raise the same false alarm.
+
+## The whole suite, after lists, bulk writes and the runs on machines
+
+| Commit | Run | Result |
+|---|---|---|
+| `aa47d32d` | `.ci/run`, on 22 CPUs that other checks were using | **Failed.** Seed 678 ([a fast clock](sick-nodes.md#a-fast-clock-beside-resting-peers)). Three fault tests [showed a rest as lag](bug-a-rest-shown-as-lag.md). One of them also lacked progress, and the checker ran out of time on one of its keys. A test had an outdated limit. Two tests were refused as overloaded, and one missed its failpoint: we did not trace those three. |
+| `b77b3013` | `./test.sh tests`, at a load of up to 110 | **Failed.** A rest was shown as lag. The test of the documents' commands ran a benchmark. One write beside a split was refused for a slow index, which we did not trace. |
+| `bf19c8ea` | `.ci/run` | **Failed.** Seed 678 again, and a race between a test and its own fake, whose order the race detector could no longer see through gRPC's quiet calls. |

@@ -2,6 +2,7 @@
 
 **The goal** is 150,000 operations a second within the limits on 32 cores, at 80 µs of server CPU each, and then 200,000. **It is not met.**
 The limits hold to about 100,000 on a quiet machine, where 07279f2b already misses them at 50,000, and no rate has been run for ten minutes.
+[long-runs](long-runs.md) has later and longer runs.
 The parts are in [loops](loops.md), [commit-timing](commit-timing.md), [index-path](index-path.md) and [asynchronous-client](asynchronous-client.md).
 
 All runs had the full layout and data, 64 clients, and no wrong answer. Waits are p99s in ms.

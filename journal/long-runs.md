@@ -53,3 +53,27 @@ With one node and no disk, the rows on the syncer and on entries could hardly ha
 The host grew quieter from run to run, which favours the second row. But five lanes refused writes even when it was quiet, so a node now has four lanes for five cores, and not three for four.
 
 **No run held the writes' limit.** In the quietest, a sign-up's p99 was 12 to 25 ms in most seconds, and about 100 in six of the sixty. That is about how often the three nodes collect, though we did not match the times.
+
+## Before and after
+
+Three runs in turn on 32 cores, each version under its own generator. No answer was wrong. Waits are p99s in ms.
+
+    ledgerline bench sweep --nodes 3 --generator-cpus 11 --rates 120000 --duration 60s --warmup 3s
+    ledgerline bench sweep --nodes 3 --generator-cpus 8 --blocking --rates 12000,30000 --duration 6s --warmup 2s --audit=false
+
+| Offered | | Slower lookup | Slowest write | Nodes, µs | Runs that held |
+|--:|---|--:|--:|--:|--:|
+| 120,000 for a minute | 1ed7a5ee | 6.9, 4.7, 2.4 | 61, 50, 28 | 118, 114, 105 | 0 |
+| | bf19c8ea | 2.7, 1.4, 1.6 | 37, 20, 29 | 120, 112, 115 | 1 |
+| 30,000 | 1ed7a5ee | 1.2, 1.4, 1.3 | 7.9, 7.6, 7.8 | 262, 259, 256 | 3 |
+| | bf19c8ea | 1.3, 0.9, 1.1 | 7.2, 6.3, 7.0 | 248, 238, 243 | 3 |
+| 12,000 | 1ed7a5ee | 2.1, 1.2, 1.9 | 7.2, 7.2, 7.7 | 452, 468, 445 | 3 |
+| | bf19c8ea | 1.0, 1.1, 1.2 | 9.4, 7.1, 6.7 | 467, 432, 446 | 3 |
+
+Our CPUs waited for the host for 37, 16 and 1.2 s in the older version's runs, and for 21, 1.8 and 4.8 in the newer's. Part of the gain is the generator's: at 120,000 it sent 0.4 ms late, and not 0.8 to 1.5.
+
+**The tails are shorter, and an operation is no cheaper.** The sixth lane, the hurried commits and the larger heap cost about what the other work saved. The three nodes' peak memory rose from 13 GB to 21 to 24.
+Between spikes a sign-up now takes 10 to 18 ms. But the spikes, which come about as often as collections, have grown from about 60 ms to 85, and they decide the p99. They are the next thing to remove.
+
+**By HTTP** the lookups have such spikes too. One node of six CPUs at 20,000 a second answered them in 2 to 15 ms in most seconds, and in 30 to 60 in one or two seconds of eight.
+That was so with 6 to 16 processors, and with two lanes or five (seven runs of 8 s, on a busy machine). In a trace, calls were runnable for 1 ms on average while the CPUs were 40% idle.

@@ -39,3 +39,9 @@ It stays sick for 3 s after that, twice as long with each relapse, and its shard
 those virtual machines really were slow.
 
 **Measured** on 27 four-core machines at 20,000 operations a second, with 64 clients: [the figures](../bench/results/round-trips.md#a-sick-machine).
+
+## A fast clock beside resting peers
+
+In seed 678 of the simulation a healthy node stayed sick for good. By its clock, its peers' heartbeats were 1.7 times too far apart, and it could time no round trip.
+A peer that had been silent for a window counted as a trip of that length. That was twice the usual interval, but only 1.4 times a resting peer's, so those were its only trips.
+A heartbeat is now late at twice its own interval. `TestAFastClockDoesNotMakeANodeSickBesideRestingPeers` fails without that.

@@ -9,7 +9,6 @@ import "time"
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
 	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
-	shortCycle, longCycle = 100 * time.Microsecond, 250 * time.Microsecond
 	lightLoad, heavyLoad  = 0.5, 0.7
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond

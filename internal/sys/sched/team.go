@@ -18,7 +18,6 @@ import (
 const (
 	// The threads are doubled once one of them works for more than spreadLoad of the time. They are halved once all
 	// have stayed below gatherLoad for gatherAfter. Two loops on one thread take about 1.3 times what one did.
-	spreadLoad, gatherLoad = 0.7, 0.5
 	gatherAfter            = 250 * time.Millisecond
 	// Some loads do add up. So a halving that is undone within trialFor doubles the wait for the next, so many times.
 	trialFor, maxFailures = time.Second, 4

@@ -31,7 +31,8 @@ The peer hands them over to the right lane, which is free if it has gathered its
 
 Loads do not add up. Two loops that each work for a quarter of the time take about a third together, so a rule that goes by their sum would hardly ever gather.
 The rule is a trial instead: halve the threads after 250 ms in which none was over half full, and double them once one is over 70%.
-A halving that is undone within a second doubles the wait for the next, up to 4 s. A thread that has had no pause for 10 ms, or that is taken over, spreads all loops at once.
+A halving that is undone within a second doubles the wait for the next, up to 4 s. A thread that has had no pause for 10 ms doubles them too. After 20 ms, or a takeover, all loops spread at once.
+At first 10 ms spread them all. On a busy machine stalls then did that about once a second, and gathering again took most of that second.
 
 Two nodes of four lanes on four CPUs each, with the thresholds switched between steps of 3 s (the trials' commit is named in [cache-misses](cache-misses.md)).
 The machine was busy, and in the second half the generator was up to 22 ms late, so its waits say nothing.

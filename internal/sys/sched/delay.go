@@ -8,7 +8,10 @@ import (
 // Most of an overloaded node's queue is not in a lane's inbox. It is in the sockets,
 // while the loop waits for a core. So a lane with clients also probes itself: a timer
 // runs as late as a request that came at that instant would have been served.
-const probeInterval = 5 * time.Millisecond
+//
+// Probes fall on multiples of their interval, so that lanes which share a thread wake it once. The interval is an odd
+// one, or they would keep meeting the same moments of each group commit and tick.
+const probeInterval = 4870 * time.Microsecond
 
 // delays are how long work has waited for a lane.
 type delays struct {
@@ -53,10 +56,11 @@ func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 func (l *Lane) StandingDelay() time.Duration { return l.lastStanding }
 
 func (l *Lane) probe() {
-	due := l.Now() + probeInterval
+	now := l.Now()
+	due := now.Truncate(probeInterval) + probeInterval
 	l.probing = due < l.busyUntil
 	if l.probing {
-		l.After(probeInterval, func() {
+		l.After(due-now, func() {
 			late := l.Now() - due
 			if l.probes.count == 0 || late < l.standing {
 				l.standing = late

@@ -24,7 +24,8 @@ const (
 	trialFor, maxFailures = time.Second, 4
 	// The load is an average, which takes this long to show the effect of a change.
 	settleFor = loadWindow / 2
-	// A thread that has had no pause for this long has met a burst, and every loop gets its own thread at once.
+	// They are also doubled if one has had no pause for this long, which may be only a stall of the machine. After twice
+	// as long it has met a burst, and every loop gets its own thread.
 	burstAfter = 10 * time.Millisecond
 )
 
@@ -103,10 +104,11 @@ func (t *Team) arrange(threads int, now time.Duration) *arrangement {
 // review takes the pace of one thread after each of its cycles, and changes the number of threads if that is due.
 func (t *Team) review(a *arrangement, pace *pace, now time.Duration) {
 	calm := now - max(time.Duration(t.neededAt.Load()), a.since)
+	unpaused, age := now-pace.pausedAt, now-a.since
 	switch all := len(t.loops); {
-	case a.threads < all && now-pace.pausedAt > burstAfter:
+	case a.threads < all && unpaused > 2*burstAfter:
 		t.change(a, all, now)
-	case a.threads < all && pace.load > spreadLoad && now-a.since > settleFor:
+	case a.threads < all && (min(unpaused, age) > burstAfter || pace.load > spreadLoad && age > settleFor):
 		t.change(a, min(2*a.threads, all), now)
 	case pace.load > gatherLoad:
 		if calm > gatherAfter/8 { // All threads read this in every cycle, so it is seldom written.

@@ -66,7 +66,7 @@ func TestABurstGetsAllThreadsAtOnce(t *testing.T) {
 	var now time.Duration
 	threadsUnder(team, &now, 0)
 	before := team.Threads()
-	if team.review(team.arrangement.Load(), &pace{pausedAt: now}, now+2*burstAfter); before != 1 || team.Threads() != 16 {
+	if team.review(team.arrangement.Load(), &pace{pausedAt: now}, now+3*burstAfter); before != 1 || team.Threads() != 16 {
 		t.Errorf("went from %d threads to %d", before, team.Threads())
 	}
 }

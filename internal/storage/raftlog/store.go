@@ -204,7 +204,7 @@ func (s *Store) linger() {
 	lingers := s.mu.next.lingers
 	s.mu.Unlock()
 	if lingers {
-		sched.Nap(lingerFor)
+		sched.Nap(sched.Linger*1000)
 	}
 }
 

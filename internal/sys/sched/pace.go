@@ -9,7 +9,7 @@ import "time"
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
 	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
-	lightLoad, heavyLoad  = 0.5, 0.7
+	
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond
 	// The kernel makes a nap longer by about this much.

@@ -911,3 +911,12 @@ where the record has one writer. Since `680df033` it demands the token's own wri
 | `aa47d32d` | `.ci/run`, on 22 CPUs that other checks were using | **Failed.** Seed 678 ([a fast clock](sick-nodes.md#a-fast-clock-beside-resting-peers)). Three fault tests [showed a rest as lag](bug-a-rest-shown-as-lag.md). One of them also lacked progress, and the checker ran out of time on one of its keys. A test had an outdated limit. Two tests were refused as overloaded, and one missed its failpoint: we did not trace those three. |
 | `b77b3013` | `./test.sh tests`, at a load of up to 110 | **Failed.** A rest was shown as lag. The test of the documents' commands ran a benchmark. One write beside a split was refused for a slow index, which we did not trace. |
 | `bf19c8ea` | `.ci/run` | **Failed.** Seed 678 again, and a race between a test and its own fake, whose order the race detector could no longer see through gRPC's quiet calls. |
+| `aa47d32d` | 300 new schedules, from seed 3,000,000 | held |
+| `aa47d32d` | The hunt for planted bugs, with at most 150 s for each | **Unfinished.** Of 378 it tried 291, and caught 254. It had no verdict on 25 in that time, and the other twelve are below. |
+
+**Four planted bugs escaped** the tests that are aimed at them, and we have not traced why: `copy-answers-a-canvass`, `copy-decides`, `learners-backup-not-fetched` and `only-last-hidden-change-inherited`.
+Five no longer compiled, which the ordinary test of their fit does not notice. We mended four, and schedules then caught each; `rebuilt-replica-forgets-its-history` is left.
+`later-backup-not-rebuilt` was caught with another message, `feed-cut-not-logged` overflowed the stack, and the build of `follower-denies-owner` lost a cached file.
+
+Two changes to safety rules have no model yet: [testimony past an unapplied definition](bug-testimony-after-a-new-definition.md), and validating a unique build off the lane (b65a95dd).
+`TestAJointGroupGoesBackToItsOldVoters` fails on about one other seed in forty, which is not traced.

@@ -48,12 +48,12 @@ check_planted() {
   go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
 }
 
-# Every package but the simulation. Many tests start clusters of processes, so few packages run at once on a small machine.
+# Every package but the simulation. Many tests start clusters of processes, whose leaders change if they are starved, so each package gets eight cores.
 # The catalog's tests and the scenarios also run in one goroutine each, and under the race detector they would starve those clusters.
 check_tests() {
   go test ./internal/shard/catalog ./internal/shard/scenarios
   go list ./... | grep -vE '/internal/(lab/sim|shard/catalog|shard/scenarios)$' |
-    xargs go test -race -timeout 30m -p $(((cores + 3) / 4))
+    xargs go test -race -timeout 30m -p $(((cores + 7) / 8))
 }
 
 # Puts a Python on the path that has the tools, and the client as a user would install it.

@@ -911,6 +911,7 @@ where the record has one writer. Since `680df033` it demands the token's own wri
 | `aa47d32d` | `.ci/run`, on 22 CPUs that other checks were using | **Failed.** Seed 678 ([a fast clock](sick-nodes.md#a-fast-clock-beside-resting-peers)). Three fault tests [showed a rest as lag](bug-a-rest-shown-as-lag.md). One of them also lacked progress, and the checker ran out of time on one of its keys. A test had an outdated limit. Two tests were refused as overloaded, and one missed its failpoint: we did not trace those three. |
 | `b77b3013` | `./test.sh tests`, at a load of up to 110 | **Failed.** A rest was shown as lag. The test of the documents' commands ran a benchmark. One write beside a split was refused for a slow index, which we did not trace. |
 | `bf19c8ea` | `.ci/run` | **Failed.** Seed 678 again, and a race between a test and its own fake, whose order the race detector could no longer see through gRPC's quiet calls. |
+| `864a5d55` | `.ci/run`, on an idle machine | **Failed.** In the audit after unadopted copies, seven pages had no healthy lag. The three that were shown had an unknown one, and ended at one instant, as just after an election. We did not find that election or its cause. The suite's own load was 60 on 32 cores, so it now runs four packages at once, and not eight. That is no fix: a new index leader waits only 30 ms for its sources. |
 | `aa47d32d` | 300 new schedules, from seed 3,000,000 | held |
 | `aa47d32d` | The hunt for planted bugs, with at most 150 s for each | **Unfinished.** Of 378 it tried 291, and caught 254. It had no verdict on 25 in that time, and the other twelve are below. |
 

@@ -1,10 +1,13 @@
 package affinity
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestEveryThreadIsKept(t *testing.T) {
@@ -54,5 +57,46 @@ func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
 	defer Confine(0, 2)()
 	if BeforeExec(); !slices.Equal(Usable(), all) {
 		t.Errorf("it would inherit %v, want %v", Usable(), all)
+	}
+}
+
+func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
+	all := Usable()
+	if _, err := os.Stat("/proc/self/schedstat"); err != nil || len(all) < 2 {
+		t.Skip("it takes two CPUs, and a kernel that counts the waits for them")
+	}
+	var free atomic.Bool
+	var rivals sync.WaitGroup
+	for range 4 {
+		rivals.Go(func() {
+			defer Confine(0, len(all))()
+			for start := time.Now(); !free.Load() && time.Since(start) < time.Minute; {
+				if len(Usable()) == len(all) {
+					free.Store(true)
+				}
+			}
+		})
+	}
+	if rivals.Wait(); !free.Load() {
+		t.Error("four goroutines have had to share one CPU for a minute")
+	}
+}
+
+func TestOnlyALastingWaitIsCrowding(t *testing.T) {
+	var c crowding
+	for _, step := range []struct {
+		intervals int
+		waited    time.Duration
+		crowded   bool
+	}{
+		{1, time.Second, false}, {50, crowdingInterval / 10, false}, {3, crowdingInterval / 2, true},
+		{50, crowdingInterval / 10, true}, {20, 0, false},
+	} {
+		for range step.intervals {
+			c.note(step.waited)
+		}
+		if c.crowded != step.crowded {
+			t.Errorf("after %+v it has %+v", step, c)
+		}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	firstAllowance, buildsEndAfter = 0.25, 2 * maxRest
 	// Each tick has this weight in the wait of requests without a build.
 	calmWeight = 0.02
+	// A lane rests this long at most after one of a build's jobs. One that would earn more has mostly waited for others.
+	maxBuildRest = time.Second
 )
 
 // AllSpare is what Spare returns while the lane has next to no clients.
@@ -72,7 +74,7 @@ func (l *Lane) Build(job func(finish func())) {
 	l.After(0, l.startBuilds)
 }
 
-func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare) }
+func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare, maxBuildRest) }
 
 // Spare returns how much the lane has for builds, and notes that one is at work. At 1 the lane runs a job all the time,
 // and beyond that a job may have more under way.

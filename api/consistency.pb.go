@@ -27,7 +27,7 @@ type CheckReplicasRequest struct {
 	Shard ShardID                `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Empty at first, and then that of the last reply.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Unless 0, nothing is compared. It is an operator's word that this node's replica is right, in a shard where no
+	// Unless 0, nothing is compared. It is an operator's decision that this node's replica is right, in a shard where no
 	// majority agrees. All the others are rebuilt from it, and the reply lists them as differing.
 	Trust         NodeID `protobuf:"varint,3,opt,name=trust,proto3" json:"trust,omitempty"`
 	unknownFields protoimpl.UnknownFields

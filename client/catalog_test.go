@@ -55,8 +55,8 @@ func TestQueriesToAnUnfinishedIndexLeaveTheCatalogAlone(t *testing.T) {
 	})
 }
 
-func TestOnlyAShardsFinalWordReplacesTheCatalogs(t *testing.T) {
-	for name, word := range map[string]*api.NativeReply{
+func TestOnlyAShardsFinalAnswerReplacesTheCatalogs(t *testing.T) {
+	for name, answer := range map[string]*api.NativeReply{
 		"its node is behind": refusal(api.Error_INDEX_NOT_READY, false),
 		"it is gone":         refusal(api.Error_SHARD_GONE, false),
 		"it is silent":       nil,
@@ -67,10 +67,10 @@ func TestOnlyAShardsFinalWordReplacesTheCatalogs(t *testing.T) {
 			f.answer = func(node api.NodeID, req *api.NativeRequest) *api.NativeReply {
 				if req.CatalogVersion > 1 {
 					return served(node)
-				} else if word == nil {
+				} else if answer == nil {
 					return nil
 				}
-				return word.CloneVT()
+				return answer.CloneVT()
 			}
 			c := f.dial(patient)
 			f.alter(func(d *api.Delta) { d.Tables[0].Indexes[1].State = api.Index_READY })

@@ -8,7 +8,7 @@
  * A step that asks and is answered is atomic, but for the catalog's answer, which may wait in the socket of a paused node.
  * Among five even that is atomic, and every stop is long, or the search would take hours.
  *
- * -DCATALOG   the shard is the catalog. Its survivors get the word directly, and nobody confirms a node.
+ * -DCATALOG   the shard is the catalog. Its survivors get the give-up directly, and nobody confirms a node.
  * -DDEMOTED   the last replica is demoted, so that a reboot does not ask it.
  *
  * Each -DNO_* removes one rule, and must fail. So must -DBY_PARTNER and -DBY_MEMBERS, two cheaper ways to end an absence.
@@ -88,7 +88,7 @@ init {
        :: else
        fi
 
-    /* The word spreads, by views or by crash vectors. */
+    /* The give-up spreads, by views or by crash vectors. */
     :: lost && !(off & me) -> knows = knows | me
 
     /* Survivors that are too few for a majority as large as before recover, and so hear from every one of them. */

@@ -56,7 +56,7 @@ byte gone;             /* given up */
 byte best;
 
 hidden byte i, j, g, heard, answered, newest, furthest, doubtful, unlisted, promoted, asked, lender, reach, backers, lost;
-hidden byte inDoubt, handedTo, neverVoted, missing;
+hidden byte unconfirmed, handedTo, neverVoted, missing;
 
 #define self          n[me]
 #define most(s, all)  (2 * count((s) & (all)) > count(all))
@@ -89,7 +89,7 @@ inline giveUp() {
   }
 }
 
-/* These are State.inDoubt and State.voters. The answers are those of the nodes in heard. */
+/* These are State.unconfirmed and State.voters. The answers are those of the nodes in heard. */
 inline weigh() {
   newest = self.log; answered = 0; promoted = 0; furthest = self.log; doubtful = gone;
   for (i : 0 .. N - 1) { if :: in(i, heard) -> newest = max(newest, n[i].log); answered = answered | n[i].has :: else fi }
@@ -109,20 +109,20 @@ inline weigh() {
   }
   unlisted = (at[newest].voters | promoted) & ~plan & ~self.has;
   doubtful = doubtful | unlisted & at[newest].voters;
-  inDoubt = newest == 0 || majority(doubtful, newest, at[newest].voters);
+  unconfirmed = newest == 0 || majority(doubtful, newest, at[newest].voters);
 
   asked = (newest == 0 -> plan : (at[newest].voters | promoted | at[newest].removed) & plan);
-  if :: inDoubt || (at[newest].voters | promoted) & (~plan | gone) -> asked = asked | plan & ~(leaving & at[newest].former) :: else fi;
-  if :: inDoubt -> asked = asked | unlisted | at[newest].removed :: else fi;
+  if :: unconfirmed || (at[newest].voters | promoted) & (~plan | gone) -> asked = asked | plan & ~(leaving & at[newest].former) :: else fi;
+  if :: unconfirmed -> asked = asked | unlisted | at[newest].removed :: else fi;
 #ifndef NO_HEARD_LEARNERS
-  for (i : 0 .. N - 1) { if :: inDoubt && in(i, heard) && !votes(i) -> asked = asked | n[i].has :: else fi }
+  for (i : 0 .. N - 1) { if :: unconfirmed && in(i, heard) && !votes(i) -> asked = asked | n[i].has :: else fi }
 #endif
   asked = asked & ~self.has & ~gone;
 
   /* The nodes that have lost a member since the newest group. */
   handedTo = 0;
 #ifndef NO_ASKING_FORMER_HOLDERS
-  for (j : 0 .. REPLICAS - 1) { if :: inDoubt && !in(j, plan | at[newest].former) -> handedTo = handedTo | bit(nodeOf[j]) :: else fi }
+  for (j : 0 .. REPLICAS - 1) { if :: unconfirmed && !in(j, plan | at[newest].former) -> handedTo = handedTo | bit(nodeOf[j]) :: else fi }
 #endif
 #ifdef NO_DOUBT_WHEN_EMPTY
   if :: newest == 0 -> handedTo = 0 :: else fi;
@@ -135,7 +135,7 @@ inline weigh() {
   }
   neverVoted = neverVoted && most(j, at[newest].voters);
 #ifndef NO_DOUBT_FOR_LEARNERS
-  neverVoted = neverVoted && !inDoubt;
+  neverVoted = neverVoted && !unconfirmed;
 #endif
 
   reach = 0; lender = N;
@@ -143,7 +143,7 @@ inline weigh() {
   for (i : 0 .. N - 1) {
     if
     :: in(i, heard) && n[i].has & asked && !votes(i) && self.has & at[newest].voters && n[i].log > max(reach, self.log) &&
-       (n[i].has == at[newest].removed || inDoubt || 2 * count(at[newest].voters & gone) >= count(at[newest].voters)) -> lender = i
+       (n[i].has == at[newest].removed || unconfirmed || 2 * count(at[newest].voters & gone) >= count(at[newest].voters)) -> lender = i
     :: else
     fi
   }
@@ -156,7 +156,7 @@ inline weigh() {
 /* This is replica.advanceRejoin. */
 inline advance() {
   weigh();
-  lost = (inDoubt -> unlisted & ~gone & ~answered : 0);
+  lost = (unconfirmed -> unlisted & ~gone & ~answered : 0);
   if :: self.has & at[newest].voters || self.has == at[newest].removed && !(at[newest].voters & ~gone & ~lost) :: else -> lost = 0 fi;
 #ifdef NO_ANSWERS_BEFORE_GIVING_UP
   if :: lost -> missing = 0 :: else fi;

@@ -38,7 +38,7 @@ typedef Node {
   /* Its canvass. */
   byte answered, binds;
   /* Its replica of the catalog. A log is its last version. */
-  bool inDoubt; byte log
+  bool unconfirmed; byte log
 }
 
 Node n[N];
@@ -56,7 +56,7 @@ hidden byte k, told, rivals, led, ours;
 #endif
 #define hears(i, j) (!n[i].heeded || in(j, n[i].heeded))
 #define heeds(i, j) (hears(i, j) && ofHistory(i, j))
-#define inRaft(i, j) (i != j && i < 3 && j < 3 && !n[i].inDoubt && !n[j].inDoubt && heeds(i, j) && heeds(j, i))
+#define inRaft(i, j) (i != j && i < 3 && j < 3 && !n[i].unconfirmed && !n[j].unconfirmed && heeds(i, j) && heeds(j, i))
 
 #ifdef NO_HISTORY
 #define ahead(v, w) (v != w && (has(v, w) || v == LATE))   /* The lost branch has the higher number. */
@@ -101,7 +101,7 @@ inline beginEra(from) { history[versions] = history[from] | bit(versions); n[me]
 #else
 #define confirms (committed -> n[leader].log : NONE)
 #endif
-#define mayBind(nodes) (self.inDoubt && !self.binds && ((nodes) & ~same) == 0)
+#define mayBind(nodes) (self.unconfirmed && !self.binds && ((nodes) & ~same) == 0)
 
 inline meet(j) {
   if
@@ -147,13 +147,13 @@ proctype node(byte me) {
   :: d_step { mayBind(needed) -> self.binds = needed; self.answered = bit(me); bind(me, self.binds) }
   :: d_step { mayBind(needed | bit(3)) -> self.binds = needed | bit(3); self.answered = bit(me); bind(me, self.binds) }
   /* Once the other has gone on, only one disk of three may be old. */
-  :: d_step { self.inDoubt && (self.binds && self.answered == self.binds || !n[1 - me].inDoubt) -> self.inDoubt = false; endRound(me) }
+  :: d_step { self.unconfirmed && (self.binds && self.answered == self.binds || !n[1 - me].unconfirmed) -> self.unconfirmed = false; endRound(me) }
 #ifdef EXPIRY
   :: d_step { self.heeded -> self.heeded = 0 }
 #endif
 
   :: d_step { leader != NONE && confirms != NONE && hears(me, leader) && heeds(leader, me) ->
-       /* The leader's word ends a binding, whatever it says. */
+       /* The leader's answer ends a binding, whatever it says. */
        if :: has(confirms, self.view) -> self.heeded = 0 :: else fi;
        told = confirms; learn(me);
        if
@@ -182,7 +182,7 @@ init {
   byte i;
   atomic {
     history[OLD] = bit(OLD); history[LATE] = bit(OLD) | bit(LATE);
-    n[0].inDoubt = true; n[1].inDoubt = true;
+    n[0].unconfirmed = true; n[1].unconfirmed = true;
     if :: awaited = 7 :: awaited = 15 fi;
     if :: n[2].view = LATE :: skip fi;
     if :: n[3].view = LATE :: skip fi;

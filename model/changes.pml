@@ -147,7 +147,7 @@ inline hear(who, news) {
 #define vouches(i) in(i, voting(group))
 #endif
 
-/* What replica p makes of its answers: State.inDoubt, voters, mustFetch and unanswered. */
+/* What replica p makes of its answers: State.unconfirmed, voters, mustFetch and unanswered. */
 inline judge() {
   group = max(r[p].newest, stage[r[p].applied]); target = 0;
   for (k : 0 .. LAST) { target = max(target, (vouches(k) -> reported(p, k) : 0)) }
@@ -157,7 +157,7 @@ inline judge() {
 
   asked = voting(group);
   if :: justLeft(group) || (r[p].promoting & voting(group)) || !former(group) && (lost & voting(group)) -> asked = ALL :: else fi;
-#ifndef NO_ASKING_IN_DOUBT
+#ifndef NO_ASKING_IF_UNCONFIRMED
   if :: demoted(group) && most(old, voting(group)) || doubt && !former(group) -> asked = ALL :: else fi;
 #endif
   asked = asked & ~bit(p);
@@ -166,7 +166,7 @@ inline judge() {
 #ifndef NO_FETCH_FROM_REMOVED
     || justLeft(group)
 #endif
-#ifndef NO_FETCH_IN_DOUBT
+#ifndef NO_FETCH_IF_UNCONFIRMED
     || doubt
 #endif
     || 2 * count(lost & voting(group)) >= count(voting(group)));

@@ -102,7 +102,7 @@ proctype node(byte i) {
 #endif
        true -> origin[i] = OWN; renew(i) }
 
-  /* In doubt, a node goes on with the best of the disks, once all that its view lists have shown the same view. */
+  /* Unconfirmed, a node goes on with the best of the disks, once all that its view lists have shown the same view. */
   :: d_step { !current[i] && mayDecide(i) && !knowsGiveUp && answersCanvass(0) && answersCanvass(1) && answersCanvass(2) ->
        writes[i] = writes[0] | writes[1] | writes[2]; current[i] = true; ownWrites = ownWrites | writes[0]; renew(i) }
   :: d_step { i == 0 && !current[0] && mayDecide(0) && knowsGiveUp && answersCanvass(0) -> current[0] = true }

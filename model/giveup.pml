@@ -5,11 +5,11 @@
  * have moved it away since. The successor is empty, and passes on any vector. All three have rebooted.
  * If the former's node has nothing, the shard rightly goes on from the survivor. A backup of the former may still turn up afterwards.
  *
- * Nobody who hears the word can take it back, so the survivor must not be heard at all. If its view has the word, that shows
+ * Nobody who hears the give-up can take it back, so the survivor must not be heard at all. If its view has the give-up, that shows
  * a fork, and its frames are fenced. If its view lacks it, the copy is torn, and is shelved at the start (replica/copied.go).
  * The survivor's own steps are checked without those two rules, since the catalog's replicas have neither.
  *
- * Versions are only "the view has passed the word" or not. Histories are only "the survivor is stale to the former".
+ * Versions are only "the view has passed the give-up" or not. Histories are only "the survivor is stale to the former".
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -17,7 +17,7 @@ bool moved, marked, passed;   /* the catalog's plan */
 bool hasWrites;               /* the former's node */
 bool answered, emptied, leads, wentOn;   /* the survivor */
 bool fenced, shelved;         /* the survivor, at its start */
-bool told;                    /* the successor has the word */
+bool told;                    /* the successor has the give-up */
 
 #ifdef NO_MARK_ON_REMOVAL
 #define writtenOff(p) (!(p) || marked || moved)
@@ -66,7 +66,7 @@ init {
 
   :: d_step { !emptied && !told && !fenced && !shelved -> told = true }
 
-  /* The successor and the former meet. The word may have come by a replica that cannot say from whom it has it, so the former takes it and is shelved. */
+  /* The successor and the former meet. The give-up may have come by a replica that cannot say from whom it has it, so the former takes it and is shelved. */
   :: d_step { told && hasWrites -> assert(wentOn) }
   od
 }

@@ -1,7 +1,7 @@
 /*
  * A unique index's shard whose source is replaced (P2). A record gains and loses a value, first at its parent and then at
  * the child, and a rival on another shard wants the value too. The index shard may be set back to a backup once, and
- * is then in doubt. A claim stays in the network for ever. Each -DNO_* removes one rule, and must fail.
+ * is then unconfirmed. A claim stays in the network for ever. Each -DNO_* removes one rule, and must fail.
  */
 #define PARENT 0
 #define CHILD  1
@@ -91,7 +91,7 @@ end:
 #ifndef NO_FRESH_WATERMARK
        x.resolved = 1;
 #endif
-#ifndef NO_VOUCHING_AGAIN
+#ifndef NO_CONFIRMING_AGAIN
        doubt = (doubt == SURE -> SURE : AWAITING)
 #endif
      }

@@ -1,5 +1,5 @@
 /*
- * A unique index that is in doubt goes on beside a source that is stalled (internal/shard/index/unique/stalled.go).
+ * A unique index that is unconfirmed goes on beside a source that is stalled (internal/shard/index/unique/stalled.go).
  *
  * One record takes a value. Its claim is logged at the index shard, and its commit then reaches any of the source's
  * three replicas. Each of those may have applied it, if a majority has it, and may have trimmed its change log since.

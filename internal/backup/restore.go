@@ -191,7 +191,7 @@ func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*tar
 }
 
 // definitionOf returns the table's definition at the cut before the moment. If the next cut found another, the backup
-// cannot tell which one held. Records then get no expiry that is in doubt, since it could delete them wrongly.
+// cannot tell which one held. Records then get no expiry that is uncertain, since it could delete them wrongly.
 func (r *restore) definitionOf(c *archive.Copy) *api.Table {
 	before, after := c.SchemaAt(r.atUs).CloneVT(), c.NextSchema(r.atUs)
 	if after == nil {

@@ -121,7 +121,7 @@ func (a admin) checkSurvivors(ctx context.Context, host Host, view *topology.Vie
 	return heard, catalog.Damaged(left), cmp.Or(catalog.RefuseCopies(view, left), err)
 }
 
-// checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The word cannot be taken back,
+// checkCatalogRemains refuses to give nodes up if the catalog would have no majority even then. The give-up cannot be taken back,
 // and this node may be the one that is cut off. Several such words could leave the catalog without a replica when the network heals.
 // It returns what the catalog's other nodes say.
 func (a admin) checkCatalogRemains(ctx context.Context, host Host, view *topology.View, lost *wire.Lost) (map[api.NodeID]catalog.Heard, error) {

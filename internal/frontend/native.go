@@ -51,7 +51,7 @@ func (s *Server) admitSession(ctx context.Context, conn *transport.ClientConn, h
 	if session.Gateway {
 		conn.Ingress.AdmitNode()
 	} else {
-		session.InDoubt = func() bool { return s.doubtsKeys(b) } // A session outlasts a pause of the node.
+		session.KeysUnconfirmed = func() bool { return s.keysUnconfirmed(b) } // A session outlasts a pause of the node.
 		session.Account, refusal = s.admit(ctx, b, conn.Ingress)
 	}
 	if refusal == nil && hello.Cluster != b.Host.View().Cluster {

@@ -36,7 +36,7 @@ func (s *Server) WatchReadiness(ctx context.Context) {
 	host := b.Host
 	var good api.ShardID
 	for {
-		if host.Started() && host.CaughtUp() && !s.doubtsKeys(b) {
+		if host.Started() && host.CaughtUp() && !s.keysUnconfirmed(b) {
 			good = s.findServingShard(host, good)
 		}
 		s.serving.Store(good != 0)
@@ -63,8 +63,8 @@ func (s *Server) ready() error {
 		return err
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
-	case s.doubtsKeys(b):
-		return keysInDoubt()
+	case s.keysUnconfirmed(b):
+		return errKeysUnconfirmed()
 	case !b.Host.CaughtUp():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is fetching the writes that it has missed")
 	case !s.serving.Load():

@@ -12,7 +12,7 @@ import (
 // for it, for good: its children and theirs (base/ancestors.go), and every index shard (index/state/ancestors.go).
 
 // NewAncestor returns the Ancestor for one of a step's parents, given its eras and its LSN at its fence.
-func NewAncestor(step *api.ReshardStep, parent api.ShardID, eras []*Era, last api.LSN) *Ancestor {
+func NewAncestor(step *api.ReshardStep, parent api.ShardID, eras []*ShardEra, last api.LSN) *Ancestor {
 	at := slices.IndexFunc(step.Parents, func(r *api.Range) bool { return r.Shard == parent })
 	a := &Ancestor{Shard: parent, FirstHash: step.Parents[at].Start, LastHash: step.Last, Eras: eras, Last: last}
 	if at+1 < len(step.Parents) {
@@ -23,7 +23,7 @@ func NewAncestor(step *api.ReshardStep, parent api.ShardID, eras []*Era, last ap
 
 // Has reports whether a write of the ancestor was passed on to its children. A nil Ancestor has none.
 func (a *Ancestor) Has(era uint64, lsn api.LSN) bool {
-	return a != nil && lsn <= a.Last && EraOf(a.Eras, lsn) == era
+	return a != nil && lsn <= a.Last && ShardEraOf(a.Eras, lsn) == era
 }
 
 // Overlaps reports whether the ancestor had any of the hashes from first to last.

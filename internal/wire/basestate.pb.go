@@ -79,7 +79,7 @@ func (Commit_Op) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{3, 0}
 }
 
-// BaseCommand is one step in a base shard's log. One field is set, but a table's first definition may bring an era in `vouch`.
+// BaseCommand is one step in a base shard's log. One field is set, but a table's first definition may bring an era in `resumption`.
 type BaseCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -94,8 +94,8 @@ type BaseCommand struct {
 	// The keys of deleted records whose rows no retry needs any more.
 	Purge [][]byte `protobuf:"bytes,9,rep,name=purge,proto3" json:"purge,omitempty"`
 	// As in a commit, for a shard that has none to carry it.
-	Revealed api.LSN `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
-	Vouch    *Vouch  `protobuf:"bytes,20,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Revealed   api.LSN     `protobuf:"varint,16,opt,name=revealed,proto3" json:"revealed,omitempty"`
+	Resumption *Resumption `protobuf:"bytes,20,opt,name=resumption,proto3" json:"resumption,omitempty"`
 	// Every index shard is known to have no lost change, or to answer nothing from one.
 	Reconciled bool `protobuf:"varint,21,opt,name=reconciled,proto3" json:"reconciled,omitempty"`
 	// What a child has pulled from one of its parents.
@@ -188,9 +188,9 @@ func (x *BaseCommand) GetRevealed() api.LSN {
 	return 0
 }
 
-func (x *BaseCommand) GetVouch() *Vouch {
+func (x *BaseCommand) GetResumption() *Resumption {
 	if x != nil {
-		return x.Vouch
+		return x.Resumption
 	}
 	return nil
 }
@@ -291,8 +291,8 @@ func (x *Lapses) GetWithinMs() []uint32 {
 	return nil
 }
 
-// Vouch logs the crash vector under which the shard goes on.
-type Vouch struct {
+// Resumption logs the crash vector under which the shard goes on.
+type Resumption struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vector []*Incarnation         `protobuf:"bytes,1,rep,name=vector,proto3" json:"vector,omitempty"`
 	// Unless 0, the shard may have forgotten changes since the last such command, and begins the era with this id.
@@ -304,20 +304,20 @@ type Vouch struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Vouch) Reset() {
-	*x = Vouch{}
+func (x *Resumption) Reset() {
+	*x = Resumption{}
 	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Vouch) String() string {
+func (x *Resumption) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Vouch) ProtoMessage() {}
+func (*Resumption) ProtoMessage() {}
 
-func (x *Vouch) ProtoReflect() protoreflect.Message {
+func (x *Resumption) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_basestate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -329,33 +329,33 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
-func (*Vouch) Descriptor() ([]byte, []int) {
+// Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
+func (*Resumption) Descriptor() ([]byte, []int) {
 	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Vouch) GetVector() []*Incarnation {
+func (x *Resumption) GetVector() []*Incarnation {
 	if x != nil {
 		return x.Vector
 	}
 	return nil
 }
 
-func (x *Vouch) GetEra() uint64 {
+func (x *Resumption) GetEra() uint64 {
 	if x != nil {
 		return x.Era
 	}
 	return 0
 }
 
-func (x *Vouch) GetTimeline() uint64 {
+func (x *Resumption) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
 	}
 	return 0
 }
 
-func (x *Vouch) GetSkipped() api.LSN {
+func (x *Resumption) GetSkipped() api.LSN {
 	if x != nil {
 		return x.Skipped
 	}
@@ -1144,7 +1144,7 @@ type Timelines struct {
 	Ids    []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	Starts []api.LSN              `protobuf:"varint,2,rep,packed,name=starts,proto3" json:"starts,omitempty"`
 	// All the eras but the first, whose id is 0.
-	Eras []*Era `protobuf:"bytes,3,rep,name=eras,proto3" json:"eras,omitempty"`
+	Eras []*ShardEra `protobuf:"bytes,3,rep,name=eras,proto3" json:"eras,omitempty"`
 	// The shards that this one's records have come from, in the order of their ids.
 	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1195,7 +1195,7 @@ func (x *Timelines) GetStarts() []api.LSN {
 	return nil
 }
 
-func (x *Timelines) GetEras() []*Era {
+func (x *Timelines) GetEras() []*ShardEra {
 	if x != nil {
 		return x.Eras
 	}
@@ -1301,9 +1301,9 @@ type BaseState struct {
 	Tombstones uint64 `protobuf:"varint,24,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The times in the request ids of all results that have expired.
 	Expired []*api.TimeSpan `protobuf:"bytes,14,rep,name=expired,proto3" json:"expired,omitempty"`
-	// The crash vector of the last Vouch.
-	Vouched []*Incarnation `protobuf:"bytes,30,rep,name=vouched,proto3" json:"vouched,omitempty"`
-	// Since the last Vouch that began an era, nobody has logged `reconciled`.
+	// The crash vector of the last Resumption.
+	LoggedVector []*Incarnation `protobuf:"bytes,30,rep,name=logged_vector,json=loggedVector,proto3" json:"logged_vector,omitempty"`
+	// Since the last Resumption that began an era, nobody has logged `reconciled`.
 	Unreconciled bool `protobuf:"varint,31,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	// The term of the last commit that took effect, or else of the first definition.
 	WrittenIn api.Term `protobuf:"varint,32,opt,name=written_in,json=writtenIn,proto3" json:"written_in,omitempty"`
@@ -1446,9 +1446,9 @@ func (x *BaseState) GetExpired() []*api.TimeSpan {
 	return nil
 }
 
-func (x *BaseState) GetVouched() []*Incarnation {
+func (x *BaseState) GetLoggedVector() []*Incarnation {
 	if x != nil {
-		return x.Vouched
+		return x.LoggedVector
 	}
 	return nil
 }
@@ -2603,7 +2603,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xc3\x04\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xd2\x04\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2611,8 +2611,10 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04trim\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x04trim\x12\x10\n" +
 	"\x03age\x18\x05 \x01(\bR\x03age\x12\x14\n" +
 	"\x05purge\x18\t \x03(\fR\x05purge\x12#\n" +
-	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12,\n" +
-	"\x05vouch\x18\x14 \x01(\v2\x16.ledgerline.wire.VouchR\x05vouch\x12\x1e\n" +
+	"\brevealed\x18\x10 \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12;\n" +
+	"\n" +
+	"resumption\x18\x14 \x01(\v2\x1b.ledgerline.wire.ResumptionR\n" +
+	"resumption\x12\x1e\n" +
 	"\n" +
 	"reconciled\x18\x15 \x01(\bR\n" +
 	"reconciled\x12+\n" +
@@ -2623,8 +2625,9 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"J\n" +
 	"\x06Lapses\x12#\n" +
 	"\x06shards\x18\x01 \x03(\rB\v\xca\xf3\x18\aShardIDR\x06shards\x12\x1b\n" +
-	"\twithin_ms\x18\x02 \x03(\rR\bwithinMs\"\x8e\x01\n" +
-	"\x05Vouch\x124\n" +
+	"\twithin_ms\x18\x02 \x03(\rR\bwithinMs\"\x93\x01\n" +
+	"\n" +
+	"Resumption\x124\n" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
@@ -2705,17 +2708,17 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x04R\x04rows\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\bR\x04done\x12<\n" +
 	"\vunindexable\x18\x06 \x03(\v2\x1a.ledgerline.v1.UnindexableR\vunindexable\x12\x1a\n" +
-	"\breceipts\x18\a \x03(\x04R\breceipts\"\xa2\x01\n" +
+	"\breceipts\x18\a \x03(\x04R\breceipts\"\xa7\x01\n" +
 	"\tTimelines\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1f\n" +
-	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12(\n" +
-	"\x04eras\x18\x03 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x128\n" +
+	"\x06starts\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\x06starts\x12-\n" +
+	"\x04eras\x18\x03 \x03(\v2\x19.ledgerline.wire.ShardEraR\x04eras\x128\n" +
 	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\"\x82\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xfa\x06\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x85\a\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2732,8 +2735,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x18 \x01(\x04R\n" +
 	"tombstones\x121\n" +
-	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x126\n" +
-	"\avouched\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\"\n" +
+	"\aexpired\x18\x0e \x03(\v2\x17.ledgerline.v1.TimeSpanR\aexpired\x12A\n" +
+	"\rlogged_vector\x18\x1e \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\"\n" +
 	"\funreconciled\x18\x1f \x01(\bR\funreconciled\x12'\n" +
 	"\n" +
 	"written_in\x18  \x01(\x04B\b\xca\xf3\x18\x04TermR\twrittenIn\x12/\n" +
@@ -2846,7 +2849,7 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
 	(*Lapses)(nil),            // 2: ledgerline.wire.Lapses
-	(*Vouch)(nil),             // 3: ledgerline.wire.Vouch
+	(*Resumption)(nil),        // 3: ledgerline.wire.Resumption
 	(*Commit)(nil),            // 4: ledgerline.wire.Commit
 	(*Tombstone)(nil),         // 5: ledgerline.wire.Tombstone
 	(*Undo)(nil),              // 6: ledgerline.wire.Undo
@@ -2878,7 +2881,7 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Mutation)(nil),          // 32: ledgerline.wire.Mutation
 	(*api.Error)(nil),         // 33: ledgerline.v1.Error
 	(*api.Unindexable)(nil),   // 34: ledgerline.v1.Unindexable
-	(*Era)(nil),               // 35: ledgerline.wire.Era
+	(*ShardEra)(nil),          // 35: ledgerline.wire.ShardEra
 	(*Ancestor)(nil),          // 36: ledgerline.wire.Ancestor
 	(*api.TimeSpan)(nil),      // 37: ledgerline.v1.TimeSpan
 	(*Position)(nil),          // 38: ledgerline.wire.Position
@@ -2890,13 +2893,13 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
 	29, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	11, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
-	3,  // 3: ledgerline.wire.BaseCommand.vouch:type_name -> ledgerline.wire.Vouch
+	3,  // 3: ledgerline.wire.BaseCommand.resumption:type_name -> ledgerline.wire.Resumption
 	19, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
 	25, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
 	26, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
 	27, // 7: ledgerline.wire.BaseCommand.txn:type_name -> ledgerline.wire.TxnCommand
 	2,  // 8: ledgerline.wire.BaseCommand.lapses:type_name -> ledgerline.wire.Lapses
-	30, // 9: ledgerline.wire.Vouch.vector:type_name -> ledgerline.wire.Incarnation
+	30, // 9: ledgerline.wire.Resumption.vector:type_name -> ledgerline.wire.Incarnation
 	0,  // 10: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
 	31, // 11: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	8,  // 12: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
@@ -2909,14 +2912,14 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	33, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
 	32, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
 	34, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	35, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.Era
+	35, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
 	36, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
 	37, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
 	31, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	11, // 26: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	13, // 27: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
 	37, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	30, // 29: ledgerline.wire.BaseState.vouched:type_name -> ledgerline.wire.Incarnation
+	30, // 29: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
 	15, // 30: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
 	16, // 31: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
 	23, // 32: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured

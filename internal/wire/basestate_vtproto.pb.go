@@ -31,7 +31,7 @@ func (m *BaseCommand) CloneVT() *BaseCommand {
 	r.Trim = m.Trim
 	r.Age = m.Age
 	r.Revealed = m.Revealed
-	r.Vouch = m.Vouch.CloneVT()
+	r.Resumption = m.Resumption.CloneVT()
 	r.Reconciled = m.Reconciled
 	r.Fill = m.Fill.CloneVT()
 	r.Advance = m.Advance.CloneVT()
@@ -91,11 +91,11 @@ func (m *Lapses) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Vouch) CloneVT() *Vouch {
+func (m *Resumption) CloneVT() *Resumption {
 	if m == nil {
-		return (*Vouch)(nil)
+		return (*Resumption)(nil)
 	}
-	r := new(Vouch)
+	r := new(Resumption)
 	r.Era = m.Era
 	r.Timeline = m.Timeline
 	r.Skipped = m.Skipped
@@ -113,7 +113,7 @@ func (m *Vouch) CloneVT() *Vouch {
 	return r
 }
 
-func (m *Vouch) CloneMessageVT() proto.Message {
+func (m *Resumption) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -419,7 +419,7 @@ func (m *Timelines) CloneVT() *Timelines {
 		r.Starts = tmpContainer
 	}
 	if rhs := m.Eras; rhs != nil {
-		tmpContainer := make([]*Era, len(rhs))
+		tmpContainer := make([]*ShardEra, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -524,12 +524,12 @@ func (m *BaseState) CloneVT() *BaseState {
 		}
 		r.Expired = tmpContainer
 	}
-	if rhs := m.Vouched; rhs != nil {
+	if rhs := m.LoggedVector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Vouched = tmpContainer
+		r.LoggedVector = tmpContainer
 	}
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*Copy, len(rhs))
@@ -973,7 +973,7 @@ func (this *BaseCommand) EqualVT(that *BaseCommand) bool {
 	if this.Revealed != that.Revealed {
 		return false
 	}
-	if !this.Vouch.EqualVT(that.Vouch) {
+	if !this.Resumption.EqualVT(that.Resumption) {
 		return false
 	}
 	if this.Reconciled != that.Reconciled {
@@ -1038,7 +1038,7 @@ func (this *Lapses) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Vouch) EqualVT(that *Vouch) bool {
+func (this *Resumption) EqualVT(that *Resumption) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1073,8 +1073,8 @@ func (this *Vouch) EqualVT(that *Vouch) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Vouch) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Vouch)
+func (this *Resumption) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Resumption)
 	if !ok {
 		return false
 	}
@@ -1507,10 +1507,10 @@ func (this *Timelines) EqualVT(that *Timelines) bool {
 		vy := that.Eras[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Era{}
+				p = &ShardEra{}
 			}
 			if q == nil {
-				q = &Era{}
+				q = &ShardEra{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1681,11 +1681,11 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if this.Tombstones != that.Tombstones {
 		return false
 	}
-	if len(this.Vouched) != len(that.Vouched) {
+	if len(this.LoggedVector) != len(that.LoggedVector) {
 		return false
 	}
-	for i, vx := range this.Vouched {
-		vy := that.Vouched[i]
+	for i, vx := range this.LoggedVector {
+		vy := that.LoggedVector[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Incarnation{}
@@ -2411,8 +2411,8 @@ func (m *BaseCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.Vouch != nil {
-		size, err := m.Vouch.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Resumption != nil {
+		size, err := m.Resumption.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2572,7 +2572,7 @@ func (m *Lapses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Vouch) MarshalVT() (dAtA []byte, err error) {
+func (m *Resumption) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2585,12 +2585,12 @@ func (m *Vouch) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Vouch) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Resumption) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Vouch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Resumption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3683,9 +3683,9 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if len(m.Vouched) > 0 {
-		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LoggedVector) > 0 {
+		for iNdEx := len(m.LoggedVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoggedVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -4872,8 +4872,8 @@ func (m *BaseCommand) SizeVT() (n int) {
 	if m.Revealed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revealed))
 	}
-	if m.Vouch != nil {
-		l = m.Vouch.SizeVT()
+	if m.Resumption != nil {
+		l = m.Resumption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Reconciled {
@@ -4927,7 +4927,7 @@ func (m *Lapses) SizeVT() (n int) {
 	return n
 }
 
-func (m *Vouch) SizeVT() (n int) {
+func (m *Resumption) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -5383,8 +5383,8 @@ func (m *BaseState) SizeVT() (n int) {
 	if m.Tombstones != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
 	}
-	if len(m.Vouched) > 0 {
-		for _, e := range m.Vouched {
+	if len(m.LoggedVector) > 0 {
+		for _, e := range m.LoggedVector {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6065,7 +6065,7 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Resumption", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6092,10 +6092,10 @@ func (m *BaseCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Vouch == nil {
-				m.Vouch = &Vouch{}
+			if m.Resumption == nil {
+				m.Resumption = &Resumption{}
 			}
-			if err := m.Vouch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Resumption.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6524,7 +6524,7 @@ func (m *Lapses) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Vouch) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Resumption) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6547,10 +6547,10 @@ func (m *Vouch) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Vouch: wiretype end group for non-group")
+			return fmt.Errorf("proto: Resumption: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Vouch: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Resumption: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8678,7 +8678,7 @@ func (m *Timelines) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Eras = append(m.Eras, &Era{})
+			m.Eras = append(m.Eras, &ShardEra{})
 			if err := m.Eras[len(m.Eras)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9249,7 +9249,7 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVector", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9276,8 +9276,8 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Vouched = append(m.Vouched, &Incarnation{})
-			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.LoggedVector = append(m.LoggedVector, &Incarnation{})
+			if err := m.LoggedVector[len(m.LoggedVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -82,8 +82,8 @@ type Frame struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The era and the version of the sender's copy of the catalog. Of frames that are joined, the last one's count.
-	Era     uint64 `protobuf:"fixed64,2,opt,name=era,proto3" json:"era,omitempty"`
-	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	CatalogEra uint64 `protobuf:"fixed64,2,opt,name=catalog_era,json=catalogEra,proto3" json:"catalog_era,omitempty"`
+	Version    uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender was long absent, and may have been given up. It is sent at every data format, since nothing stores it
 	// and a program that does not know it skips it.
 	Absent        bool `protobuf:"varint,100,opt,name=absent,proto3" json:"absent,omitempty"`
@@ -128,9 +128,9 @@ func (x *Frame) GetEnvelopes() []*Envelope {
 	return nil
 }
 
-func (x *Frame) GetEra() uint64 {
+func (x *Frame) GetCatalogEra() uint64 {
 	if x != nil {
-		return x.Era
+		return x.CatalogEra
 	}
 	return 0
 }
@@ -1765,10 +1765,11 @@ var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x84\x01\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x93\x01\n" +
 	"\x05Frame\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x10\n" +
-	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x18\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x1f\n" +
+	"\vcatalog_era\x18\x02 \x01(\x06R\n" +
+	"catalogEra\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06absent\x18d \x01(\bR\x06absent\"\x98\t\n" +
 	"\bEnvelope\x12&\n" +

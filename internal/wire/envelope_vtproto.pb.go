@@ -26,7 +26,7 @@ func (m *Frame) CloneVT() *Frame {
 		return (*Frame)(nil)
 	}
 	r := new(Frame)
-	r.Era = m.Era
+	r.CatalogEra = m.CatalogEra
 	r.Version = m.Version
 	r.Absent = m.Absent
 	if rhs := m.Envelopes; rhs != nil {
@@ -991,7 +991,7 @@ func (this *Frame) EqualVT(that *Frame) bool {
 			}
 		}
 	}
-	if this.Era != that.Era {
+	if this.CatalogEra != that.CatalogEra {
 		return false
 	}
 	if this.Version != that.Version {
@@ -3128,9 +3128,9 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Era != 0 {
+	if m.CatalogEra != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Era))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogEra))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -5250,7 +5250,7 @@ func (m *Frame) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Era != 0 {
+	if m.CatalogEra != 0 {
 		n += 9
 	}
 	if m.Version != 0 {
@@ -6457,13 +6457,13 @@ func (m *Frame) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogEra", wireType)
 			}
-			m.Era = 0
+			m.CatalogEra = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Era = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CatalogEra = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {

@@ -7,7 +7,7 @@ import (
 )
 
 func usualFrame() []byte {
-	frame := &Frame{Era: 3, Version: 9, Absent: true}
+	frame := &Frame{CatalogEra: 3, Version: 9, Absent: true}
 	for i := range 20 {
 		m := &RaftMessage{Type: 3, To: 4, From: 5, Index: uint64(i)}
 		if i%2 == 0 {

@@ -41,7 +41,7 @@ type IndexCommand struct {
 	// With a claim: the leader knows that its value has no entry when this is applied.
 	Vacant bool `protobuf:"varint,15,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	// The crash vector under which the shard is known to have forgotten nothing. It is never empty.
-	Vouched []*Incarnation `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	LoggedVector []*Incarnation `protobuf:"bytes,16,rep,name=logged_vector,json=loggedVector,proto3" json:"logged_vector,omitempty"`
 	// So many suspicions have proved groundless.
 	Cleared uint64 `protobuf:"varint,20,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// The step's children take the place of its parents, whose checkpoints have reached their fences.
@@ -159,9 +159,9 @@ func (x *IndexCommand) GetVacant() bool {
 	return false
 }
 
-func (x *IndexCommand) GetVouched() []*Incarnation {
+func (x *IndexCommand) GetLoggedVector() []*Incarnation {
 	if x != nil {
-		return x.Vouched
+		return x.LoggedVector
 	}
 	return nil
 }
@@ -200,15 +200,15 @@ type IndexState struct {
 	// The timeline of each checkpoint.
 	Timelines []uint64 `protobuf:"fixed64,12,rep,packed,name=timelines,proto3" json:"timelines,omitempty"`
 	// How many chunks have been applied.
-	Receipts    []uint64        `protobuf:"varint,13,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
-	ChunksAhead []*ChunkAhead   `protobuf:"bytes,14,rep,name=chunks_ahead,json=chunksAhead,proto3" json:"chunks_ahead,omitempty"`
-	Intents     []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
-	Spreads     []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	Validated   bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
-	Lost        bool            `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retired     bool            `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
-	Changes     uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
-	Vouched     []*Incarnation  `protobuf:"bytes,16,rep,name=vouched,proto3" json:"vouched,omitempty"`
+	Receipts     []uint64        `protobuf:"varint,13,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
+	ChunksAhead  []*ChunkAhead   `protobuf:"bytes,14,rep,name=chunks_ahead,json=chunksAhead,proto3" json:"chunks_ahead,omitempty"`
+	Intents      []*IndexCommand `protobuf:"bytes,5,rep,name=intents,proto3" json:"intents,omitempty"`
+	Spreads      []*api.Spread   `protobuf:"bytes,6,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	Validated    bool            `protobuf:"varint,7,opt,name=validated,proto3" json:"validated,omitempty"`
+	Lost         bool            `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retired      bool            `protobuf:"varint,9,opt,name=retired,proto3" json:"retired,omitempty"`
+	Changes      uint64          `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`
+	LoggedVector []*Incarnation  `protobuf:"bytes,16,rep,name=logged_vector,json=loggedVector,proto3" json:"logged_vector,omitempty"`
 	// How many entries have come without their claims, to values that others held, since the last walk began that found no duplicate.
 	Suspicions uint64 `protobuf:"varint,20,opt,name=suspicions,proto3" json:"suspicions,omitempty"`
 	// No value that is free here was let go at a later commit time.
@@ -348,9 +348,9 @@ func (x *IndexState) GetChanges() uint64 {
 	return 0
 }
 
-func (x *IndexState) GetVouched() []*Incarnation {
+func (x *IndexState) GetLoggedVector() []*Incarnation {
 	if x != nil {
-		return x.Vouched
+		return x.LoggedVector
 	}
 	return nil
 }
@@ -449,7 +449,7 @@ var File_internal_wire_indexstate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xc8\x04\n" +
+	"\x1einternal/wire/indexstate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\"\xd3\x04\n" +
 	"\fIndexCommand\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12.\n" +
 	"\fsource_shard\x18\x0e \x01(\rB\v\xca\xf3\x18\aShardIDR\vsourceShard\x12)\n" +
@@ -461,11 +461,11 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\tvalidated\x18\a \x01(\bR\tvalidated\x12\x12\n" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x16\n" +
-	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x126\n" +
-	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x18\n" +
+	"\x06vacant\x18\x0f \x01(\bR\x06vacant\x12A\n" +
+	"\rlogged_vector\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\x18\n" +
 	"\acleared\x18\x14 \x01(\x04R\acleared\x124\n" +
 	"\acutover\x18* \x01(\v2\x1a.ledgerline.v1.ReshardStepR\acutover\x12\x1d\n" +
-	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xe6\x05\n" +
+	"\tredundant\x18\x87\x01 \x01(\bR\tredundant\"\xf1\x05\n" +
 	"\n" +
 	"IndexState\x12)\n" +
 	"\vcheckpoints\x18\x01 \x03(\x04B\a\xca\xf3\x18\x03LSNR\vcheckpoints\x12/\n" +
@@ -482,8 +482,8 @@ const file_internal_wire_indexstate_proto_rawDesc = "" +
 	"\x04lost\x18\b \x01(\bR\x04lost\x12\x18\n" +
 	"\aretired\x18\t \x01(\bR\aretired\x12\x18\n" +
 	"\achanges\x18\n" +
-	" \x01(\x04R\achanges\x126\n" +
-	"\avouched\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\avouched\x12\x1e\n" +
+	" \x01(\x04R\achanges\x12A\n" +
+	"\rlogged_vector\x18\x10 \x03(\v2\x1c.ledgerline.wire.IncarnationR\floggedVector\x12\x1e\n" +
 	"\n" +
 	"suspicions\x18\x14 \x01(\x04R\n" +
 	"suspicions\x12\x1f\n" +
@@ -529,12 +529,12 @@ var file_internal_wire_indexstate_proto_depIdxs = []int32{
 	5,  // 2: ledgerline.wire.IndexCommand.chunk:type_name -> ledgerline.wire.Chunk
 	6,  // 3: ledgerline.wire.IndexCommand.define:type_name -> ledgerline.v1.Table
 	7,  // 4: ledgerline.wire.IndexCommand.spread:type_name -> ledgerline.v1.Spread
-	8,  // 5: ledgerline.wire.IndexCommand.vouched:type_name -> ledgerline.wire.Incarnation
+	8,  // 5: ledgerline.wire.IndexCommand.logged_vector:type_name -> ledgerline.wire.Incarnation
 	9,  // 6: ledgerline.wire.IndexCommand.cutover:type_name -> ledgerline.v1.ReshardStep
 	2,  // 7: ledgerline.wire.IndexState.chunks_ahead:type_name -> ledgerline.wire.ChunkAhead
 	0,  // 8: ledgerline.wire.IndexState.intents:type_name -> ledgerline.wire.IndexCommand
 	7,  // 9: ledgerline.wire.IndexState.spreads:type_name -> ledgerline.v1.Spread
-	8,  // 10: ledgerline.wire.IndexState.vouched:type_name -> ledgerline.wire.Incarnation
+	8,  // 10: ledgerline.wire.IndexState.logged_vector:type_name -> ledgerline.wire.Incarnation
 	10, // 11: ledgerline.wire.ChunkAhead.read_at:type_name -> ledgerline.wire.Position
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type

@@ -51,12 +51,12 @@ func (m *IndexCommand) CloneVT() *IndexCommand {
 			r.Spread = proto.Clone(rhs).(*api.Spread)
 		}
 	}
-	if rhs := m.Vouched; rhs != nil {
+	if rhs := m.LoggedVector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Vouched = tmpContainer
+		r.LoggedVector = tmpContainer
 	}
 	if rhs := m.Cutover; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ReshardStep }); ok {
@@ -149,12 +149,12 @@ func (m *IndexState) CloneVT() *IndexState {
 		}
 		r.Spreads = tmpContainer
 	}
-	if rhs := m.Vouched; rhs != nil {
+	if rhs := m.LoggedVector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Vouched = tmpContainer
+		r.LoggedVector = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -233,11 +233,11 @@ func (this *IndexCommand) EqualVT(that *IndexCommand) bool {
 	if this.Vacant != that.Vacant {
 		return false
 	}
-	if len(this.Vouched) != len(that.Vouched) {
+	if len(this.LoggedVector) != len(that.LoggedVector) {
 		return false
 	}
-	for i, vx := range this.Vouched {
-		vy := that.Vouched[i]
+	for i, vx := range this.LoggedVector {
+		vy := that.LoggedVector[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Incarnation{}
@@ -409,11 +409,11 @@ func (this *IndexState) EqualVT(that *IndexState) bool {
 			}
 		}
 	}
-	if len(this.Vouched) != len(that.Vouched) {
+	if len(this.LoggedVector) != len(that.LoggedVector) {
 		return false
 	}
-	for i, vx := range this.Vouched {
-		vy := that.Vouched[i]
+	for i, vx := range this.LoggedVector {
+		vy := that.LoggedVector[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Incarnation{}
@@ -546,9 +546,9 @@ func (m *IndexCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if len(m.Vouched) > 0 {
-		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LoggedVector) > 0 {
+		for iNdEx := len(m.LoggedVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoggedVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -755,9 +755,9 @@ func (m *IndexState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if len(m.Vouched) > 0 {
-		for iNdEx := len(m.Vouched) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Vouched[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LoggedVector) > 0 {
+		for iNdEx := len(m.LoggedVector) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LoggedVector[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1093,8 +1093,8 @@ func (m *IndexCommand) SizeVT() (n int) {
 	if m.Vacant {
 		n += 2
 	}
-	if len(m.Vouched) > 0 {
-		for _, e := range m.Vouched {
+	if len(m.LoggedVector) > 0 {
+		for _, e := range m.LoggedVector {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1206,8 +1206,8 @@ func (m *IndexState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Vouched) > 0 {
-		for _, e := range m.Vouched {
+	if len(m.LoggedVector) > 0 {
+		for _, e := range m.LoggedVector {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1593,7 +1593,7 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Vacant = bool(v != 0)
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVector", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1620,8 +1620,8 @@ func (m *IndexCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Vouched = append(m.Vouched, &Incarnation{})
-			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.LoggedVector = append(m.LoggedVector, &Incarnation{})
+			if err := m.LoggedVector[len(m.LoggedVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2458,7 +2458,7 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedVector", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2485,8 +2485,8 @@ func (m *IndexState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Vouched = append(m.Vouched, &Incarnation{})
-			if err := m.Vouched[len(m.Vouched)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.LoggedVector = append(m.LoggedVector, &Incarnation{})
+			if err := m.LoggedVector[len(m.LoggedVector)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -49,7 +49,7 @@ type Report struct {
 	// The replica's id, if it waits to rejoin and knows that it has lost something.
 	WaitingDamaged api.ReplicaID `protobuf:"varint,21,opt,name=waiting_damaged,json=waitingDamaged,proto3" json:"waiting_damaged,omitempty"`
 	// The replica has its answers, but they may all be from old copies, so it waits for its node's view to be confirmed.
-	InDoubt bool `protobuf:"varint,23,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Unconfirmed bool `protobuf:"varint,23,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The nodes that it waits for because their disks hold another history of the shard than its own.
 	OtherHistory []api.NodeID `protobuf:"varint,41,rep,packed,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// The node of the voter that the leader's group has demoted, or 0.
@@ -64,7 +64,7 @@ type Report struct {
 	Empty bool `protobuf:"varint,25,opt,name=empty,proto3" json:"empty,omitempty"`
 	// With `removed`: the version of the shard by which the log has done that.
 	RemovedBy uint64 `protobuf:"varint,26,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	// With `in_doubt`, for the catalog: the nodes whose answers it goes by.
+	// With `unconfirmed`, for the catalog: the nodes whose answers it goes by.
 	Answered []api.NodeID `protobuf:"varint,27,rep,packed,name=answered,proto3" json:"answered,omitempty"`
 	// The version of the plan that the leader's log has followed, or that a waiting replica goes by, if the node's view is older.
 	FollowedVersion uint64 `protobuf:"varint,60,opt,name=followed_version,json=followedVersion,proto3" json:"followed_version,omitempty"`
@@ -192,9 +192,9 @@ func (x *Report) GetWaitingDamaged() api.ReplicaID {
 	return 0
 }
 
-func (x *Report) GetInDoubt() bool {
+func (x *Report) GetUnconfirmed() bool {
 	if x != nil {
-		return x.InDoubt
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -665,7 +665,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x98\b\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x9f\b\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -680,8 +680,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\aremoved\x18\b \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\aremoved\x12%\n" +
 	"\x06joined\x18\x16 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06joined\x12(\n" +
 	"\bgiven_up\x18\x14 \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x126\n" +
-	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12\x19\n" +
-	"\bin_doubt\x18\x17 \x01(\bR\ainDoubt\x12/\n" +
+	"\x0fwaiting_damaged\x18\x15 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x0ewaitingDamaged\x12 \n" +
+	"\vunconfirmed\x18\x17 \x01(\bR\vunconfirmed\x12/\n" +
 	"\rother_history\x18) \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fotherHistory\x12$\n" +
 	"\ademoted\x18\x18 \x01(\rB\n" +

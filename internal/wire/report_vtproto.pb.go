@@ -34,7 +34,7 @@ func (m *Report) CloneVT() *Report {
 	r.Base = m.Base.CloneVT()
 	r.Index = m.Index.CloneVT()
 	r.WaitingDamaged = m.WaitingDamaged
-	r.InDoubt = m.InDoubt
+	r.Unconfirmed = m.Unconfirmed
 	r.Demoted = m.Demoted
 	r.Empty = m.Empty
 	r.RemovedBy = m.RemovedBy
@@ -340,7 +340,7 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
-	if this.InDoubt != that.InDoubt {
+	if this.Unconfirmed != that.Unconfirmed {
 		return false
 	}
 	if this.Demoted != that.Demoted {
@@ -897,9 +897,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.InDoubt {
+	if m.Unconfirmed {
 		i--
-		if m.InDoubt {
+		if m.Unconfirmed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1589,7 +1589,7 @@ func (m *Report) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.InDoubt {
+	if m.Unconfirmed {
 		n += 3
 	}
 	if m.Demoted != 0 {
@@ -2386,7 +2386,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unconfirmed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2403,7 +2403,7 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.InDoubt = bool(v != 0)
+			m.Unconfirmed = bool(v != 0)
 		case 24:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Demoted", wireType)

@@ -50,7 +50,7 @@ func (l *lab) writeOffLosses() (lost int) {
 	return lost
 }
 
-func TestALoneNodeGoesOnByTheOperatorsWord(t *testing.T) {
+func TestALoneNodeGoesOnWithTheOperatorsConsent(t *testing.T) {
 	remove := func(l *lab, part string) { must(l.t, os.RemoveAll(filepath.Join(l.Nodes()[a].Dir, part))) }
 	spoilEntry := func(l *lab, text string) {
 		l.Kill(a)
@@ -93,7 +93,7 @@ func TestALoneNodeGoesOnByTheOperatorsWord(t *testing.T) {
 }
 
 // Only a read finds the damage, so it is news to the operator, and the node restarts itself for it.
-func TestTheOperatorsWordDoesNotOutlastARestartForDamage(t *testing.T) {
+func TestTheOperatorsConsentDoesNotOutlastARestartForDamage(t *testing.T) {
 	t.Parallel()
 	flags := smallLog
 	cluster := localtest.Start(t, local.Config{Nodes: 1, Args: func(int) []string { return flags }})

@@ -68,7 +68,7 @@ func TestAnOldDiskDoesNotReviveARevokedKey(t *testing.T) {
 }
 
 // No revocation waits for such a node. It returns without a reboot, and finds only a disk from before the revocation.
-func TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey(t *testing.T) {
+func TestANodeThatWasGivenUpAndReturnsConfirmsNoRevokedKey(t *testing.T) {
 	t.Parallel()
 	for name, paused := range map[string]bool{"stopped": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {

@@ -94,7 +94,7 @@ func TestFormats(t *testing.T) {
 	}
 }
 
-// As numbers, 1.1 and 1.10 are one key, so the later row would replace the earlier without a word.
+// As numbers, 1.1 and 1.10 are one key, so the later row would silently replace the earlier.
 func TestCSVKeysThatDifferOnlyAsTextDoNotReplaceEachOther(t *testing.T) {
 	const sections = "id,a\n1.1,x\n2,y\n1.10,z\n"
 	for _, c := range []struct {

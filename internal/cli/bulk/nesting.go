@@ -1,6 +1,6 @@
 package bulk
 
-// nesting follows the brackets of JSON that may be malformed, to tell where a value ends. When in doubt it goes on,
+// nesting follows the brackets of JSON that may be malformed, to tell where a value ends. Where it cannot tell it goes on,
 // since a record that is left out is reported, and a fragment that is put destroys a record.
 type nesting struct {
 	objects, arrays int // that are open

@@ -89,7 +89,7 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	return err
 }
 
-// timeForIDs goes by the cluster's word. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
+// timeForIDs goes by the cluster's time. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
 func (r *importer) timeForIDs(ctx context.Context, lines []*line) time.Time {
 	lines = soundLines(lines, unwritten)
 	for try := 0; try < maxTimeTries && len(lines) > 0 && r.usable.IsZero(); try++ {
@@ -304,7 +304,7 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	return nil, nil
 }
 
-// refuses reports whether an error is the last word on a line.
+// refuses reports whether an error is the final answer for a line.
 func refuses(err error, l *line) bool {
 	_, untimely := idtime.Refused(err)
 	final := errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDuplicate)

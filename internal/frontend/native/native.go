@@ -44,8 +44,8 @@ type Config struct {
 	// Gateway marks another node's gateway. It names an account in each request, and
 	// is never made to wait, since that would hold up all of its callers for one.
 	Gateway bool
-	// InDoubt, if set, reports whether the node can no longer tell that the caller's credentials are valid.
-	InDoubt func() bool
+	// KeysUnconfirmed, if set, reports whether the node can no longer tell that the caller's credentials are valid.
+	KeysUnconfirmed func() bool
 	// Refuse notes a refusal in the audit log, and returns it.
 	Refuse func(*api.Error) *api.Error
 }
@@ -63,7 +63,7 @@ func Serve(ctx context.Context, conn *transport.ClientConn, cfg Config) {
 	warm.AddFunc(parts, read)
 	warm.Add(parts, r)
 	warm.Add(parts, r.session)
-	warm.AddFunc(parts, r.InDoubt)
+	warm.AddFunc(parts, r.KeysUnconfirmed)
 	warm.AddFunc(parts, r.flushSoon)
 	warm.AddFunc(parts, conn.Written)
 	r.parts = parts

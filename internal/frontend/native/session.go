@@ -133,7 +133,7 @@ func (s *session) leave() {
 	s.releaseUnsent(0)
 }
 
-// noteWritten takes word that more of the outbox is with the kernel.
+// noteWritten is told that more of the outbox is with the kernel.
 func (s *session) noteWritten(bytes int) {
 	if s.Gateway {
 		bytes -= s.releaseUnsent(bytes)
@@ -193,7 +193,7 @@ func (s *session) submit(native *api.NativeRequest, size, fields int) {
 		err = s.Caller.CheckNative(s.Host.View(), native)
 		if err != nil {
 			err = s.Refuse(err)
-		} else if s.InDoubt != nil && s.InDoubt() {
+		} else if s.KeysUnconfirmed != nil && s.KeysUnconfirmed() {
 			err = api.Errorf(api.Error_NOT_LEADER, "this node is finding out which credentials are valid")
 		}
 	}

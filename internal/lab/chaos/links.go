@@ -92,7 +92,7 @@ func (n *nemesis) cross(ctx context.Context, side []int, outsider int) {
 func (n *nemesis) loseAndGiveUp(ctx context.Context, lost, asked int) {
 	n.Say("  emptying the disk of %s, and giving it up at %s", name(lost), name(asked))
 	n.Kill(lost)
-	n.doubts.lost, n.doubts.emptied = []string{name(lost)}, true // Until it has joined again, a rebooted catalog needs the word once more.
+	n.doubts.lost, n.doubts.emptied = []string{name(lost)}, true // Until it has joined again, a rebooted catalog needs the give-up once more.
 	n.complain(os.RemoveAll(n.Cluster.Nodes()[lost].Dir))
 	n.complain(workload.Await(ctx, func(ctx context.Context) error {
 		reply, err := n.AdminAt(asked).GiveUp(ctx, &api.GiveUpRequest{Nodes: []string{name(lost)}})

@@ -88,7 +88,7 @@ func loseGiveUp(t *testing.T, seed uint64) *lostGiveUp {
 	monday, mondayAgain, view := w.copyDisks(w.machines), w.copyDisks(w.machines), last.disk.view
 	had := len(w.copiesOn(last.image()))
 	reboots := oneOf(w.schedule, 0, 0, 3)
-	for range reboots { // The word then has a later version than any of the live history.
+	for range reboots { // The give-up then has a later version than any of the live history.
 		for _, m := range w.machines {
 			m.reboot()
 		}
@@ -222,7 +222,7 @@ func TestAnAbandonedGiveUpGivesWayToAMajorityThatRestarts(t *testing.T) {
 	})
 }
 
-// besideAMajorityThatServes stages three worlds. The only backup is the third replica's, whose log has the word and whose view lacks it.
+// besideAMajorityThatServes stages three worlds. The only backup is the third replica's, whose log has the give-up and whose view lacks it.
 func besideAMajorityThatServes(t *testing.T, goOn func(w *lostGiveUp, live []*machine)) {
 	for seed, staged := uint64(0), 0; staged < 3; seed++ {
 		w, load := worldWithTables(t, seed, 8)
@@ -297,11 +297,11 @@ func TestAnAbandonedGiveUpMakesNoSecondCatalog(t *testing.T) {
 			m.boot()
 		}
 		w.settle("after the first restore")
-		era := w.view.History().Era()
+		era := w.view.History().CatalogEra()
 		w.putBack(tuesday)
 		w.bootAll(tuesday)
 		w.settle("after the second")
-		if w.view.History().Era() != era {
+		if w.view.History().CatalogEra() != era {
 			w.fail("the abandoned disk has begun an era")
 		}
 	}

@@ -238,7 +238,7 @@ func (k *call) Done(err *api.Error) {
 	k.done(k.began, nil, err)
 }
 
-// deny holds the router to its word that nothing was written: no try of the call is left in the history as one that may take effect.
+// deny holds the router to its claim that nothing was written: no try of the call is left in the history as one that may take effect.
 func (k *call) deny() {
 	for _, op := range k.ops {
 		if op.Failure == history.Unknown {

@@ -175,7 +175,7 @@ func TestAMajorityOfTheCatalogThatWasGivenUpAndDroppedBeginsNoEra(t *testing.T) 
 		w.giveUp(pair...)
 		w.await("the replacements", func() bool { return len(last.process.host.View().Shard(api.CatalogShard).WrittenOff) == 2 })
 		w.sleep(time.Second)
-		era := last.process.host.View().History().Era()
+		era := last.process.host.View().History().CatalogEra()
 		for id, truth := range w.truths { // The tables' shards may have two leaders for a moment.
 			truth.forked = truth.forked || id != api.CatalogShard
 		}
@@ -188,7 +188,7 @@ func TestAMajorityOfTheCatalogThatWasGivenUpAndDroppedBeginsNoEra(t *testing.T) 
 		}
 		w.sleep(10 * time.Second)
 		for _, p := range w.processes() {
-			if p.host.View().History().Era() != era {
+			if p.host.View().History().CatalogEra() != era {
 				w.fail("%s has another era", p.machine)
 			}
 		}

@@ -50,7 +50,7 @@ func (w *world) settleDisputes(reports []*wire.Report) {
 }
 
 // mustDecide reports whether the last verdict had every checksum of an odd number of members, none of which is a recent copy of another.
-// With or without the stray key, most of those agree, so the shard gets no help. The verdict's word is not enough to make one a copy.
+// With or without the stray key, most of those agree, so the shard gets no help. The verdict alone is not enough to make one a copy.
 func (w *world) mustDecide(s *api.Shard) bool {
 	v := w.truths[s.Id].verdict
 	copied := slices.ContainsFunc(v.GetCopies(), func(node api.NodeID) bool { return w.truths[s.Id].replaced[node] })

@@ -43,7 +43,7 @@ func TestADroppedReplicaKeepsWhatTheMembersForget(t *testing.T) {
 	}
 }
 
-// One machine hears nothing of a unique index's drop. It follows in the index, and leads a base shard, which goes on vouching for its
+// One machine hears nothing of a unique index's drop. It follows in the index, and leads a base shard, which goes on confirming its
 // records as the only ones. So the other base shards must take no duplicate until that one has heard.
 func TestNoDuplicateIsTakenWhileALookupCanStillPass(t *testing.T) {
 	t.Parallel()

@@ -73,7 +73,7 @@ func TestAnAbandonedDiskGivesWayToReplicasThatItTakesForGivenUp(t *testing.T) {
 	}
 }
 
-// The same for the catalog. The later backup was made between the operator's word and the era.
+// The same for the catalog. The later backup was made between the give-up and the catalog era.
 func TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -95,13 +95,13 @@ func TestAnAbandonedDiskGivesWayToACatalogThatItTakesForGivenUp(t *testing.T) {
 		last.boot()
 		w.sleep(5 * time.Second)
 		if w.settle("beside the later backup") && shard.GiveUpCount(last.process.host.View().Version) != 0 {
-			w.fail("the catalog has gone on by the word of an abandoned history")
+			w.fail("the catalog has gone on by the give-up of an abandoned history")
 		}
 	}
 }
 
-// The process restarts between the operator's word and the era.
-func TestAnEraNamesWhoseWordBeganItAlsoAfterARestart(t *testing.T) {
+// The process restarts between the give-up and the catalog era.
+func TestAnEraNamesWhoseGiveUpBeganItAlsoAfterARestart(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	last, lost := w.machines[2], &wire.Lost{Account: 77}

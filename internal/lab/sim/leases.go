@@ -13,7 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A lease that wrongly vouches for a row reaches a client only if a page asks for that
+// A lease that wrongly covers a row reaches a client only if a page asks for that
 // row before the change arrives, which is too rare to find. So every removal of an
 // entry, or of the record that one carries, is held to every lease, whether or not anybody asked.
 

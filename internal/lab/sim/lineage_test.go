@@ -62,7 +62,7 @@ func TestAnAbandonedHistoryOfManyRestartsSupersedesNobody(t *testing.T) {
 	w.serves("beside an abandoned disk")
 }
 
-// An abandoned disk empties an old one. The intact one must not take the emptied one's word against itself.
+// An abandoned disk empties an old one. The intact one must not believe the emptied one against itself.
 func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
@@ -88,7 +88,7 @@ func TestAnEmptiedReplicaCondemnsNobody(t *testing.T) {
 }
 
 // If the emptied one refused the intact one, the operator would be told to give up the only good copy.
-func TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk(t *testing.T) {
+func TestAnEmptiedReplicaRefusesNobodyBecauseOfAnOldDisk(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
 	id, _, _ := w.baseShardWith()

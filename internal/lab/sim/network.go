@@ -172,7 +172,7 @@ func (p *process) echo(to *machine, data []byte) []byte {
 		} else if e.GetRejoinQuery() == nil && e.GetRejoinAnswer() == nil && e.GetCrashVector() == nil || p.chance(50) {
 			return false
 		}
-		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}, Era: frame.Era, Version: frame.Version})
+		late := wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{e}, CatalogEra: frame.CatalogEra, Version: frame.Version})
 		p.after(between(p.schedule, 0, within), func() {
 			if q := p.processOf(node); q != nil && !p.healed {
 				q.do(func() { q.receive(p.node, late) })

@@ -182,13 +182,13 @@ func (w *world) baseShardWith() (api.ShardID, *machine, []*machine) {
 }
 
 func (w *world) giveUpReplicas(id api.ShardID, lost func(*machine) bool) {
-	word := &wire.Lost{}
+	giveUp := &wire.Lost{}
 	for _, m := range w.view.Shard(id).Members {
 		if lost(w.homes[m.Node]) {
-			word.Replicas = append(word.Replicas, m.Replica)
+			giveUp.Replicas = append(giveUp.Replicas, m.Replica)
 		}
 	}
-	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: word}}, func(*wire.CatalogReply, *api.Error) {})
+	w.operator.askCatalog(&wire.CatalogRequest{Op: &wire.CatalogRequest_GiveUp{GiveUp: giveUp}}, func(*wire.CatalogReply, *api.Error) {})
 }
 
 func (w *world) giveUpMachine(m *machine) {
@@ -328,7 +328,7 @@ func TestARestartDuringACanvassLetsNoLostHistoryIn(t *testing.T) {
 		w.bootAll(backups)
 		var first *machine
 		w.await("the era", func() bool {
-			at := slices.IndexFunc(w.processes(), func(p *process) bool { return p.host.View().History().Era() != 0 })
+			at := slices.IndexFunc(w.processes(), func(p *process) bool { return p.host.View().History().CatalogEra() != 0 })
 			if at >= 0 {
 				first = w.processes()[at].machine
 			}

@@ -550,13 +550,13 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 	lost := &wire.Lost{}
 	for _, report := range reports {
 		excused := func() bool {
-			return report.Stale || r.mostMayBeOld(report.Shard) || !report.InDoubt && r.excuse(report.Shard) != nil
+			return report.Stale || r.mostMayBeOld(report.Shard) || !report.Unconfirmed && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {
 			case p != nil && p.isStale(report.Shard): // It waits for its view, and `status` does not name it.
 			case p != nil && !r.gapped[p.machine.disk.store] && (!p.machine.replaying || !slices.Contains(report.OtherHistory, node)):
-			case !excused() || p == nil && (report.InDoubt || report.Stale) && r.isDrained(node):
+			case !excused() || p == nil && (report.Unconfirmed || report.Stale) && r.isDrained(node):
 				return fmt.Sprintf("shard %d waits for node %d, although it can tell that it need not", report.Shard, node)
 			case p == nil:
 				lost.Nodes = append(lost.Nodes, node)

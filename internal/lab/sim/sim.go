@@ -14,7 +14,7 @@
 //
 //   - a node panics, replicas of a shard disagree, or a shard takes a stale read (watch.go);
 //   - a leader that has been replaced passes a barrier, or one outside an index leans on clocks (depose.go);
-//   - a lease vouches for an entry that is removed without a mark (leases.go);
+//   - a lease covers an entry that is removed without a mark (leases.go);
 //   - replicas' checksums differ though no fault altered one, or agree though one did (consistency.go);
 //   - the clients' history breaks a promise (package checker); or
 //   - after the faults end, the cluster does not settle: every shard led and

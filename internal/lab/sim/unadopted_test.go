@@ -26,7 +26,7 @@ func (w *world) staysDown(id api.ShardID) {
 	w.sleep(time.Second) // A former leader notices that it has lost its majority.
 	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
 	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
-		w.fail("shard %d has gone on by the word of a copy", id)
+		w.fail("shard %d has gone on by the answer of a copy", id)
 	}
 }
 

@@ -329,7 +329,7 @@ func TestShardsWhoseReplicasAreAllEmpty(t *testing.T) {
 		w.await("the catalog and the indexes to begin anew", func() bool {
 			return !slices.ContainsFunc(w.view.Shards(), func(s *api.Shard) bool { return s.Kind != api.Shard_BASE && !leads(s) })
 		})
-		if w.view.History().Era() == before.History().Era() || len(w.view.Tables()) != len(before.Tables()) {
+		if w.view.History().CatalogEra() == before.History().CatalogEra() || len(w.view.Tables()) != len(before.Tables()) {
 			w.fail("the catalog has begun no era, or has lost a table")
 		}
 		// A later disk may yet turn up, so a table waits until it is dropped.

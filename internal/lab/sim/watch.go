@@ -428,7 +428,7 @@ func (w *watched) checking(to api.ShardID, req *wire.Request, done func(*wire.Re
 			w.process.fail("shard %d took a stale proof from shard %d: at LSN %d, after %d was committed", w.id, to, feed.Through, reached)
 		}
 		if marked := terms[reply.GetMarkedBy()]; marked != 0 && marked < term {
-			w.process.fail("shard %d took a deposed leader's word for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
+			w.process.fail("shard %d took a deposed leader's answer for a mark: of term %d, after term %d of shard %d began", w.id, marked, term, to)
 		}
 		w.process.noteShown(to, reply)
 		w.checkCarried(reply.GetFeed())

@@ -26,8 +26,8 @@ func (v *View) History() History {
 	return History{v.shards[api.CatalogShard].GetEras(), v.Version}
 }
 
-// Era returns the id of the present era.
-func (h History) Era() uint64 {
+// CatalogEra returns the id of the present era.
+func (h History) CatalogEra() uint64 {
 	if len(h.Eras) == 0 {
 		return 0
 	}
@@ -44,7 +44,7 @@ func (h History) next(era uint64) *api.Era {
 
 // Has reports whether the catalog was once at a version of an era, or is now. It has to take on trust what is older than all that it remembers.
 func (h History) Has(era, version uint64) bool {
-	if era == h.Era() {
+	if era == h.CatalogEra() {
 		return version <= h.Version
 	}
 	if next := h.next(era); next != nil {
@@ -55,7 +55,7 @@ func (h History) Has(era, version uint64) bool {
 
 // Diverged reports whether each of two histories has something that the other lacks.
 func (h History) Diverged(other History) bool {
-	return !h.Has(other.Era(), other.Version) && !other.Has(h.Era(), h.Version)
+	return !h.Has(other.CatalogEra(), other.Version) && !other.Has(h.CatalogEra(), h.Version)
 }
 
 // Skipped reports whether this history has passed over a version, so that only a lost branch can have had it.
@@ -82,7 +82,7 @@ const (
 
 // Compare returns how this history stands to another.
 func (h History) Compare(other History) Order {
-	ahead, behind := h.Has(other.Era(), other.Version), other.Has(h.Era(), h.Version)
+	ahead, behind := h.Has(other.CatalogEra(), other.Version), other.Has(h.CatalogEra(), h.Version)
 	if !ahead && !behind {
 		mine, theirs := h.part(other)
 		ahead, behind = mine.outranks(theirs), theirs.outranks(mine)
@@ -119,8 +119,8 @@ type branch struct {
 
 // part returns the branches of two histories. They are empty if the two parted longer ago than either remembers.
 func (h History) part(other History) (mine, theirs branch) {
-	shared := h.Era()
-	for at := len(h.Eras) - 1; shared != other.Era() && other.next(shared) == nil; at-- {
+	shared := h.CatalogEra()
+	for at := len(h.Eras) - 1; shared != other.CatalogEra() && other.next(shared) == nil; at-- {
 		if at < 0 {
 			return branch{}, branch{}
 		}
@@ -145,7 +145,7 @@ func (b branch) outranks(other branch) bool {
 
 // Read returns the request for what the catalog has beyond this view.
 func (v *View) Read() *api.CatalogRequest {
-	return &api.CatalogRequest{Since: v.Version, Era: v.History().Era()}
+	return &api.CatalogRequest{Since: v.Version, Era: v.History().CatalogEra()}
 }
 
 // Reset is Apply for a delta that the catalog's leader has confirmed. A whole one replaces a view that has diverged from it, whatever its version.

@@ -16,7 +16,7 @@ func at(version uint64) History { return History{Version: version} }
 // then begins an era.
 func (h History) then(id, first uint64) History {
 	eras := append([]*api.Era{}, h.Eras[max(len(h.Eras)+1-MaxEras, 0):]...)
-	return History{append(eras, &api.Era{Id: id, Parent: h.Era(), After: h.Version, First: first}), first}
+	return History{append(eras, &api.Era{Id: id, Parent: h.CatalogEra(), After: h.Version, First: first}), first}
 }
 
 func TestTwoCopiesOfOneHistoryAreInOrderHoweverFarApart(t *testing.T) {

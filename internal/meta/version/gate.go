@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	_ "embed"
 	"strconv"
 	"strings"
@@ -80,12 +81,20 @@ type member struct {
 
 const wholeType = -1
 
+// renamed gives today's names of the messages that the record knows by others. A name is never sent or stored, but
+// without its line here a renamed message would pass for a new one, and Strip would empty it.
+var renamed = map[string]string{
+	"wire.Era":         "wire.ShardEra",
+	"wire.KeysVouched": "wire.ConfirmedKeys",
+	"wire.Vouch":       "wire.Resumption",
+}
+
 // inFormat3 reads the record, whose lines begin with a type and a number, as in "v1.Node   2 name string".
 var inFormat3 = sync.OnceValue(func() map[member]bool {
 	known := map[member]bool{}
 	for line := range strings.Lines(format3) {
 		words := strings.Fields(line)
-		name := protoreflect.FullName("ledgerline." + words[0])
+		name := protoreflect.FullName("ledgerline." + cmp.Or(renamed[words[0]], words[0]))
 		known[member{name, wholeType}] = true
 		if number, err := strconv.Atoi(words[1]); err == nil {
 			known[member{name, number}] = true

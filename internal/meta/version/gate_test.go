@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -16,6 +17,17 @@ func TestTheRecordOfAReleasedFormatNeverChanges(t *testing.T) {
 	const released = "1f30be5791b9425579ac81c5af907c951f97c6cee6d889581f36709f390e878a"
 	if got := fmt.Sprintf("%x", sha256.Sum256([]byte(format3))); got != released {
 		t.Error("format-3.txt is not as commit 07279f2b has it")
+	}
+}
+
+func TestEveryTypeOfFormat3IsKnownByItsPresentName(t *testing.T) {
+	for m := range inFormat3() {
+		if m.number != wholeType || strings.Contains(string(m.of), "(") { // The record lists methods too.
+			continue
+		}
+		if _, err := protoregistry.GlobalFiles.FindDescriptorByName(m.of); err != nil {
+			t.Errorf("%s is gone; if it has a new name, add that to renamed", m.of)
+		}
 	}
 }
 

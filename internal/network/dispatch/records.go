@@ -188,7 +188,7 @@ func recordShard(table *api.Table, key []byte) target {
 	return target{shard: schema.RecordShard(table, key)}
 }
 
-// SetTime takes a node's word for the cluster's time. Only a refusal moves ids forward: if the
+// SetTime takes a node's report of the cluster's time. Only a refusal moves ids forward: if the
 // cluster is fast, ids of its time would have right ones refused later, while those that are behind cost nobody else anything.
 func (d *Dispatcher) SetTime(told time.Time) {
 	if ahead := clustertime.Error(time.Now(), told); ahead > 0 {

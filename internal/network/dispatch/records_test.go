@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// A field that the copy forgot would be dropped without a word, and the write acknowledged.
+// A field that the copy forgot would be dropped silently, and the write acknowledged.
 func TestTheCopyOfAWriteHasEveryField(t *testing.T) {
 	req := &api.WriteRequest{}
 	for field, v := range reflect.ValueOf(req).Elem().Fields() {

@@ -44,7 +44,7 @@ func (d *Dispatcher) withWitness(view *topology.View, req *api.QueryRequest, ref
 	return &unfinished{refusal, req, index.Build, schema.BucketShard(index.Ranges, value, 0)}
 }
 
-// confirm reports whether the shard has vouched for the refusal. Any other answer is dropped.
+// confirm reports whether the shard has repeated the refusal. Any other answer is dropped.
 func (d *Dispatcher) confirm(ctx context.Context, deadline time.Time, u *unfinished) bool {
 	readAt, now := d.unfinished.get(u.build, func() *atomic.Int64 { return new(atomic.Int64) }), int64(d.timer.now())
 	if last := readAt.Load(); last == 0 || now-last >= int64(recheckInterval) {

@@ -61,7 +61,7 @@ func (r *Router) reach(node api.NodeID) Health {
 	return r.cluster.Health(node)
 }
 
-// considerBypass takes a replica's word that the cached leader still leads. It reports whether calls now go by way of that replica.
+// considerBypass takes a replica's report that the cached leader still leads. It reports whether calls now go by way of that replica.
 func (r *Router) considerBypass(c *Call, replica api.NodeID) bool {
 	leader := c.route.leader
 	missedSince := r.now

@@ -70,7 +70,7 @@ func (r *Router) routeOf(shard api.ShardID) *route {
 	return rt
 }
 
-// Avoid takes a node's word that it leads nothing, so that each of its shards need not be found out at its slow pace.
+// Avoid takes a node's report that it leads nothing, so that each of its shards need not be found out at its slow pace.
 // Their next calls go to another replica, which leads or says who does. If that is the node after all, they go back.
 // The driver says which shards it routes through this router.
 func (r *Router) Avoid(node api.NodeID, routes func(api.ShardID) bool) {

@@ -41,7 +41,7 @@ type peer struct {
 	}
 }
 
-// sighting is a node's own word on its address. It holds until the catalog
+// sighting is a node's own report of its address. It holds until the catalog
 // lists another address than it did at the time.
 type sighting struct {
 	node   *api.Node

@@ -8,7 +8,7 @@ import (
 )
 
 // Revocations travel ahead of frames. So whatever a node hears from another, it has first learned of every certificate
-// that the other knew to be revoked. One that was cut off, or has an old disk, cannot rejoin, lead or be vouched for without that.
+// that the other knew to be revoked. One that was cut off, or has an old disk, cannot rejoin, lead or have its keys confirmed without that.
 
 // Revocations are what a node knows of revoked certificates. No method may block.
 type Revocations interface {

@@ -23,7 +23,7 @@ import (
 const sideWrites = 64
 
 // A side link is passed by once an acknowledgement is this late. It stays open until ackTimeout, so a peer that
-// was merely slow loses no frame, and its next word brings the link back into use.
+// was merely slow loses no frame, and its next frame brings the link back into use.
 const sideSilence = 75 * time.Millisecond
 
 // distant reports whether the peer is across a slow network.

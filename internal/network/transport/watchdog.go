@@ -26,11 +26,11 @@ var (
 
 var errSilent = errors.New("it does not answer")
 
-// watchdog knows which end of a connection owes the other a word, and acts when
+// watchdog knows which end of a connection owes the other an answer, and acts when
 // the far one has for too long.
 type watchdog struct {
 	acks ackRule
-	// owedSince is when the far end began to owe a word, counted from the epoch, or 0. It is written under the lock.
+	// owedSince is when the far end began to owe an answer, counted from the epoch, or 0. It is written under the lock.
 	owedSince atomic.Int64
 
 	mu                  sync.Mutex
@@ -77,7 +77,7 @@ func (w *watchdog) heard(frame bool) bool {
 	return true
 }
 
-// owedFor returns how long the far end has owed a word.
+// owedFor returns how long the far end has owed an answer.
 func (w *watchdog) owedFor() time.Duration {
 	if since := w.owedSince.Load(); since != 0 {
 		return time.Since(epoch) - time.Duration(since)

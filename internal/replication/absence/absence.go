@@ -36,8 +36,8 @@ type Config struct {
 type Tracker struct {
 	cfg Config
 	// These change only under mu. They are read without it, for every frame that the node sends.
-	presentAt              atomic.Int64
-	latest, vouched, ended atomic.Uint64
+	presentAt                    atomic.Int64
+	latest, keysConfirmed, ended atomic.Uint64
 
 	mu                     sync.Mutex
 	tickedAt, runningSince time.Duration
@@ -52,7 +52,7 @@ func NewTracker(cfg Config, presentAt time.Duration, absent, known bool) *Tracke
 		return t
 	}
 	if t.presentAt.Store(int64(presentAt)); absent {
-		t.vouched.Store(t.latest.Add(1))
+		t.keysConfirmed.Store(t.latest.Add(1))
 	}
 	t.store()
 	return t
@@ -91,18 +91,18 @@ func (t *Tracker) Tick() {
 	}
 }
 
-// Vouch says that the node has saved all revocations from before an absence, by the word of some node that has them.
-func (t *Tracker) Vouch(number uint64) {
+// ConfirmKeys says that the node has saved all revocations from before an absence, from some node that has them.
+func (t *Tracker) ConfirmKeys(number uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.vouched.Store(max(t.vouched.Load(), number))
+	t.keysConfirmed.Store(max(t.keysConfirmed.Load(), number))
 	t.store()
 }
 
-// Vouched reports whether that has been said of the last absence.
-func (t *Tracker) Vouched() bool {
+// KeysConfirmed reports whether that has been said of the last absence.
+func (t *Tracker) KeysConfirmed() bool {
 	number, _ := t.Latest()
-	return number == t.vouched.Load()
+	return number == t.keysConfirmed.Load()
 }
 
 // End says that the node has acted on an answer of the catalog, to a question that it asked during an absence.
@@ -129,9 +129,9 @@ func (t *Tracker) begin(now time.Duration) {
 	t.presentAt.Store(int64(now))
 }
 
-// store leaves the old time until the node is vouched for, so that the next process finds the same gap.
+// store leaves the old time until the node's keys are confirmed, so that the next process finds the same gap.
 func (t *Tracker) store() {
-	if number := t.latest.Load(); number == t.vouched.Load() {
+	if number := t.latest.Load(); number == t.keysConfirmed.Load() {
 		t.cfg.Store(time.Duration(t.presentAt.Load()), number != t.ended.Load())
 	}
 }

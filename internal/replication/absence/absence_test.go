@@ -68,13 +68,13 @@ func TestOnlyAnAnswerFromAfterAnAbsenceEndsIt(t *testing.T) {
 	m := newMachine()
 	m.now += time.Minute
 	m.run(time.Minute)
-	if m.restart(); m.Vouched() {
-		t.Fatal("a restart has vouched for the node")
+	if m.restart(); m.KeysConfirmed() {
+		t.Fatal("a restart has confirmed the node's keys")
 	}
-	m.Vouch(1)
+	m.ConfirmKeys(1)
 	m.run(time.Minute)
-	if m.restart(); !m.Vouched() {
-		t.Fatal("a restart has undone the word of another node")
+	if m.restart(); !m.KeysConfirmed() {
+		t.Fatal("a restart has undone another node's confirmation")
 	}
 	first, lasts := m.Latest()
 	if !lasts {
@@ -87,7 +87,7 @@ func TestOnlyAnAnswerFromAfterAnAbsenceEndsIt(t *testing.T) {
 		t.Fatal("an answer from before a pause has ended the absence")
 	}
 	m.End(second)
-	m.Vouch(second)
+	m.ConfirmKeys(second)
 	if m.restart(); m.Lasts() {
 		t.Error("the absence has come back with a restart")
 	}

@@ -126,7 +126,7 @@ func (k *Checker) begin(c *comparison) {
 	})
 }
 
-// Take takes a replica's checksum, or its word that it has none.
+// Take takes a replica's checksum, or its report that it has none.
 func (k *Checker) Take(m *wire.Checksum) {
 	c := k.open
 	if c == nil || c.index != m.Index {

@@ -9,7 +9,7 @@ import (
 )
 
 // No lane runs between the pause and the question, as when a call has waited in a socket.
-func TestALongPauseCastsDoubtOnKeys(t *testing.T) {
+func TestALongPauseLeavesKeysUnconfirmed(t *testing.T) {
 	s := newSite(t)
 	s.cfg.Uptime = s.Now
 	s.restart()

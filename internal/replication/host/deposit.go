@@ -128,7 +128,7 @@ func (c *control) endDepositIfDue() {
 	d.collected = nil
 }
 
-// logTicket must follow the last word of every replica. A replica that is a majority by itself would serve before the
+// logTicket must follow the last message of every replica. A replica that is a majority by itself would serve before the
 // deposit is redeemed, so its node leaves no ticket.
 func (c *control) logTicket() {
 	mayLeadAlone := func(w *worker) bool { return w.replicas.MayLeadAlone() }

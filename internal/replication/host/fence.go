@@ -10,7 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A replica from a lost branch of history has terms, entries and give-ups that could pass for this branch's. So every frame names the era
+// A replica from a lost branch of history has terms, entries and give-ups that could pass for this branch's. So every frame names the catalog era
 // and the version of its sender's catalog, and one from outside this node's history carries only what the agents need to compare theirs.
 // As a rule this node is merely behind, and catches up within a round trip.
 
@@ -18,7 +18,7 @@ import (
 func (p *endpoint) sendFrame(to api.NodeID, frame []byte, patience time.Duration) []byte {
 	h := p.host
 	history := h.View().History()
-	if era := history.Era(); era != 0 {
+	if era := history.CatalogEra(); era != 0 {
 		frame = protowire.AppendFixed64(protowire.AppendTag(frame, 2, protowire.Fixed64Type), era)
 	}
 	frame = protowire.AppendVarint(protowire.AppendTag(frame, 3, protowire.VarintType), history.Version)
@@ -40,7 +40,7 @@ func (h *Host) fence(from api.NodeID, frame *wire.Frame) []*wire.Envelope {
 	}
 	view := h.View()
 	history := view.History()
-	foreign := frame.Era != history.Era() && !history.Has(frame.Era, frame.Version)
+	foreign := frame.CatalogEra != history.CatalogEra() && !history.Has(frame.CatalogEra, frame.Version)
 	if (foreign || frame.Version > view.Version && view.Node(from) == nil) && h.control.lane.Backlog() <= maxBacklog {
 		h.Met(from)
 	}

@@ -17,7 +17,7 @@ func TestOnlyHistoriesCrossAFork(t *testing.T) {
 	}
 	history := request(0, &wire.CatalogRequest{Op: &wire.CatalogRequest_History{History: &wire.History{}}})
 	passes := func(from api.NodeID, era, version uint64) []*wire.Envelope {
-		return s.fence(from, &wire.Frame{Era: era, Version: version, Envelopes: []*wire.Envelope{
+		return s.fence(from, &wire.Frame{CatalogEra: era, Version: version, Envelopes: []*wire.Envelope{
 			{ToShard: ownShard, Body: &wire.Envelope_CrashVector{CrashVector: &wire.CrashVector{}}},
 			{Body: &wire.Envelope_Heartbeat{Heartbeat: &wire.PeerHeartbeat{}}},
 			request(api.CatalogShard, &wire.CatalogRequest{Op: &wire.CatalogRequest_Heartbeat{Heartbeat: &wire.Heartbeat{}}}),
@@ -70,7 +70,7 @@ func TestADetourDoesNotGetRoundTheFence(t *testing.T) {
 		s.restart()
 		s.sent = nil
 		query := &wire.Envelope{ToShard: ownShard, FromShard: ownShard, Body: &wire.Envelope_RejoinQuery{RejoinQuery: &wire.RejoinQuery{From: 2, To: 1}}}
-		detour := &wire.Detour{Path: []api.NodeID{2, 3, 1}, Frame: wire.Encode(&wire.Frame{Era: era, Version: 2, Envelopes: []*wire.Envelope{query}})}
+		detour := &wire.Detour{Path: []api.NodeID{2, 3, 1}, Frame: wire.Encode(&wire.Frame{CatalogEra: era, Version: 2, Envelopes: []*wire.Envelope{query}})}
 		s.check(s.Receive(3, wire.Encode(&wire.Frame{Envelopes: []*wire.Envelope{{Body: &wire.Envelope_Detour{Detour: detour}}}})))
 		s.settle()
 		answered := false

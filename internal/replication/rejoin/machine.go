@@ -261,7 +261,7 @@ func (m *Machine) hasSavedView() bool {
 // hasSavedEra reports whether a restart would find a view of the catalog's present era.
 func (m *Machine) hasSavedEra() bool {
 	saved := m.node.SavedView()
-	return saved != nil && saved.History().Era() == m.node.View().History().Era()
+	return saved != nil && saved.History().CatalogEra() == m.node.View().History().CatalogEra()
 }
 
 // isLost reports whether the catalog has forgotten a node, or given it up.

@@ -113,7 +113,7 @@ func TestAnEmptyReplicaTakesTheHistoryThatFollowsItsPlan(t *testing.T) {
 }
 
 // The view lists no node 2, and nothing watches it.
-func TestAReplicaInDoubtForgetsTheGroupOfALostNodeOnceItsViewIsConfirmed(t *testing.T) {
+func TestAnUnconfirmedReplicaForgetsTheGroupOfALostNodeOnceItsViewIsConfirmed(t *testing.T) {
 	r := newRig(&api.Shard{Members: members("ac"), Founders: members("a")})
 	r.meta.NormalIn = 0
 	r.RecoverAgain()

@@ -34,11 +34,11 @@ func (m *Machine) ReportWaiting() *wire.Report {
 	if m.phase == CatchingUp && facts.Led {
 		return nil // The leader's log will do, whoever has set the target.
 	}
-	report := &wire.Report{Shard: m.record.Shard, InDoubt: m.lacksOnlyPlan(facts), Empty: m.findsNoCopy(facts)}
+	report := &wire.Report{Shard: m.record.Shard, Unconfirmed: m.lacksOnlyPlan(facts), Empty: m.findsNoCopy(facts)}
 	if facts.PlanIsHearsay && !m.ofCatalog() {
 		report.FollowedVersion = facts.Plan.Version
 	}
-	if report.InDoubt && m.ofCatalog() {
+	if report.Unconfirmed && m.ofCatalog() {
 		report.WaitingFor, report.Answered = slices.Clone(m.node.Standing().Unheard), m.answerers(facts)
 	}
 	for _, member := range m.WithoutGivenUp(m.awaited(facts)) {
@@ -55,7 +55,7 @@ func (m *Machine) ReportWaiting() *wire.Report {
 		return nil
 	}
 	// No give-up is called for while it waits only for the catalog.
-	onlyForCatalog := report.InDoubt || len(m.awaited(facts)) == 0 && len(m.waitingFor(facts)) > 0
+	onlyForCatalog := report.Unconfirmed || len(m.awaited(facts)) == 0 && len(m.waitingFor(facts)) > 0
 	if m.record.Damaged() && !onlyForCatalog {
 		report.WaitingDamaged = m.listedAs(facts.Plan)
 	}

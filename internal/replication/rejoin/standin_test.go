@@ -63,7 +63,7 @@ func TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone(t *testing.T) {
 }
 
 // A node answers twice: for the replica that it has, and then that it has nothing else. The first may be lost.
-func TestANodesWordThatItHasNothingElseFollowsItsReplicas(t *testing.T) {
+func TestANodesReportThatItHasNothingElseFollowsItsReplicas(t *testing.T) {
 	const self, kept = 5, 2
 	f := Facts{
 		Node: 1, Group: &wire.Group{}, Derived: true, Lost: func(api.NodeID) bool { return false }, Down: func(api.NodeID) bool { return false },
@@ -109,7 +109,7 @@ func TestALostGiveUpStaysDisputedWhenItsNodeHasHadAnotherReplica(t *testing.T) {
 	s.markGivenUp(2, 50)
 	group := &wire.Group{Voters: []*api.Member{self}, PlacementVersion: 50}
 	if asked := s.maybeHandedTo(Facts{Node: 1, Group: group, Plan: plan, Lost: func(api.NodeID) bool { return false }}); len(asked) != 1 || !s.isDisputed(2, plan) {
-		t.Errorf("it asks %v, and the word is disputed: %t", asked, s.isDisputed(2, plan))
+		t.Errorf("it asks %v, and the give-up is disputed: %t", asked, s.isDisputed(2, plan))
 	}
 }
 

@@ -34,7 +34,7 @@ const (
 	// twice the time at each try, or on slow machines the shard would go from one election to the next.
 	rebiddenWithin                     = 30 * time.Second
 	minSuccessorWait, maxSuccessorWait = 500 * time.Millisecond, 3 * time.Second
-	// A leader whose node is alive is given up after this long without a word.
+	// A leader whose node is alive is given up after this long a silence.
 	leaderTimeout    = missedHeartbeats * idleHeartbeat
 	missedHeartbeats = 4
 )

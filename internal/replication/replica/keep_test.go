@@ -42,7 +42,7 @@ func TestDamagedFilesAreKeptForAReplicaThatIsNeverMended(t *testing.T) {
 	alone := foundedBy(t, 1)
 	alone.set.AcceptLoss = true
 	if alone.goOnAlone(); !alone.keptFiles {
-		t.Error("a shard's only replica goes on by the operator's word, and the files are not kept")
+		t.Error("a shard's only replica goes on with the operator's consent, and the files are not kept")
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A later give-up may have come by a view or a vector, and its era must not name whoever gave the earlier word.
+// A later give-up may have come by a view or a vector, and its era must not name whoever made the earlier one.
 func TestAGiveUpWhoseReplicasHaveLeftNamesNobody(t *testing.T) {
 	r := foundedBy(t, 1, 2, 3)
 	r.beginTerm()

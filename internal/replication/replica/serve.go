@@ -217,7 +217,7 @@ func (r *replica) sweep() {
 	r.cancelled = nil
 }
 
-// cancel takes word that another shard no longer waits for an answer.
+// cancel is told that another shard no longer waits for an answer.
 func (r *requests) cancel(from shard.Address, call uint64) {
 	if r.open() == 0 || len(r.cancelled) >= maxOpen {
 		return

@@ -31,7 +31,7 @@ const (
 	// A lane's transfers together have so many chunks on their way at most, and fewer once one has queued for maxQueueing.
 	window      = 4
 	maxQueueing = 25 * time.Millisecond
-	// Either side ends a transfer after this long without a word.
+	// Either side ends a transfer after this long a silence.
 	chunkTimeout = 10 * time.Second
 	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's standing delay passes
 	// this, which is still below where writes are refused. It rests maxRest times as long as it works at most, for it must outrun the shard's writes.

@@ -34,7 +34,7 @@ func (m *machine) inheritedAncestors(step *api.ReshardStep, finals []*wire.Final
 // hasWrite reports whether the records reflect a write of this shard, or of an ancestor.
 func (m *machine) hasWrite(shard api.ShardID, era uint64, lsn api.LSN) bool {
 	if shard == m.id {
-		return lsn <= m.state.Lsn && wire.EraOf(m.timelines.Eras, lsn) == era
+		return lsn <= m.state.Lsn && wire.ShardEraOf(m.timelines.Eras, lsn) == era
 	}
 	return wire.FindAncestor(m.timelines.Ancestors, shard).Has(era, lsn)
 }
@@ -61,7 +61,7 @@ func (l *leader) checkTokens(tokens []string) error {
 	}
 	for _, at := range demand.Positions {
 		ancestor := wire.FindAncestor(l.timelines.Ancestors, at.Shard)
-		if at.Shard == l.id && wire.EraOf(l.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
+		if at.Shard == l.id && wire.ShardEraOf(l.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
 			return token.NoSuchWrite(at.Shard)
 		}
 	}
@@ -74,5 +74,5 @@ func (l *leader) tokenOf(result *wire.IdempotencyRecord) string {
 	if result.Shard != 0 {
 		shard, eras = result.Shard, wire.FindAncestor(l.timelines.Ancestors, result.Shard).GetEras()
 	}
-	return token.OfWrite(l.term.View(), l.table, shard, wire.EraOf(eras, result.Version), result.Version)
+	return token.OfWrite(l.term.View(), l.table, shard, wire.ShardEraOf(eras, result.Version), result.Version)
 }

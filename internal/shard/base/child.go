@@ -248,7 +248,7 @@ func (m *machine) inheritIfFinal() {
 	m.endCopies()
 	m.inheritEras(finals)
 	s.Lsn, m.timelines = first.Lsn-1, wire.Timelines{Ancestors: m.inheritedAncestors(step, finals)}
-	m.timelines.Eras = []*wire.Era{birthEra(first)}
+	m.timelines.Eras = []*wire.ShardEra{birthEra(first)}
 	m.enterTimeline(first.Timeline)
 	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
 	m.inheritChanges(finals, first.Timeline)

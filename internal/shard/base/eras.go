@@ -24,7 +24,7 @@ import (
 // is noted as due. The child inherits that, and its first leader begins the era before it takes a write.
 //
 // Unlike a timeline, an era does not begin with each leader. So all are kept, and a session's token does not grow with elections.
-// The shard tells by the crash vector, as a unique index does (index/unique/vouch.go).
+// The shard tells by the crash vector, as a unique index does (index/unique/witness.go).
 
 const (
 	// skippedLSNs is more than a shard can have lost in one era.
@@ -36,23 +36,23 @@ const (
 	termLSNs = 1 << 14
 )
 
-// vouchIfRebooted logs the crash vector if that has changed. A leader does so before any other command, and
+// resumeIfRebooted logs the crash vector if that has changed. A leader does so before any other command, and
 // steps down if two replicas reboot together, so no write comes between a loss and its era.
-func (l *leader) vouchIfRebooted() {
+func (l *leader) resumeIfRebooted() {
 	vector := l.term.CrashVector()
-	rebooted := len(vector) > 0 && !slices.EqualFunc(vector, l.state.Vouched, (*wire.Incarnation).EqualVT)
+	rebooted := len(vector) > 0 && !slices.EqualFunc(vector, l.state.LoggedVector, (*wire.Incarnation).EqualVT)
 	due := l.state.EraDue && !l.fenced
-	if l.vouching || !rebooted && !due {
+	if l.resuming || !rebooted && !due {
 		return
 	}
-	l.vouching = true
-	v := &wire.Vouch{Vector: vector}
-	if due || l.term.MayHaveForgotten(l.state.Vouched) {
+	l.resuming = true
+	v := &wire.Resumption{Vector: vector}
+	if due || l.term.MayHaveForgotten(l.state.LoggedVector) {
 		v = l.drawEra()
 		v.Vector = vector
 	}
-	l.propose(&wire.BaseCommand{Vouch: v}, func(any) {
-		l.vouching = false
+	l.propose(&wire.BaseCommand{Resumption: v}, func(any) {
+		l.resuming = false
 		l.releasePulls()
 	})
 	if v.Era != 0 {
@@ -60,9 +60,9 @@ func (l *leader) vouchIfRebooted() {
 	}
 }
 
-func (l *leader) drawEra() *wire.Vouch {
+func (l *leader) drawEra() *wire.Resumption {
 	random := l.term.Rand()
-	return &wire.Vouch{Era: random.Uint64() | 1, Timeline: l.timeline, Skipped: api.LSN(skippedLSNs + random.Uint64N(jumpRange(l.eraCount())))}
+	return &wire.Resumption{Era: random.Uint64() | 1, Timeline: l.timeline, Skipped: api.LSN(skippedLSNs + random.Uint64N(jumpRange(l.eraCount())))}
 }
 
 // eraCount counts the jumps that have led to this shard's LSNs, so that those go on shrinking after a split.
@@ -76,20 +76,22 @@ func (m *machine) eraCount() int {
 
 // birthEra returns a child's first era, which is named after where its parents ended. If a restore undoes the cutover,
 // the same child is filled again, and may then start beyond the LSNs of its own lost writes. Their tokens must not pass.
-func birthEra(first *wire.Position) *wire.Era { return &wire.Era{Id: first.Timeline, After: first.Lsn} }
+func birthEra(first *wire.Position) *wire.ShardEra {
+	return &wire.ShardEra{Id: first.Timeline, After: first.Lsn}
+}
 
 func jumpRange(earlierEras int) uint64 { return randomLSNs / uint64(earlierEras+1) }
 
 // firstEra returns what goes with a table's first definition, or nil if no client can have a version from another table of its name.
-func (l *leader) firstEra(table *api.Table) *wire.Vouch {
-	if l.table != nil || len(table.TakenIds) == 0 && table.Origin == nil && l.term.View().History().Era() == 0 {
+func (l *leader) firstEra(table *api.Table) *wire.Resumption {
+	if l.table != nil || len(table.TakenIds) == 0 && table.Origin == nil && l.term.View().History().CatalogEra() == 0 {
 		return nil
 	}
 	return l.drawEra()
 }
 
-func (m *machine) vouch(v *wire.Vouch) {
-	m.state.Vouched = v.Vector
+func (m *machine) resume(v *wire.Resumption) {
+	m.state.LoggedVector = v.Vector
 	switch {
 	case v.Era == 0:
 	case m.fenced:
@@ -116,7 +118,7 @@ func (m *machine) beginEraOfGiveUp() {
 // beginEra puts the LSNs that it passes over into a timeline, which ends the one that may have lost changes.
 func (m *machine) beginEra(id, timeline uint64, skipped api.LSN) {
 	m.enterTimeline(timeline)
-	m.timelines.Eras = append(m.timelines.Eras, &wire.Era{Id: id, After: m.state.Lsn})
+	m.timelines.Eras = append(m.timelines.Eras, &wire.ShardEra{Id: id, After: m.state.Lsn})
 	m.set([]byte{timelinesPrefix}, &m.timelines)
 	m.state.Lsn += skipped
 	m.state.Lapses = nil // The lost history may have ended them, and granted leases since.

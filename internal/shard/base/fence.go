@@ -138,5 +138,5 @@ func (m *machine) hashes() (first, last uint64, known bool) {
 
 // lastWrite returns a position that stands for all the writes that this replica has.
 func (m *machine) lastWrite() *wire.Written {
-	return &wire.Written{Shard: m.id, Era: wire.EraOf(m.timelines.Eras, m.state.Lsn), Lsn: m.state.Lsn}
+	return &wire.Written{Shard: m.id, Era: wire.ShardEraOf(m.timelines.Eras, m.state.Lsn), Lsn: m.state.Lsn}
 }

@@ -127,7 +127,7 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 	return &all.request
 }
 
-// awaitIntents answers an index shard that may have forgotten its intents (index/unique/vouch.go), once the attempts
+// awaitIntents answers an index shard that may have forgotten its intents (index/unique/witness.go), once the attempts
 // that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are
 // prepared.
 func (l *leader) awaitIntents(req *shard.Request) {

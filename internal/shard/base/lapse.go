@@ -29,7 +29,7 @@ type lapses struct {
 // inheritLapses must be called at the election, before any change is hidden again.
 func (l *leader) inheritLapses() {
 	logged := l.state.Lapses
-	if logged == nil || l.state.EraDue || l.term.MayHaveForgotten(l.state.Vouched) {
+	if logged == nil || l.state.EraDue || l.term.MayHaveForgotten(l.state.LoggedVector) {
 		return
 	}
 	for i, id := range logged.Shards {

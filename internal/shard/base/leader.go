@@ -69,7 +69,7 @@ type leader struct {
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration
-	vouching     bool
+	resuming     bool
 	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early                     []*shard.Request
@@ -101,7 +101,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	if m.state.Unreconciled {
 		l.beginReconciling()
 	}
-	l.vouchIfRebooted()
+	l.resumeIfRebooted()
 	l.wakes.logEnd = m.state.LogEnd
 	l.inheritLapses()
 	l.hideInherited()
@@ -175,7 +175,7 @@ func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisk = l.term.FullDisk()
 	l.sendAllGathered()
-	l.vouchIfRebooted()
+	l.resumeIfRebooted()
 	l.reconcile()
 	l.followCatalog()
 	l.startScans()
@@ -254,7 +254,7 @@ func (l *leader) followCatalog() {
 	wasFenced := l.fenced
 	table = table.CloneVT()
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
-	l.propose(&wire.BaseCommand{Define: table, Vouch: l.firstEra(table)}, func(any) {
+	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}, func(any) {
 		l.defining, l.definedAt = false, l.state.Lsn
 		if l.fenced && !wasFenced {
 			l.fencing = true

@@ -253,7 +253,7 @@ func (m *machine) applyOther(data []byte) any {
 		return m.applyTxn(c.Txn)
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
-		if v := c.Vouch; v != nil {
+		if v := c.Resumption; v != nil {
 			m.beginEra(v.Era, v.Timeline, v.Skipped)
 		}
 	case c.Scanned != nil:
@@ -265,8 +265,8 @@ func (m *machine) applyOther(data []byte) any {
 			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
-	case c.Vouch != nil:
-		m.vouch(c.Vouch.CloneVT())
+	case c.Resumption != nil:
+		m.resume(c.Resumption.CloneVT())
 	case c.Reconciled:
 		m.state.Unreconciled = false
 	case c.Trim != 0:

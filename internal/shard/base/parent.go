@@ -89,7 +89,7 @@ func (m *machine) logDirtyRows() (end func()) {
 
 // final reports whether children may serve from the rows as they are. A hidden change must not be shown by them either.
 // Nor is it known whether they owe an era while a new crash vector is on its way through the log.
-func (l *leader) final() bool { return l.fenced && l.locks.OldestHidden() == 0 && !l.vouching }
+func (l *leader) final() bool { return l.fenced && l.locks.OldestHidden() == 0 && !l.resuming }
 
 func (l *leader) pull(req *shard.Request, pull *wire.Pull) {
 	if !pull.Wait || l.final() {

@@ -129,17 +129,17 @@ func notFound(table *api.Table) *api.Error {
 	return api.Errorf(api.Error_NOT_FOUND, "table %q has no record with this key", table.Name)
 }
 
-// vouchesFor reports whether every base shard still enforces a build. None stops
+// isEnforced reports whether every base shard still enforces a build. None stops
 // until all have logged that it is retiring, so this one's own log is enough to tell.
-func (l *leader) vouchesFor(build api.BuildID) bool {
+func (l *leader) isEnforced(build api.BuildID) bool {
 	b := l.build(build)
 	return b != nil && b.State != api.Index_RETIRING
 }
 
 // readMany may answer only the first keys. The caller then asks for the rest.
 func (l *leader) readMany(req *shard.Request, read *wire.Read) {
-	// A follower answers lookups on this shard's word alone, and may never hear that its index was dropped.
-	if read.Build != 0 && !l.vouchesFor(read.Build) {
+	// A follower answers lookups by this shard's reply alone, and may never hear that its index was dropped.
+	if read.Build != 0 && !l.isEnforced(read.Build) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}

@@ -114,7 +114,7 @@ func (l *leader) askToAgree(r *reconciliation, to api.ShardID) {
 // that the lost history abandoned, and the index has then ended its claim without any lost change.
 func (l *leader) agrees(index *wire.ReconcileReply) bool {
 	eras := l.timelines.Eras
-	return l.hasAllOf(index.Has) && (!index.Denies || !l.vouching && index.Has.Checkpoint > eras[len(eras)-1].After)
+	return l.hasAllOf(index.Has) && (!index.Denies || !l.resuming && index.Has.Checkpoint > eras[len(eras)-1].After)
 }
 
 // holds reports whether a request must wait. Those of index shards that bring them up to date never do.

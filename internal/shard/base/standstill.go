@@ -38,7 +38,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 			for _, part := range slices.Concat(c.Txn.Prepare.GetParts(), c.Txn.Commit.GetParts()) {
 				s.refuseKey(part.Key)
 			}
-		case c.Commit != nil, isUpkeep(&c), c.Vouch != nil && c.Vouch.Era == 0:
+		case c.Commit != nil, isUpkeep(&c), c.Resumption != nil && c.Resumption.Era == 0:
 			// These change no answer.
 		default:
 			return nil
@@ -62,7 +62,7 @@ func (s *standstill) refuseKey(key []byte) {
 func (s *standstill) Takes(req *shard.Request) bool {
 	switch req.Op.(type) {
 	case *wire.Request_Get, *wire.Request_Read, *wire.Request_Scan, *wire.Request_Query:
-		return !s.term.MayHaveForgotten(s.state.Vouched)
+		return !s.term.MayHaveForgotten(s.state.LoggedVector)
 	}
 	return false
 }

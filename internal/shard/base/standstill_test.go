@@ -26,7 +26,7 @@ func TestWhatALeaderAtAStandstillReads(t *testing.T) {
 		Op: wire.Commit_CREATE, Attempt: &wire.Attempt{Term: 2}, TableVersion: 1, Key: []byte("key"), Record: []byte("record"),
 		Mutations: []*wire.Mutation{{Shard: 9, Key: []byte("key"), Invalidates: true}},
 	}}
-	era := &wire.BaseCommand{Vouch: &wire.Vouch{Era: 1, Timeline: 1, Skipped: 1}}
+	era := &wire.BaseCommand{Resumption: &wire.Resumption{Era: 1, Timeline: 1, Skipped: 1}}
 	type commands = []*wire.BaseCommand
 	for name, c := range map[string]struct {
 		applied, undecided commands

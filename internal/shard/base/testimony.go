@@ -47,7 +47,7 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 			continue
 		}
 		// Any other kind of command, such as a fence, may lead to values that this log does not show.
-		if c.Commit == nil && c.Txn == nil && c.Vouch == nil && !isUpkeep(&c) {
+		if c.Commit == nil && c.Txn == nil && c.Resumption == nil && !isUpkeep(&c) {
 			return nil, false
 		}
 		list(c.Commit.GetMutations())

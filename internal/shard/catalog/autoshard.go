@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The catalog reshards tables and indexes by itself, as package sizing advises, and in the same way as on an operator's word.
+// The catalog reshards tables and indexes by itself, as package sizing advises, and in the same way as at an operator's request.
 // It looks only while all is well: a failure makes the shards that are left busy, and a repair needs all the room there is.
 
 // watches is what a leader has seen of its tables and indexes. The next leader begins again, which only delays a change.

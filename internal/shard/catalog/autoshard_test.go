@@ -12,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// impatientWorld has a table of 12 shards with an index of 8, both by a user's word. Change is given each index shard's report.
+// impatientWorld has a table of 12 shards with an index of 8, both by a user's choice. Change is given each index shard's report.
 func impatientWorld(t *testing.T, change func(*api.Shard, *wire.Report)) *world {
 	w := worldWithOrders(t, 4)
 	w.do(w.createIndex(false))

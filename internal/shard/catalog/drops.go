@@ -53,14 +53,14 @@ func (c census) tableDropAwaits(view *topology.View, t *api.Table) []api.ShardID
 
 // buildDropAwaits returns the shards that keep a build from its next step towards going.
 // Base shards count at both steps. A replica of a unique index that has heard nothing answers
-// on one base shard's word, so all must have stopped giving it before any takes a duplicate.
+// on one base shard's reply, so all must have stopped giving it before any takes a duplicate.
 func (c census) buildDropAwaits(view *topology.View, t *api.Table, x *api.Index) []api.ShardID {
 	behind := slices.DeleteFunc(c.behind(view, t), func(id api.ShardID) bool { return hasNoCopy(view, view.Shard(id)) })
 	return append(c.unretired(view, append(topology.Replaced(t, x), x)...), behind...)
 }
 
 // hasNoCopy reports whether an operator has given up every node that votes in a base shard. Its members stay listed, in case a
-// disk turns up, but by that word it serves nobody. If one does turn up, the build's own shards are fenced, and grant it no claim.
+// disk turns up, but by that give-up it serves nobody. If one does turn up, the build's own shards are fenced, and grant it no claim.
 func hasNoCopy(view *topology.View, s *api.Shard) bool {
 	lost := &wire.Lost{}
 	for _, m := range s.Members {

@@ -93,7 +93,7 @@ func TestAnIndexKeepsItsNameUntilEveryShardIsFenced(t *testing.T) {
 		w.hasProblem(awaited)
 	}
 	allWait("RETIRING", w.holdIndex(w.orders().Indexes[0].Ranges[0].Shard))
-	// A base shard that has not logged that the build is retiring vouches for its hits.
+	// A base shard that has not logged that the build is retiring confirms its hits.
 	retiring := w.orders().Version
 	w.tamper = func(s *api.Shard, r *wire.Report) {
 		if s.Id == 2 {

@@ -43,12 +43,12 @@ func (l *leader) adoptView() {
 // tendEra begins an era if one is due, and otherwise logs a crash vector that is new.
 func (l *leader) tendEra() {
 	switch vector := l.term.CrashVector(); {
-	case slices.EqualFunc(vector, l.vouched, (*wire.Incarnation).EqualVT) && !l.gaveUp():
-	case l.gaveUp() || l.term.MayHaveForgotten(l.vouched):
+	case slices.EqualFunc(vector, l.loggedVector, (*wire.Incarnation).EqualVT) && !l.gaveUp():
+	case l.gaveUp() || l.term.MayHaveForgotten(l.loggedVector):
 		l.beginEra(l.ahead)
 	default:
-		l.vouched = vector
-		l.propose(&wire.CatalogChange{Vouched: &wire.CrashVector{Vector: vector}}, nil)
+		l.loggedVector = vector
+		l.propose(&wire.CatalogChange{LoggedVector: &wire.CrashVector{Vector: vector}}, nil)
 	}
 }
 
@@ -72,7 +72,7 @@ func (l *leader) beginEra(from *topology.View) { l.beginEraBeyond(from, 0) }
 func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 	random, history := l.term.Rand(), from.History()
 	first := max(from.Version, l.ahead.Version, version, uint64(shard.FirstTermAfter(shard.GiveUpCount(l.term.Number())))) + uint64(jump(random))
-	era := &api.Era{Id: random.Uint64() | 1, Parent: history.Era(), After: from.Version, First: first}
+	era := &api.Era{Id: random.Uint64() | 1, Parent: history.CatalogEra(), After: from.Version, First: first}
 	if l.gaveUp() {
 		era.GivenUpBy = l.term.GivenUpBy()
 	}
@@ -97,8 +97,8 @@ func (l *leader) beginEraBeyond(from *topology.View, version uint64) {
 	l.last.Replica += api.ReplicaID(jump(random))
 	l.last.ApiKey += jump(random)
 
-	l.vouched, l.confirmsFrom = l.term.CrashVector(), first
-	l.propose(&wire.CatalogChange{Delta: whole, Vouched: &wire.CrashVector{Vector: l.vouched}}, nil)
+	l.loggedVector, l.confirmsFrom = l.term.CrashVector(), first
+	l.propose(&wire.CatalogChange{Delta: whole, LoggedVector: &wire.CrashVector{Vector: l.loggedVector}}, nil)
 }
 
 func jump(random *rand.Rand) uint32 { return skipped + random.Uint32N(skipped) }

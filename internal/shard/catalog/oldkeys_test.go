@@ -17,7 +17,7 @@ type silent struct{ shard.Leader }
 func (silent) Serve(r *shard.Request) { r.Reply(unavailable()) }
 func (silent) Tick()                  {}
 
-func TestRebootedNodesDoNotVouchForEachOthersKeys(t *testing.T) {
+func TestRebootedNodesDoNotConfirmEachOthersKeys(t *testing.T) {
 	w := newWorld(t, 3)
 	key := &api.APIKey{Name: "shop", Hash: auth.Hash("secret"), Grants: []*api.Grant{{Table: "orders", Right: api.Grant_READ}}}
 	w.do(w.request(&api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}))
@@ -121,7 +121,7 @@ func TestANodeThatWasAMemberAgainMustLearnOfItsNextDrainToo(t *testing.T) {
 }
 
 // The old disk is from before the revocation, but late enough to show that the other node was given up.
-func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T) {
+func TestAnOldDiskTakesNoKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T) {
 	w := newWorld(t, 4)
 	w.do(w.createKey("shop"))
 	w.run(5 * time.Second)
@@ -145,11 +145,11 @@ func TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp(t *testing.T)
 	if restored.acceptsAKey() {
 		t.Error("the node with the old disk accepts the key")
 	}
-	// The other node has learnt of its give-up from this one, and kept silent. Its word may also leave before that news arrives.
-	word := &wire.CatalogRequest{Op: &wire.CatalogRequest_KeysVouched{KeysVouched: &wire.KeysVouched{Run: restored.incarnation, Whole: unaware.Whole()}}}
-	lost.Tell(shard.Address{Node: restored.node.Id}, &wire.Request{Op: &wire.Request_Catalog{Catalog: word}})
+	// The other node has learnt of its give-up from this one, and kept silent. Its answer may also leave before that news arrives.
+	answer := &wire.CatalogRequest{Op: &wire.CatalogRequest_ConfirmedKeys{ConfirmedKeys: &wire.ConfirmedKeys{Run: restored.incarnation, Whole: unaware.Whole()}}}
+	lost.Tell(shard.Address{Node: restored.node.Id}, &wire.Request{Op: &wire.Request_Catalog{Catalog: answer}})
 	if w.run(time.Minute); restored.acceptsAKey() {
-		t.Error("it accepts the key on the word of a node that knew nothing of its give-up")
+		t.Error("it accepts the key on the answer of a node that knew nothing of its give-up")
 	}
 	w.nodes[0].restart()
 	w.until("a member to vouch", func() bool { return restored.keysConfirmed })

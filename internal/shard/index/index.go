@@ -9,7 +9,7 @@
 //	state      what is replicated; the other parts can only read it, and propose commands
 //	query      pages and lookups; a follower only relays, and finds owners
 //	ingest     the leader's: fetching changes, tokens, lag, source leases and leave marks
-//	unique     the leader's: claims, validating a unique build, and vouching for it after reboots
+//	unique     the leader's: claims, validating a unique build, and confirming it after reboots
 //	hotspot    the leader's: finding the values that need spreading, or relays
 //	topn       the ends of often-read values, in memory
 //	freshness  lag, without synchronized clocks

@@ -50,7 +50,7 @@ func TestTokensOfEveryEraOutliveSplitsAndMerges(t *testing.T) {
 		emails.logIn(tokens...).shows()
 	}
 	later := s.ready(openOrders())
-	s.Hold(changes) // A good token needs no word from any source.
+	s.Hold(changes) // A good token needs nothing from any source.
 	later.list(tokens...).succeedsAtOnce().shows(ids...)
 }
 

@@ -89,7 +89,7 @@ func TestAnIndexRefusesQueriesUntilItCoversEverySource(t *testing.T) {
 	orders := s.startBuild(openOrders())
 	s.Run(time.Second)
 	orders.list().gets(api.Error_INDEX_NOT_READY)
-	orders.becomes(api.Index_READY) // Not even on the catalog's word.
+	orders.becomes(api.Index_READY) // Not even if the catalog says so.
 	orders.list().gets(api.Error_INDEX_NOT_READY)
 
 	unfinished.Release()

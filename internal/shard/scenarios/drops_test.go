@@ -31,7 +31,7 @@ func TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing(t *testing.T) {
 }
 
 // The catalog may by then have let another base shard take a duplicate.
-func TestABaseShardVouchesForNoHitInARetiringIndex(t *testing.T) {
+func TestABaseShardConfirmsNoHitInARetiringIndex(t *testing.T) {
 	s := begin(t)
 	emails := s.ready(uniqueHints("email"))
 	s.signUp("ann", "a@x").succeeds()

@@ -86,7 +86,7 @@ func TestTokensOutlastPowerCutsAndElections(t *testing.T) {
 	}
 	x.list(tokens...).shows(ids...)
 	x = x.rebuild().finish()
-	s.Hold(changes) // A good token needs no word from its source.
+	s.Hold(changes) // A good token needs nothing from its source.
 	x.list(tokens...).succeedsAtOnce().shows(ids...)
 }
 

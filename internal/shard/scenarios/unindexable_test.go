@@ -43,7 +43,7 @@ func TestAnUnindexableRecordKeepsItsIndexFromBecomingReady(t *testing.T) {
 	keys, _ := emails.unindexable()
 	s.expect(slices.Equal(keys, words(`{"id":"ann"} {"id":"bob"} {"id":"cat"}`)), "it lists %s", keys)
 
-	emails.becomes(api.Index_READY) // Not even on the catalog's word.
+	emails.becomes(api.Index_READY) // Not even if the catalog says so.
 	s.Run(5 * time.Second)
 	emails.lookUp("a@x").gets(api.Error_INDEX_NOT_READY)
 	s.put("ann", `"email":["a@x"],"n":1`).gets(api.Error_INVALID)

@@ -30,7 +30,7 @@ type Shard struct {
 	Suspended time.Duration
 	// Disk, if set, is what its leader is told of a full disk.
 	Disk *wire.FullDisk
-	// MajorityGivenUp is what its leaders are told of an operator's word.
+	// MajorityGivenUp is what its leaders are told of an operator's give-up.
 	MajorityGivenUp bool
 	// Rest is how long bulk work pauses after each piece.
 	Rest time.Duration

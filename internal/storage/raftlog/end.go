@@ -105,7 +105,7 @@ func (s *Store) RecordEnd() {
 // FoundEnd returns the position at which Open found the log to end.
 func (s *Store) FoundEnd() uint64 { return uint64(s.found) }
 
-// NoteLostEnd takes the owner's word, just after Open, that the log once went further.
+// NoteLostEnd takes the owner's report, just after Open, that the log once went further.
 // That becomes a gap, which a later start finds too.
 func (s *Store) NoteLostEnd() error {
 	s.damage = append(s.damage, fmt.Errorf("%w: %s: %s", ErrCorrupt, s.directory.path, lostEnd))

@@ -21,7 +21,7 @@ func (w *Workload) ExpectsDifference(shard api.ShardID) bool {
 }
 
 // CompareReplicas returns once all voters of the shards have been found alike, after any repair.
-// It ends a dispute only for a replica that isCopy vouches for, since a verdict's word is not enough to make one a copy.
+// It ends a dispute only for a replica that isCopy accepts, since a verdict alone is not enough to make one a copy.
 func (w *Workload) CompareReplicas(ctx context.Context, isCopy func(api.NodeID) bool, shards ...api.ShardID) error {
 	var unexpected []error
 	err := Await(ctx, func(ctx context.Context) error {

@@ -100,7 +100,7 @@ func (b *branch) advance() {
 	}
 }
 
-// reach ends the way to a stage. No log entry vouches for an outcome of a write, so that needs a barrier.
+// reach ends the way to a stage. No log entry stands behind an outcome of a write, so that needs a barrier.
 // A get's is confirmed later, when its latches are given back.
 func (b *branch) reach(stage wire.TxnStep_Stage) {
 	b.stage = stage

@@ -180,7 +180,7 @@ func (p *Participant) inquire(b *branch) {
 	ask := &wire.Request{CatalogVersion: b.catalogVersion, Op: &wire.Request_TxnInquiry{TxnInquiry: t}}
 	p.term.Call(t.Home, ask, callTimeout, func(reply *wire.Reply) {
 		b.inquiring, b.heardAt = false, p.term.Now()
-		// Until it has proposed its prepare, a branch may give up without its home's word.
+		// Until it has proposed its prepare, a branch may give up without its home's decision.
 		if reply.GetTxnAborted() || reply.Error != nil && b.prepared == nil && !b.preparing {
 			b.abort()
 		}

@@ -15,7 +15,7 @@ type absence struct {
 func (a *agent) noteAbsence() {
 	if number, _ := a.env.Absence(); number != a.absence.number {
 		a.env.Log().Info("this node may have been away for long enough to be given up, and asks the catalog")
-		a.absence, a.keys = absence{number: number}, keyDoubt{saving: a.keys.saving}
+		a.absence, a.keys = absence{number: number}, keyConfirmation{saving: a.keys.saving}
 		a.ledUntil = 0 // That clock stands still while a machine is suspended.
 		a.doubt()
 	}

@@ -15,7 +15,7 @@ import (
 // only once the catalog's leader has confirmed the view. The catalog's own replicas have no leader to ask, so their agents canvass the nodes.
 //
 // Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
-// taken writes. Only an operator's word stands in for that, but for a few nodes of a large cluster (dark.go).
+// taken writes. Only an operator's give-up stands in for that, but for a few nodes of a large cluster (dark.go).
 // The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
@@ -44,7 +44,7 @@ type standing struct {
 	confirmAt             time.Duration
 	// excused holds the nodes that an operator has given up since the last confirmation.
 	excused map[api.NodeID]bool
-	// canvass is nil unless this node's replica of the catalog is in doubt.
+	// canvass is nil unless this node's replica of the catalog is unconfirmed.
 	canvass *canvass
 	// poll is nil unless that replica is stale.
 	poll *canvass
@@ -74,11 +74,11 @@ func (a *agent) tickStanding() {
 		a.heeded, a.inherited = nil, false
 	}
 	report := a.catalogsReport()
-	if report.GetInDoubt() {
+	if report.GetUnconfirmed() {
 		a.needed = report.Answered
 	}
 	switch {
-	case !report.GetInDoubt():
+	case !report.GetUnconfirmed():
 		a.canvass = nil
 	case a.canvass == nil:
 		a.doubt()
@@ -252,7 +252,9 @@ func (a *agent) bind(nodes []api.NodeID) {
 // version, unless the log had changes that no view had. The catalog's members are believed in that, since they are bound too.
 func (a *agent) hearNews(from api.NodeID, whole *api.Delta) {
 	view, member := a.env.View(), a.isMember(from)
-	awaited := func(e *api.Era) bool { return e.Parent == view.History().Era() && (e.After == view.Version || member) }
+	awaited := func(e *api.Era) bool {
+		return e.Parent == view.History().CatalogEra() && (e.After == view.Version || member)
+	}
 	if a.heeded == nil || slices.ContainsFunc(new(topology.View).Apply(whole).History().Eras, awaited) {
 		a.learn(whole)
 	}
@@ -270,13 +272,13 @@ func (a *agent) unbind() {
 
 // Excuse also ends an earlier confirmation, since the replicas that are left may have fallen behind since.
 func (a *agent) Excuse(lost *wire.Lost) {
-	word := &wire.Lost{Account: lost.Account} // It names only the catalog's replicas, since a node may return and get another.
+	giveUp := &wire.Lost{Account: lost.Account} // It names only the catalog's replicas, since a node may return and get another.
 	for _, m := range a.env.View().Shard(api.CatalogShard).GetMembers() {
 		if lost.Includes(m) {
-			word.Replicas = append(word.Replicas, m.Replica)
+			giveUp.Replicas = append(giveUp.Replicas, m.Replica)
 		}
 	}
-	a.env.StoreWord(word)
+	a.env.StoreGiveUp(giveUp)
 	for _, node := range lost.Nodes {
 		a.excused[node] = true
 	}

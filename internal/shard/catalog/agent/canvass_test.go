@@ -13,18 +13,18 @@ import (
 // viewer is as much of a node as an agent needs to take a view.
 type viewer struct {
 	shard.AgentEnv
-	view *topology.View
-	word *wire.Lost
+	view   *topology.View
+	giveUp *wire.Lost
 }
 
-func (v *viewer) View() *topology.View         { return v.view }
-func (v *viewer) SetView(view *topology.View)  { v.view = view }
-func (*viewer) Now() time.Duration             { return 0 }
-func (*viewer) SetStanding(*shard.Standing)    {}
-func (*viewer) InheritedBinding() []api.NodeID { return nil }
-func (v *viewer) StoreWord(word *wire.Lost)    { v.word = word }
-func (v *viewer) Word() *wire.Lost             { return v.word }
-func (*viewer) Offload(_, _ func())            {}
+func (v *viewer) View() *topology.View          { return v.view }
+func (v *viewer) SetView(view *topology.View)   { v.view = view }
+func (*viewer) Now() time.Duration              { return 0 }
+func (*viewer) SetStanding(*shard.Standing)     {}
+func (*viewer) InheritedBinding() []api.NodeID  { return nil }
+func (v *viewer) StoreGiveUp(giveUp *wire.Lost) { v.giveUp = giveUp }
+func (v *viewer) LastGiveUp() *wire.Lost        { return v.giveUp }
+func (*viewer) Offload(_, _ func())             {}
 
 func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {
 	const member, other, canvassed = 2, 3, 43

@@ -61,10 +61,10 @@ func TestWhoTakesAnEraThatARevokedKeyHasBegun(t *testing.T) {
 		gaveUp     []api.NodeID
 		led, taken bool
 	}{
-		"a node whose catalog works":      {nil, true, false},
-		"one that once took another word": {[]api.NodeID{4}, true, false},
-		"one that has taken this word":    {[]api.NodeID{2, 3}, true, true},
-		"one that returns":                {nil, false, true},
+		"a node whose catalog works":         {nil, true, false},
+		"one that once took another give-up": {[]api.NodeID{4}, true, false},
+		"one that has taken this give-up":    {[]api.NodeID{2, 3}, true, true},
+		"one that returns":                   {nil, false, true},
 	} {
 		node := &teller{viewer: viewer{view: new(topology.View).Apply(whole(43))}}
 		a := New(node, Config{Node: &api.Node{Id: 1}, Expelled: func() { t.Errorf("%s sets its store aside", name) }}).(*agent)
@@ -137,7 +137,7 @@ func TestAnOldDiskGivesWayThoughItCountsAReplacedStore(t *testing.T) {
 	xfail.Known(t, "a forked disk that counts a replaced store waits for an operator", waits)
 }
 
-// It was bound by the canvass of the node that took the word. Deaf to its own catalog, it would soon take the era after all.
+// It was bound by the canvass of the node that took the give-up. Deaf to its own catalog, it would soon take the era after all.
 func TestANodeThatDisownsAnEraIsNoLongerBoundForIt(t *testing.T) {
 	catalog := &api.Shard{Id: api.CatalogShard, Members: []*api.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	node := &teller{viewer: viewer{view: new(topology.View).Apply(&api.Delta{Version: 43, Shards: []*api.Shard{catalog}})}}

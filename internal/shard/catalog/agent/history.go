@@ -99,5 +99,5 @@ func (a *agent) has(delta *api.Delta) bool {
 		return mine.Version >= delta.Version && !mine.Skipped(delta.Version)
 	}
 	theirs := new(topology.View).Apply(delta).History()
-	return mine.Has(theirs.Era(), theirs.Version)
+	return mine.Has(theirs.CatalogEra(), theirs.Version)
 }

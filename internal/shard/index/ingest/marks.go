@@ -9,7 +9,7 @@ import (
 
 // A leave mark says that a write may be about to remove one of a record's entries, or to outdate the copy that it carries.
 //
-// It need not be logged. A mark only limits what a source lease vouches for, and a new leader here starts
+// It need not be logged. A mark only limits what a source lease covers, and a new leader here starts
 // with no leases. The source is told which leader has its mark, and grants any other no lease until
 // the marked attempt is decided (base/lease.go).
 

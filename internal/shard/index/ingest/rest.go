@@ -115,8 +115,8 @@ func (in *Ingester) tickRest(now time.Duration) {
 func (in *Ingester) hasDuties() bool {
 	s, view := in.state, in.term.View()
 	building := s.Refusal(view) != nil || s.Listed(view).GetReplaces() != 0
-	inDoubt := s.Unique() && (s.InDoubt(in.term) || s.Suspicions() > 0)
-	return building || inDoubt || in.fullDisk != nil || len(in.queue.batches)+in.marks.Count()+s.Claims() > 0 ||
+	unconfirmed := s.Unique() && (s.Unconfirmed(in.term) || s.Suspicions() > 0)
+	return building || unconfirmed || in.fullDisk != nil || len(in.queue.batches)+in.marks.Count()+s.Claims() > 0 ||
 		len(in.cutovers.waiting)+len(in.cutovers.former) > 0
 }
 

@@ -123,7 +123,7 @@ func (in *Ingester) checkEras(req *shard.Request, positions []token.Position, do
 			in.Await(req, positions, done)
 			return
 		}
-		if s := in.sourceAt(at.Shard); s != nil && wire.EraOf(s.eras, at.LSN) != at.Era {
+		if s := in.sourceAt(at.Shard); s != nil && wire.ShardEraOf(s.eras, at.LSN) != at.Era {
 			w := &wait{req: req, sources: 2, done: func() { req.Fail(token.NoSuchWrite(s.shard)) }}
 			in.awaitPresent(s, w)
 			in.start(w)

@@ -23,10 +23,10 @@ import (
 //   - No holder's record has the value, the holders were read after a barrier, and no transaction was passing it on.
 //     Then there was an instant during the call when nobody had it.
 //
-// A shard that is in doubt may have forgotten holders and marks, so it has only the second way.
+// A shard that is unconfirmed may have forgotten holders and marks, so it has only the second way.
 
-// doubtPause is how often a lookup that has found no owner looks whether the doubt has ended.
-const doubtPause = 20 * time.Millisecond
+// confirmationPause is how often a lookup that has found no owner looks whether the shard is confirmed.
+const confirmationPause = 20 * time.Millisecond
 
 // transferPause gives the changes of a transfer time to arrive, before a lookup that has met it begins again.
 const transferPause = time.Millisecond
@@ -71,11 +71,11 @@ func (s *Server) lookUpNow(req *shard.Request, p plan) {
 // Otherwise every login of an account that is often written would go to its base shard.
 func (s *Server) lookUpSuccessor(req *shard.Request, p plan, h state.Holder) bool {
 	next, known := s.entries.Successor(h.Entry)
-	if !known || h.Claim || s.state.InDoubt(s.env) {
+	if !known || h.Claim || s.state.Unconfirmed(s.env) {
 		return false
 	}
 	s.term.Barrier(req, func() {
-		if s.state.Refusal(s.env.View()) != nil || s.state.InDoubt(s.env) {
+		if s.state.Refusal(s.env.View()) != nil || s.state.Unconfirmed(s.env) {
 			s.lookUpAfterBarrier(req, p)
 			return
 		}
@@ -94,8 +94,8 @@ func (s *Server) lookUpAfterBarrier(req *shard.Request, p plan) {
 			req.Fail(cannotDecide(s.state.ID))
 			return
 		}
-		if s.state.InDoubt(s.env) && (s.MayLack == nil || s.MayLack(p.Value)) {
-			s.outwaitDoubt(req, p)
+		if s.state.Unconfirmed(s.env) && (s.MayLack == nil || s.MayLack(p.Value)) {
+			s.awaitConfirmation(req, p)
 			return
 		}
 		holders := s.state.AppendHolders(make([]state.Holder, 0, 1), p.Value)
@@ -126,9 +126,9 @@ func (s *Server) findOwnerOrDeny(req *shard.Request, p plan, holders []state.Hol
 	})
 }
 
-// outwaitDoubt has the tokens judged again, since the shard learns of its sources' eras as its doubt ends.
-func (s *Server) outwaitDoubt(req *shard.Request, p plan) {
-	s.env.After(doubtPause, func() {
+// awaitConfirmation has the tokens judged again, since the shard learns of its sources' eras as it is confirmed.
+func (s *Server) awaitConfirmation(req *shard.Request, p plan) {
+	s.env.After(confirmationPause, func() {
 		if !req.Answered() {
 			s.lookUp(req, p)
 		}
@@ -137,7 +137,7 @@ func (s *Server) outwaitDoubt(req *shard.Request, p plan) {
 
 // answers reports whether a holder's entry can stand in for its record.
 func (s *Server) answers(h state.Holder) bool {
-	return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) && !s.state.InDoubt(s.env)
+	return len(h.Fields) > 0 && s.entries.Trusts(h.Entry) && !s.state.Unconfirmed(s.env)
 }
 
 // Prefetch names the read that a follower's lookUpHit would make.
@@ -171,7 +171,7 @@ func (s *Server) findOwner(req *shard.Request, p plan, holders []state.Holder, m
 		return
 	}
 	h := holders[0]
-	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must vouch for the build too.
+	// Without a barrier this replica may not have heard that the index is dropped, so the base shard must say that the build is still enforced.
 	// Nor may it have heard that the base shard has lost a token's write.
 	read := &wire.Read{Keys: [][]byte{h.RecordKey()}, Build: s.state.Index.Build}
 	s.readRecords(req, p, read, func(reply *wire.ReadReply) {

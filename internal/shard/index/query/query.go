@@ -81,7 +81,7 @@ type Options struct {
 type Server struct {
 	state *state.State
 	env   shard.Replica
-	// MayLack, unless nil, says of which unique values a shard in doubt may lack a holder. Otherwise that is all.
+	// MayLack, unless nil, says of which unique values an unconfirmed shard may lack a holder. Otherwise that is all.
 	MayLack func(value []byte) bool
 	// These are nil on a follower.
 	term     shard.Term

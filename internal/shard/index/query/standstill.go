@@ -29,9 +29,9 @@ func NewStandstill(s *state.State, term shard.Term, undecided [][]byte, options 
 		var c wire.IndexCommand
 		wire.MustDecode(&c, command)
 		source, _ := s.SourceOfCommand(&c)
-		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.Era) bool { return e.After >= s.Checkpoint(source) })
+		beginsEra := slices.ContainsFunc(c.Feed.GetEras(), func(e *wire.ShardEra) bool { return e.After >= s.Checkpoint(source) })
 		switch {
-		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.Vouched) == 0:
+		case beginsEra, c.Feed == nil && c.Intent == nil && c.Spread == nil && len(c.LoggedVector) == 0:
 			return nil
 		case c.Intent != nil:
 			values[string(c.Intent.Key[:c.Intent.RecordAt])] = true

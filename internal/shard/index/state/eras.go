@@ -14,13 +14,13 @@ import (
 // judge a token without asking. They come with the feeds, and have keys of their own since they seldom change.
 
 // Eras returns those of a source that begin below its checkpoint, oldest first.
-func (s *State) Eras(source int) []*wire.Era { return slices.Clip(s.eras[source]) }
+func (s *State) Eras(source int) []*wire.ShardEra { return slices.Clip(s.eras[source]) }
 
 // FitsEras reports whether some positions of the sources are each in the era that it names, as far as the logged eras show.
 func (s *State) FitsEras(positions []token.Position) bool {
 	return !slices.ContainsFunc(positions, func(at token.Position) bool {
 		source, isSource := s.sources[at.Shard]
-		return isSource && wire.EraOf(s.eras[source], at.LSN) != at.Era
+		return isSource && wire.ShardEraOf(s.eras[source], at.LSN) != at.Era
 	})
 }
 
@@ -40,7 +40,7 @@ func (s *State) Reflects(positions []token.Position) bool {
 }
 
 // noteEras skips those that an earlier checkpoint had passed.
-func (m *Machine) noteEras(source int, eras []*wire.Era, checkpoint api.LSN) {
+func (m *Machine) noteEras(source int, eras []*wire.ShardEra, checkpoint api.LSN) {
 	for _, e := range eras {
 		if e.After >= checkpoint {
 			m.space.Set(eraKey(source, e), wire.Encode(e))
@@ -50,7 +50,7 @@ func (m *Machine) noteEras(source int, eras []*wire.Era, checkpoint api.LSN) {
 	}
 }
 
-func eraKey(source int, e *wire.Era) []byte {
+func eraKey(source int, e *wire.ShardEra) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{eraPrefix}, uint32(source)), uint64(e.After))
 }
 
@@ -70,9 +70,9 @@ func (m *Machine) cutOverEras(at int, step *api.ReshardStep) {
 }
 
 func (m *Machine) loadEras() {
-	m.eras = make([][]*wire.Era, len(m.Table.Ranges))
+	m.eras = make([][]*wire.ShardEra, len(m.Table.Ranges))
 	m.space.Scan([]byte{eraPrefix}, []byte{eraPrefix + 1}, false, func(key, value []byte) bool {
-		source, e := binary.BigEndian.Uint32(key[1:]), &wire.Era{}
+		source, e := binary.BigEndian.Uint32(key[1:]), &wire.ShardEra{}
 		wire.MustDecode(e, bytes.Clone(value))
 		m.eras[source] = append(m.eras[source], e)
 		return true

@@ -37,7 +37,7 @@ const (
 	Blocked
 )
 
-// applyClaim takes the leader's word if it says that the value has no entry, which spares a follower the read.
+// applyClaim believes the leader if it says that the value has no entry, which spares a follower the read.
 func (m *Machine) applyClaim(source int, claim *wire.Intent, vacant bool) Verdict {
 	invariant.Check(m.Unique(), "only claims are logged, never leave marks")
 	if vacant {

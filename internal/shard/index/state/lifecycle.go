@@ -20,11 +20,13 @@ func (s *State) Incomplete(catalog *topology.View) bool {
 	return s.Lost() || s.Listed(catalog).GetIncomplete()
 }
 
-// Vouched returns the latest crash vector under which a unique index's shard was known to have forgotten nothing.
-func (s *State) Vouched() []*wire.Incarnation { return s.saved.Vouched }
+// LoggedVector returns the latest crash vector under which a unique index's shard was known to have forgotten nothing.
+func (s *State) LoggedVector() []*wire.Incarnation { return s.saved.LoggedVector }
 
-// InDoubt reports whether a unique index's shard may lack a holder, since its disks may be old copies (unique/vouch.go).
-func (s *State) InDoubt(replica shard.Replica) bool { return replica.MayHaveForgotten(s.Vouched()) }
+// Unconfirmed reports whether a unique index's shard may lack a holder, since its disks may be old copies (unique/witness.go).
+func (s *State) Unconfirmed(replica shard.Replica) bool {
+	return replica.MayHaveForgotten(s.LoggedVector())
+}
 
 // Retired reports whether the shard has logged that it will answer no more queries.
 func (s *State) Retired() bool { return s.saved.Retired }

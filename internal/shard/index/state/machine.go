@@ -18,7 +18,7 @@ import (
 const (
 	ancestorPrefix  = 'a' // + shard → wire.Ancestor
 	tablePrefix     = 'd' // → api.Table
-	eraPrefix       = 'b' // + source + the LSN before the era → wire.Era
+	eraPrefix       = 'b' // + source + the LSN before the era → wire.ShardEra
 	entryPrefix     = 'e' // + entry key → see Entry
 	tombstonePrefix = 't' // + source + entry key → version
 )
@@ -96,8 +96,8 @@ func (m *Machine) Apply(command []byte) any {
 		m.saved.Validated = true
 	case c.Lost:
 		m.saved.Lost = true
-	case len(c.Vouched) > 0:
-		m.saved.Vouched = c.CloneVT().Vouched
+	case len(c.LoggedVector) > 0:
+		m.saved.LoggedVector = c.CloneVT().LoggedVector
 	case c.Cleared != 0:
 		m.saved.Suspicions -= c.Cleared
 	case c.Retired:

@@ -37,7 +37,7 @@ type State struct {
 	saved     *wire.IndexState
 	claims    Intents
 	sources   map[api.ShardID]int // by shard id
-	eras      [][]*wire.Era       // by source, up to its checkpoint
+	eras      [][]*wire.ShardEra  // by source, up to its checkpoint
 	ancestors map[api.ShardID]*wire.Ancestor
 	transfers uint64
 

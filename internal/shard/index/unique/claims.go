@@ -1,5 +1,5 @@
 // Package unique is the part of a unique index's leader that keeps two records from sharing a value (P2).
-// It decides the claims that writes place before they commit, validates a new build, and vouches for the shard after reboots.
+// It decides the claims that writes place before they commit, validates a new build, and confirms the shard after reboots.
 // (Lookups are reads that any replica may serve, so they are in package query.)
 //
 // It promises that a claim is refused as a duplicate only if the value had another owner at some instant
@@ -69,7 +69,7 @@ func (c *Claims) Place(req *shard.Request, claim *wire.Intent) {
 	case c.refusesAll():
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "unique index %q is being rebuilt, and takes no new values until it is ready", c.state.Index.Name))
 	case c.witness.MayLack(valueOf(claim)):
-		// The claim must not wait, for the end of the doubt may be waiting for the end of its attempt.
+		// The claim must not wait, for the shard's confirmation may be waiting for the end of its attempt.
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the machines of unique index %q have rebooted, and it has yet to catch up with every shard of its table", c.state.Index.Name))
 	case len(c.state.Rivals(claim)) > 0:
 		// A rival may have let the value go, or may never have committed, and only its shard knows.

@@ -10,19 +10,19 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// A machine that dies in a power cut stalls its own shards until it is given up. If one of those is a source, the doubt
-// of vouch.go cannot end, and nobody at all could take a new value.
+// A machine that dies in a power cut stalls its own shards until it is given up. If one of those is a source, the steps
+// of witness.go cannot end, and nobody at all could take a new value.
 //
 // But the running replicas of that source can testify: each lists the values that its log may have given to a record
 // since this shard's checkpoint. Once they all have, and the shard has caught up with the other sources, it serves every
 // value that no testimony lists. It can be wrong about one only if most of its own replicas run on block-exact
-// snapshots, and no disk that is in reach knows better. It stays in doubt otherwise, and still trusts no entry.
+// snapshots, and no disk that is in reach knows better. It stays unconfirmed otherwise, and still trusts no entry.
 // model/testimony.pml checks this.
 
-// askInterval is also how long a doubt lasts before the first question. Most end sooner.
+// askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
 
-// inquest is what a shard in doubt has found out about each of its sources, under one crash vector.
+// inquest is what an unconfirmed shard has found out about each of its sources, under one crash vector.
 type inquest struct {
 	id     uint64
 	vector []*wire.Incarnation
@@ -36,7 +36,7 @@ type inquest struct {
 
 // MayLack reports whether the shard may have forgotten a holder of a value.
 func (w *Witness) MayLack(value []byte) bool {
-	if !w.state.InDoubt(w.term) {
+	if !w.state.Unconfirmed(w.term) {
 		return false
 	}
 	q := w.inquest
@@ -46,7 +46,7 @@ func (w *Witness) MayLack(value []byte) bool {
 // tickInquest asks the replicas of each source that is not accounted for.
 func (w *Witness) tickInquest() {
 	view, now := w.term.View(), w.term.Now()
-	if !w.state.InDoubt(w.term) || version.Behind(view.Format) {
+	if !w.state.Unconfirmed(w.term) || version.Behind(view.Format) {
 		w.inquest = nil
 		return
 	}
@@ -76,7 +76,7 @@ func (w *Witness) tickInquest() {
 
 func sameRanges(a, b []*api.Range) bool { return slices.EqualFunc(a, b, (*api.Range).EqualVT) }
 
-// openInquest accounts for each source that has a leader by the first two steps of vouch.go.
+// openInquest accounts for each source that has a leader by the first two steps of witness.go.
 func (w *Witness) openInquest(q *inquest) {
 	q.open, q.unsettled = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}
 	for _, source := range q.ranges {

@@ -15,7 +15,7 @@ import (
 )
 
 // The MANIFEST lists the tables of all spaces. Pebble takes a damaged record in it for its end, goes
-// back to that moment without a word, and deletes every later table. Without the marker that names
+// back to that moment silently, and deletes every later table. Without the marker that names
 // the MANIFEST it deletes them all. So every MANIFEST is written twice, and Pebble's small files
 // are put in order before it sees them.
 

@@ -11,8 +11,8 @@ import (
 )
 
 // Nobody can tell a power cut from a restore of old backups. So once two of a shard's replicas have rebooted together,
-// it may have forgotten entries and claims, although the table has the records. It is then in doubt: it grants no
-// claim, denies no lookup and trusts no entry. The doubt ends in three steps.
+// it may have forgotten entries and claims, although the table has the records. It is then unconfirmed: it grants no
+// claim, denies no lookup and trusts no entry. It is confirmed in three steps.
 //
 //  1. Every source says that the attempts which had sent this shard an intent are decided. A forgotten claim can then no longer commit.
 //  2. The shard catches up with every source, which brings it the entries of those that did.
@@ -20,7 +20,7 @@ import (
 //
 // If a source has stalled, the shard serves most values before that (stalled.go).
 //
-// While it is not in doubt, the leader logs each new vector at once. So reboots that come one at a time raise none.
+// Otherwise the leader logs each new vector at once. So reboots that come one at a time leave the shard confirmed.
 
 const (
 	// awaitTimeout outlasts an attempt that waits for a claim, or waits out a lease.
@@ -28,14 +28,14 @@ const (
 	awaitPause   = 50 * time.Millisecond
 )
 
-// Witness vouches, for one term, that the shard has forgotten nothing.
+// Witness confirms, for one term, that the shard has forgotten nothing.
 type Witness struct {
 	state  *state.State
 	term   shard.Term
 	log    *state.Proposer
 	ingest Ingest
 	busy   bool
-	// inquest is nil unless the shard is in doubt.
+	// inquest is nil unless the shard is unconfirmed.
 	inquest *inquest
 }
 
@@ -44,17 +44,17 @@ func NewWitness(s *state.State, term shard.Term, log *state.Proposer, ingest Ing
 	return &Witness{state: s, term: term, log: log, ingest: ingest}
 }
 
-// Tick begins to vouch for the crash vector, if that has changed.
+// Tick logs the crash vector if that has changed. An unconfirmed shard first takes the steps above.
 func (w *Witness) Tick() {
 	w.tickInquest()
 	vector := w.term.CrashVector()
-	if w.busy || len(vector) == 0 || slices.EqualFunc(vector, w.state.Vouched(), (*wire.Incarnation).EqualVT) {
+	if w.busy || len(vector) == 0 || slices.EqualFunc(vector, w.state.LoggedVector(), (*wire.Incarnation).EqualVT) {
 		return
 	}
 	w.busy = true
-	vouch := func() { w.log.Propose(&wire.IndexCommand{Vouched: vector}, func(any) { w.busy = false }) }
-	if !w.state.InDoubt(w.term) {
-		vouch()
+	logVector := func() { w.log.Propose(&wire.IndexCommand{LoggedVector: vector}, func(any) { w.busy = false }) }
+	if !w.state.Unconfirmed(w.term) {
+		logVector()
 		return
 	}
 	table := w.state.Table
@@ -67,7 +67,7 @@ func (w *Witness) Tick() {
 			w.ingest.CatchUpWithAll(func() {
 				// The shard may have been set back to before a cutover, and so have forgotten claims of the children too.
 				if w.busy = w.state.Table == table; w.busy {
-					vouch()
+					logVector()
 				}
 			})
 		})

@@ -43,7 +43,7 @@ check_simulation() {
 
 # Only when named, since it takes many minutes: shows that the simulation catches each planted bug.
 # One hunt found a check that had stopped checking, and 103 bugs took five minutes on 11 cores. Name it after changing the simulation, the
-# checker or a safety rule. See journal/planted-bugs.md.
+# checker or a safety rule. See journal/testing/planted-bugs.md.
 check_planted() {
   go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
 }

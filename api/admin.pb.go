@@ -517,7 +517,7 @@ type CreateTable struct {
 	// 3 or 5, for its indexes too. 0 stands for three.
 	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
 	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts. See
-	// journal/five-replicas.md.
+	// journal/cluster/five-replicas.md.
 	Replicas uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// As in Table.
 	Expires string `protobuf:"bytes,30,opt,name=expires,proto3" json:"expires,omitempty"`
@@ -1409,7 +1409,7 @@ type VerifyRequest struct {
 	Shard  ShardID `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Cursor []byte  `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// repair mends entries without a rebuild. The gain was not measured. It is off since drift should never happen, and a repair wipes out
-	// the evidence. Turn it on once you have kept the list of what differs. See journal/verifying-an-index.md.
+	// the evidence. Turn it on once you have kept the list of what differs. See journal/indexes/verifying-an-index.md.
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	// In place of a base shard, some hashes. Their records are followed through splits and merges.
 	Span          *HashSpan `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`

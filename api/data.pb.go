@@ -436,10 +436,10 @@ type WriteRequest struct {
 	RequestId []byte `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// An earlier try may have been sent.
 	// It makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such answer, and the
-	// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
+	// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/features/late-tries.md.
 	Retry bool `protobuf:"varint,7,opt,name=retry,proto3" json:"retry,omitempty"`
 	// if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from
-	// an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md says how far it holds
+	// an earlier call. Give it when you write what you worked out from a read. journal/bugs/bug-versions-after-a-restore.md says how far it holds
 	// after a restore.
 	IfVersion *LSN `protobuf:"varint,8,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on to
@@ -447,7 +447,7 @@ type WriteRequest struct {
 	IfAbsent bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// return_record: the reply has the record as written, which saves a get. The gain was not measured. It is off since the shard must then
 	// keep what rebuilds that reply for a retry. Turn it on for an update whose result you need, as the Go client and HTTP do. See
-	// journal/write-cost.md.
+	// journal/storage/write-cost.md.
 	ReturnRecord bool `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
 	// It must hold for the record as it is. One that is absent has no fields.
 	Condition *Condition `protobuf:"bytes,11,opt,name=condition,proto3" json:"condition,omitempty"`
@@ -1407,7 +1407,7 @@ type ScanRequest struct {
 	Duplicates bool `protobuf:"varint,275,opt,name=duplicates,proto3" json:"duplicates,omitempty"`
 	// The scan of a table takes only the time that other clients leave over, and is among the first calls to be refused.
 	// That keeps lookups quick beside it. It is off since its own pages may then wait. Turn it on to read a whole table
-	// with many readers, as `ledgerline export` does. See journal/bulk-speed.md.
+	// with many readers, as `ledgerline export` does. See journal/features/bulk-speed.md.
 	Bulk          bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1723,7 +1723,7 @@ type QueryRequest struct {
 	// All must hold.
 	Filter []*Condition `protobuf:"bytes,10,rep,name=filter,proto3" json:"filter,omitempty"`
 	// full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
-	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+	// index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
 	Full bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
 	// A Document with the first one or more sort fields. Rows must agree with all but the last, and begin with that, which is text or bytes.
 	Prefix []byte `protobuf:"bytes,20,opt,name=prefix,proto3" json:"prefix,omitempty"`

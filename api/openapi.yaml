@@ -265,7 +265,7 @@ components:
         record: {$ref: "#/components/schemas/Record"}
         <<: &write
           # if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the
-          # version from an earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md
+          # version from an earlier call. Give it when you write what you worked out from a read. journal/bugs/bug-versions-after-a-restore.md
           # says how far it holds after a restore.
           if_version: {type: integer, minimum: 0, maximum: 18446744073709551615, description: "Unlike other optional fields, it may not be null."}
           # if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to replace. Turn it on
@@ -276,7 +276,7 @@ components:
           return_on_failure: *flag
           request_id: &request_id {type: [string, "null"], pattern: "^([0-9a-fA-F]{8}-?[0-9a-fA-F]{4}-?7[0-9a-fA-F]{3}-?[89abAB][0-9a-fA-F]{3}-?[0-9a-fA-F]{12})?$", description: A UUID of version 7 with the present time. Under one id a write takes effect once.}
         # retry makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such
-        # answer, and the refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
+        # answer, and the refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/features/late-tries.md.
         retry: &retry {type: [boolean, "null"], description: An earlier try under this request_id may have arrived.}
         timeout_ms: &count {$ref: "#/components/schemas/Count"}
       examples:
@@ -390,7 +390,7 @@ components:
           project: {type: [array, "null"], items: {type: string}}
           count: *flag
           # full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on
-          # if the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+          # if the index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
           full: *flag
         segment: *count
         segments: *count
@@ -477,7 +477,7 @@ components:
         shards: &shards {$ref: "#/components/schemas/Shards"}
         # Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not
         # the default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another
-        # restarts. See journal/five-replicas.md.
+        # restarts. See journal/cluster/five-replicas.md.
         replicas: {enum: [3, 5, null], description: "For the table and its indexes; 3 by default. 5 needs five active nodes."}
         changes:
           type: [object, "null"]
@@ -509,18 +509,18 @@ components:
           local: *flag
           # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It is off since most
           # values repeat, and a write of a new value takes two commits in a row. Turn it on for a value that names one record, such as an
-          # email. See journal/one-hop-login.md.
+          # email. See journal/indexes/one-hop-login.md.
           unique: *flag
           # case_insensitive makes two spellings of an email one value. The gain was not measured. It is off since it merges values that
-          # differ. Turn it on for text that people type in either case. See journal/documents-and-keys.md.
+          # differ. Turn it on for text that people type in either case. See journal/storage/documents-and-keys.md.
           case_insensitive: *flag
           # no_spreading keeps pages cheap after a burst, since a spread is for good: such a page took 1.05 to 1.09 times a clean one,
           # against 2.4 when spread. It is off since a hot value then has writes refused: 47% in "bench hot", against 0.14%. Turn it on if
-          # one shard can take every value's steady rate. See journal/churn.md and journal/hot-values.md.
+          # one shard can take every value's steady rate. See journal/storage/churn.md and journal/indexes/hot-values.md.
           no_spreading: *flag
           # check_on_read makes writes quicker: the median update of an account took 1.2 ms, against 1.9 to 2.1. Queries then lean on no
           # clock. It is off since a page's p99 was 6.0 ms, against 2.0, at 10,000 operations a second. Turn it on for an index that is
-          # written more often than it is read. See journal/one-hop-login.md and journal/marks-or-checks.md.
+          # written more often than it is read. See journal/indexes/one-hop-login.md and journal/indexes/marks-or-checks.md.
           check_on_read: *flag
           shards: *shards
         request_id: *request_id

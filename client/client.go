@@ -42,7 +42,7 @@ type Config struct {
 	// TLS is for a cluster that has certificates; see [LoadTLS]. Without it,
 	// connections are not encrypted.
 	// It encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster without certificates speaks
-	// no TLS. Turn it on whenever the nodes have --certs. See journal/access.md.
+	// no TLS. Turn it on whenever the nodes have --certs. See journal/cluster/access.md.
 	TLS *tls.Config
 	// APIKey is the secret that `ledgerline api-key create` printed. It needs TLS.
 	APIKey string
@@ -50,12 +50,12 @@ type Config struct {
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// Loop, if set, reads the client's connections and runs its callbacks; see [Loop]. It about halves the CPU of a call.
 	// It is off since the application must then keep turning it. Give one to a program that makes tens of thousands of
-	// calls a second from an event loop of its own. See journal/asynchronous-client.md.
+	// calls a second from an event loop of its own. See journal/speed/asynchronous-client.md.
 	Loop *Loop
 	// LendReplies makes the reply that a callback gets, with all its records and strings, valid only until the callback
 	// returns. Errors, and the replies to blocking calls, stay the caller's. It saves about half of a call's garbage. It
 	// is off since a reply that is kept would change. Turn it on if the callbacks copy whatever they keep, and the
-	// collector shows in your profile. See journal/asynchronous-client.md.
+	// collector shows in your profile. See journal/speed/asynchronous-client.md.
 	LendReplies bool
 }
 

@@ -43,22 +43,22 @@ type IndexSpec struct {
 	// Unique refuses a write that would give two records the same partition fields. It rules out Sort.
 	// It keeps a value to one record, and makes lookups current without a token. The gain was not measured. It is off since most values
 	// repeat, and a write of a new value takes two commits in a row. Turn it on for a value that names one record, such as an email. See
-	// journal/one-hop-login.md.
+	// journal/indexes/one-hop-login.md.
 	Unique bool
 	// CaseInsensitive compares text in the partition fields without regard to case.
 	// It makes two spellings of an email one value. The gain was not measured. It is off since it merges values that differ. Turn it on
-	// for text that people type in either case. See journal/documents-and-keys.md.
+	// for text that people type in either case. See journal/storage/documents-and-keys.md.
 	CaseInsensitive bool
 	// NoSpreading keeps every value on one shard, however many writes it takes.
 	// It keeps pages cheap after a burst, since a spread is for good: such a page took 1.05 to 1.09 times a clean one, against 2.4 when
 	// spread. It is off since a hot value then has writes refused: 47% in "bench hot", against 0.14%. Turn it on if one shard can take
-	// every value's steady rate. See journal/churn.md and journal/hot-values.md.
+	// every value's steady rate. See journal/storage/churn.md and journal/indexes/hot-values.md.
 	NoSpreading bool
 	// CheckOnRead makes writes cheaper and queries dearer: each row is checked
 	// against its record, instead of being marked before it leaves.
 	// It makes writes quicker: the median update of an account took 1.2 ms, against 1.9 to 2.1. Queries then lean on no clock. It is off
 	// since a page's p99 was 6.0 ms, against 2.0, at 10,000 operations a second. Turn it on for an index that is written more often than
-	// it is read. See journal/one-hop-login.md and journal/marks-or-checks.md.
+	// it is read. See journal/indexes/one-hop-login.md and journal/indexes/marks-or-checks.md.
 	CheckOnRead bool
 	// Shards is how many it begins with, and the fewest that it is given automatically. With 0, the cluster chooses.
 	Shards int

@@ -23,7 +23,7 @@ type Query struct {
 	Limit int
 	// Full asks for whole, current records, instead of the fields that the index keeps.
 	// It saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if the
-	// index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+	// index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
 	Full bool
 	// Project, unless nil, keeps only the values at these paths.
 	Project []string

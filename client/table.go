@@ -45,7 +45,7 @@ type TableSpec struct {
 	// Replicas is 3 or 5, for the table and its indexes. With 0 it is 3.
 	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
 	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts.
-	// See journal/five-replicas.md.
+	// See journal/cluster/five-replicas.md.
 	Replicas int
 	// Changes gives it a change feed, unless it is zero.
 	Changes Retention

@@ -34,7 +34,7 @@ func option(set func(*api.WriteRequest)) WriteOption {
 // IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
 // Version 0 is that of an absent record. A [Row] without a version has 0 too, so it never passes for a record that exists.
 // It keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from an
-// earlier call. Give it when you write what you worked out from a read. journal/bug-versions-after-a-restore.md says how far it holds
+// earlier call. Give it when you write what you worked out from a read. journal/bugs/bug-versions-after-a-restore.md says how far it holds
 // after a restore.
 func IfVersion(version uint64) WriteOption {
 	return option(func(req *api.WriteRequest) { req.IfVersion = new(api.LSN(version)) })
@@ -81,7 +81,7 @@ func RequestID(id []byte) WriteOption {
 
 // RetryOf repeats the write that had this request id. The result holds for both.
 // It makes the answer hold for every try of the id. The gain was not measured. It is off since a first try needs no such answer, and the
-// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/late-tries.md.
+// refusal of a retry must be logged. Turn it on whenever you send an id again. See journal/features/late-tries.md.
 func RetryOf(id []byte) WriteOption {
 	return option(func(req *api.WriteRequest) { req.RequestId, req.Retry = id, true })
 }

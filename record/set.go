@@ -7,7 +7,7 @@ import (
 
 // A set is not a kind of its own. It is a map whose only field is "$set", and holds a list of the members. So every
 // release stores and returns it as it does any map, and it needs no escape in JSON. Only the operations on sets, such
-// as adding a member, look at its shape. journal/sets.md has the other designs.
+// as adding a member, look at its shape. journal/features/sets.md has the other designs.
 
 // SetName is the only field of a map that is a set: {"$set": [1, 2]}.
 const SetName = "$set"

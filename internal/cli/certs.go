@@ -205,7 +205,7 @@ func withAuthority(cmd *cobra.Command, open func(string) (*certs.Authority, erro
 // they are parsed, the function that it returns puts them in a client's config.
 func credentialFlags(flags *pflag.FlagSet) func(*client.Config) error {
 	// --certs encrypts, and lets the caller show credentials. The gain was not measured. It is off since a cluster without certificates
-	// speaks no TLS. Turn it on whenever the nodes have --certs. See journal/access.md.
+	// speaks no TLS. Turn it on whenever the nodes have --certs. See journal/cluster/access.md.
 	dir := flags.String("certs", os.Getenv(certsVariable), "use TLS: a directory with ca.crt, and perhaps admin.crt and admin.key; or set "+certsVariable)
 	key := flags.String("api-key", "", "an API key's secret; better, set "+apiKeyVariable)
 	return func(config *client.Config) (err error) {

@@ -56,7 +56,7 @@ and once all have ended, run one more part with --duration 0 --audit.`,
 	flags.StringSliceVar(&o.Workload.Addresses, "addr", nil, "record against the cluster at these gRPC addresses")
 	flags.IntVar(&o.Workload.Part, "part", 0, "with --addr: this recorder's number, from 0")
 	// --audit also holds the indexes to their tables. The gain was not measured. It is off since it needs a healed cluster that no other
-	// part writes to. Turn it on for the only recorder, or the last. journal/checker.md treats the checks, but not this flag.
+	// part writes to. Turn it on for the only recorder, or the last. journal/testing/checker.md treats the checks, but not this flag.
 	flags.BoolVar(&o.audit, "audit", false, "with --addr: at the end, wait until the cluster is healed, and audit it")
 	flags.BoolVar(&o.check, "check", false, "check saved histories, taken together")
 	// --clock-uncertainty keeps recorders' clocks from causing false alarms. The gain was not measured. It is off since one machine has

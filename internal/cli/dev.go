@@ -46,14 +46,14 @@ outlives this command. Run again on the same directory, it resumes, on the same 
 	flags.StringVar(&cfg.Dir, "dir", "ledgerline-data", "the directory for their data and logs")
 	flags.IntVar(&cfg.Port, "port", 7100, "the first port; each node takes two, gRPC then HTTP (0 picks free ones)")
 	// --zones lets you rehearse the loss of a zone. The gain was not measured. It is off since one machine has no zones. Turn it on, with
-	// 3, for such a rehearsal. See journal/placement.md.
+	// 3, for such a rehearsal. See journal/cluster/placement.md.
 	flags.IntVar(&cfg.Zones, "zones", 0, "how many zones to deal the nodes into")
 	// --tls lets you try keys and certificates on one machine. The gain was not measured. It is off so that plain curl works. Turn it on
-	// to test an application's credentials. See journal/access.md.
+	// to test an application's credentials. See journal/cluster/access.md.
 	flags.BoolVar(&cfg.TLS, "tls", false, "use TLS and require credentials, with certificates in DIR/certs")
 	// --share-cpus: a busy node can then borrow CPUs. That showed only at 90,000 operations a second, where one run in three had errors
 	// without it. It is off since sharing took a login's p99 from 3.2-3.7 ms to 6.2-7.9, at 12,000. Turn it on if the nodes' loads are
-	// uneven, or other work shares the machine. See journal/wake-ups.md.
+	// uneven, or other work shares the machine. See journal/speed/wake-ups.md.
 	flags.BoolVar(&shareCPUs, "share-cpus", false, "let the nodes run on any CPU (default: each has its own, if that makes two or more)")
 	return cmd
 }

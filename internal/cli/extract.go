@@ -36,7 +36,7 @@ A record there may be older or newer than one of the same key in another file.`,
 		Args:    cobra.ExactArgs(2),
 	}
 	// --shelved reaches writes that the cluster has gone on without. The gain was not measured. It is off since few stores have shelved
-	// replicas. Turn it on when status notes some. See journal/bug-given-up-majority-deleted.md.
+	// replicas. Turn it on when status notes some. See journal/bugs/bug-given-up-majority-deleted.md.
 	shelved := cmd.Flags().Bool("shelved", false, "read the replicas that the node has shelved, in place of the others")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir := args[1]

@@ -42,7 +42,7 @@ func giveUpCommand() *cobra.Command {
 	}
 	// --accept-data-loss ends the shards' wait for the nodes. The gain was not measured. It is off since acknowledged writes may be lost,
 	// and a node that is only cut off looks dead too. Turn it on only for nodes that will never return. See
-	// journal/bug-an-operator-who-is-wrong.md.
+	// journal/bugs/bug-an-operator-who-is-wrong.md.
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on although acknowledged writes may be lost")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *accepted {

@@ -87,13 +87,13 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.RunDir, "run-dir", marker.DefaultDir(), "a directory in memory, by which a restarted process knows that its disk is current")
 	f.BoolVar(&cfg.IndexNode, "index-node", false, "hold only index shards; once each zone has such a node, the others hold none")
 	// --zone: with three zones the loss of one stops no shard: on 300 machines a zone that was cut off for 20 s failed 22 requests. It is
-	// off since only you know what fails together. Set it on every node if they span three racks or sites. See journal/placement.md and
-	// journal/scale.md.
+	// off since only you know what fails together. Set it on every node if they span three racks or sites. See journal/cluster/placement.md and
+	// journal/cluster/scale.md.
 	f.StringVar(&cfg.Zone, "zone", "", "what fails together with it; a shard's replicas go to different zones")
 	f.StringSliceVar(&cfg.Peers, "peers", nil, "the founders' gRPC addresses (default: this node alone)")
 	// --accept-data-loss lets a damaged node start that has a shard's only replica. The gain was not measured. It is off since
 	// acknowledged writes are then gone. Turn it on for one start, if there is no backup, and after "ledgerline extract". See
-	// journal/bug-damaged-last-copies.md and journal/bug-word-outlasts-its-start.md.
+	// journal/bugs/bug-damaged-last-copies.md and journal/bugs/bug-word-outlasts-its-start.md.
 	f.BoolVar(&cfg.AcceptLoss, "accept-data-loss", false, "for one start: let a shard that has no other replica go on without what this disk has lost")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:7100", "the address for gRPC and framed connections, from clients and other nodes")
 	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7101", "the address for HTTP")
@@ -101,19 +101,19 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.StringVar(&cfg.AdvertiseHTTP, "advertise-http", "", "where others reach --http, if that differs")
 	// --certs encrypts, and makes every caller prove its rights. That gain was not measured; the cost was 3.2% of the nodes' CPU in one
 	// profile. It is off since certificates must be made first. Turn it on for any node that listens beyond loopback. See
-	// journal/transport.md and journal/access.md.
+	// journal/speed/transport.md and journal/cluster/access.md.
 	f.StringVar(&cfg.CertsDir, "certs", "", "a directory with ca.crt, node.crt and node.key: use TLS, and require credentials")
 	// --insecure saves making certificates. No gain in speed was measured: runs with and without TLS could not be told apart
-	// (journal/transport.md). It is off since whoever reaches the node then has every right. Turn it on only on a network that nobody else
+	// (journal/speed/transport.md). It is off since whoever reaches the node then has every right. Turn it on only on a network that nobody else
 	// can reach. No journal entry treats the flag itself.
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without --certs")
 	// --peer-proxy lets a test cut and delay single links, as chaos does. The gain was not measured. It is off since every message then
-	// crosses another process. Turn it on for fault tests. journal/sick-node-benchmark.md says why benchmarks do without it.
+	// crosses another process. Turn it on for fault tests. journal/testing/sick-node-benchmark.md says why benchmarks do without it.
 	f.StringVar(&cfg.PeerProxy, "peer-proxy", "", "an HTTP CONNECT proxy for all connections to other nodes")
 	f.IntVar(&cores, "cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	// --cpus: with nine nodes on one machine, CPUs of their own took a login's p99 from 6.2-7.9 ms to 3.2-3.7, at 12,000 operations a
 	// second. It is off since a node alone on its machine gains nothing, and a busy one cannot borrow. Turn it on if nodes share a
-	// machine. See journal/wake-ups.md.
+	// machine. See journal/speed/wake-ups.md.
 	f.IntSliceVar(&cpus, "cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2; give nodes that share a machine different ones")
 	f.IntVar(&cfg.Lanes, "lanes", 0, "how many threads run the replicas (default: four for every five cores, up to 16)")
 	f.Var((*byteSize)(&cfg.MemoryBytes), "memory", "how much memory to plan for, caches included")
@@ -135,14 +135,14 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 	f.IntVar(&cfg.HotReads, "hot-reads", 0, "queries a second at which other shards help to answer those of an index value (default 20000)")
 	f.Var((*byteSize)(&cfg.SnapshotTableBytes), "snapshot-table-size", "for experiments: the size of the tables in which a snapshot is stored (default 32MiB)")
 	// --index-rate-limit makes a value hot at a rate that one machine can offer. It gains no speed, and no gain was measured. It is off
-	// since it only slows indexes. Turn it on for experiments such as "bench hot". See journal/hot-values.md.
+	// since it only slows indexes. Turn it on for experiments such as "bench hot". See journal/indexes/hot-values.md.
 	f.IntVar(&cfg.IndexRateLimit, "index-rate-limit", 0, "for experiments: the most changes a second that an index shard applies")
 	// --give-up-watch saves a test up to 12 s at each give-up or replaced disk. It is hidden and off since a node that
-	// returns after a shorter watch may serve its old shards. Turn it on only in tests. See journal/long-absence.md.
+	// returns after a shorter watch may serve its old shards. Turn it on only in tests. See journal/recovery/long-absence.md.
 	f.DurationVar(&cfg.GiveUpWatch, "give-up-watch", 0, "for tests: how long a node must be silent to be given up")
 	_ = f.MarkHidden("give-up-watch") // The flag exists.
 	// --long-absence lets a test's brief stop stay brief on a machine that is loaded. It gains no speed. It is hidden
-	// and off for the same reason. Turn it on only in tests. See journal/long-absence.md.
+	// and off for the same reason. Turn it on only in tests. See journal/recovery/long-absence.md.
 	f.DurationVar(&cfg.LongAbsence, "long-absence", 0, "for tests: how long a node may be away without having to ask")
 	_ = f.MarkHidden("long-absence")
 	f.TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
@@ -159,7 +159,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 }
 
 // defaultLanes leaves a fifth of the cores to the log's syncer, the engine and the collector. With fewer lanes an
-// operation costs less, but the node is full while cores are idle. journal/loops.md has the measurements.
+// operation costs less, but the node is full while cores are idle. journal/speed/loops.md has the measurements.
 func defaultLanes(cores int) int {
 	const most = 16 // All lanes share one log and one engine.
 	return min((4*cores+2)/5, most)

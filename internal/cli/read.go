@@ -166,7 +166,7 @@ func queryCommand() *cobra.Command {
 	flags.StringVar(&q.Cursor, "cursor", "", "go on, or back, from the page that gave this")
 	flags.StringArrayVar(&q.Tokens, "token", nil, "reflect the write that gave this (may be repeated)")
 	// --full saves a get for each row. The gain was not measured. It is off since every row is then read at its base shard. Turn it on if
-	// the index lacks a field that you need, or its fields must not lag. See journal/marks-or-checks.md.
+	// the index lacks a field that you need, or its fields must not lag. See journal/indexes/marks-or-checks.md.
 	flags.BoolVar(&q.Full, "full", false, "print whole records, not only the fields that the index keeps")
 	filter := flags.StringArray("filter", nil, "keep only rows that meet this CONDITION (may be repeated)")
 	count := flags.Bool("count", false, "print only how many rows there are in all pages")

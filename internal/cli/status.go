@@ -30,7 +30,7 @@ func statusCommand() *cobra.Command {
 	// Turn it on to find a shard's nodes. No journal entry treats it.
 	allShards := cmd.Flags().Bool("shards", false, "list every shard, not only those in trouble")
 	// --check: a script can then wait for health. The gain was not measured. It is off so that a status that was shown counts as a
-	// success. Turn it on between the steps of a rolling restart. See journal/bug-01-status-passes-while-a-node-is-gone.md.
+	// success. Turn it on between the steps of a rolling restart. See journal/bugs/bug-01-status-passes-while-a-node-is-gone.md.
 	check := cmd.Flags().Bool("check", false, "exit with 1 if anything is unhealthy")
 	return withRescue(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		reply, err := r.Status(ctx, &api.StatusRequest{})

@@ -30,7 +30,7 @@ func tableCreateCommand() *cobra.Command {
 	cmd.Flags().IntVar(&spec.Shards, "shards", 0, shardsHelp)
 	// Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not measured. Five are not the
 	// default since they need five nodes, and took a fifth to a third more CPU. Ask for them if a node may fail while another restarts.
-	// See journal/five-replicas.md.
+	// See journal/cluster/five-replicas.md.
 	cmd.Flags().IntVar(&spec.Replicas, "replicas", 0, "how many replicas it and its indexes have: 3 or 5 (default 3)")
 	cmd.Flags().StringSliceVar(&spec.Partition, "partition", nil, "the first fields of the key: records that share them lie together, and can be queried")
 	cmd.Flags().StringVar(&spec.Expires, "expires", "", "the field that says when a record is to be deleted, in seconds since 1970")
@@ -127,7 +127,7 @@ func tableDropCommand() *cobra.Command {
 		Args:    argsFrom(1, 1),
 	}
 	// --yes lets the drop go ahead. The gain was not measured. It is off since a drop cannot be undone. Turn it on once you have checked
-	// the name. No journal entry treats the flag; journal/dropping.md treats drops.
+	// the name. No journal entry treats the flag; journal/features/dropping.md treats drops.
 	yes := cmd.Flags().BoolP("yes", "y", false, "confirm that its records are to be deleted")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		if !*yes {

@@ -43,7 +43,7 @@ Lag is never taken for drift. The exit code is 1 if any drift is left.`,
 		Args:    argsFrom(2, 2),
 	}
 	// --repair mends entries without a rebuild. The gain was not measured. It is off since drift should never happen, and a repair wipes
-	// out the evidence. Turn it on once you have kept the list of what differs. See journal/verifying-an-index.md.
+	// out the evidence. Turn it on once you have kept the list of what differs. See journal/indexes/verifying-an-index.md.
 	repair := cmd.Flags().Bool("repair", false, "mend the drift that is found")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
 		v, err := r.verify(ctx, args[0], args[1], *repair)

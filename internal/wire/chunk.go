@@ -21,7 +21,7 @@ import (
 //
 // From data format 4 on they are also packed: each is put behind its length, and all are compressed as one block.
 // Neighbours repeat the names of their fields and much of their keys, so the network and the three Raft logs then carry
-// as little as two fifths of the bytes, and nobody looks at an entry before it is applied. See journal/backfill.md.
+// as little as two fifths of the bytes, and nobody looks at an entry before it is applied. See journal/indexes/backfill.md.
 
 // ChunkBuilder gathers the entries of one chunk after another in the same memory.
 type ChunkBuilder struct {

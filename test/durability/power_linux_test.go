@@ -25,7 +25,7 @@ import (
 )
 
 // -power-cuts tries more moments for a cut. The gain was not measured. It is off to keep CI short. Turn it on after changing how the log
-// or the engine syncs. No journal entry treats the flag; journal/bug-failed-directory-sync-panics.md has a bug that the test found.
+// or the engine syncs. No journal entry treats the flag; journal/bugs/bug-failed-directory-sync-panics.md has a bug that the test found.
 var powerCuts = flag.Int("power-cuts", 0, "how many more rounds, drawn at random, TestRealProcessesLosePower has")
 
 // A moment is a kind of call to a disk, and how many of those may pass before the one that meets a fault.

@@ -69,22 +69,22 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.StringVar(&o.Binary, "binary", o.Binary, "the program that they run, to compare versions under one generator (default: this one)")
 	f.StringVar(&o.Dir, "dir", o.Dir, "keep their data and logs in this directory (default: a temporary one)")
 	// --tls shows what TLS costs: 3.2% of the nodes' CPU in one profile. It gains no speed. It is off since the recorded runs that others
-	// are compared with had none. Turn it on to size a cluster with certificates. See journal/transport.md and journal/baseline.md.
+	// are compared with had none. Turn it on to size a cluster with certificates. See journal/speed/transport.md and journal/speed/baseline.md.
 	f.BoolVar(&o.TLS, "tls", o.TLS, "start them with TLS on every connection")
 	// --http shows what HTTP costs: about 1.5 times the nodes' CPU. It gains no speed. It is off since the Go client is the cheaper way.
-	// Turn it on to size for callers in other languages. See journal/http-cost.md.
+	// Turn it on to size for callers in other languages. See journal/speed/http-cost.md.
 	f.BoolVar(&o.HTTP, "http", o.HTTP, "send the measured traffic by HTTP, each request to any node (default: by the Go client)")
 	f.BoolVar(&o.DynamoDB, "dynamodb", o.DynamoDB, "as --http, in DynamoDB's protocol")
 	f.BoolVar(&o.GRPC, "grpc", o.GRPC, "as --http, by plain gRPC")
 	// --blocking shows what the client's usual calls cost, and drives Ledgerline exactly as the other stores are driven. It gains no speed.
-	// It is off since the generator then needs about twice the CPU. See journal/asynchronous-client.md.
+	// It is off since the generator then needs about twice the CPU. See journal/speed/asynchronous-client.md.
 	f.BoolVar(&o.Blocking, "blocking", o.Blocking, "give each call a goroutine (default: asynchronous calls, on event loops)")
 	// --share-cpus: a busy node can then borrow CPUs. That showed only at 90,000 operations a second, where one run in three had errors
 	// without it. It is off since sharing took a login's p99 from 3.2-3.7 ms to 6.2-7.9, at 12,000. Turn it on if the nodes' loads are
-	// uneven, or other work shares the machine. See journal/wake-ups.md.
+	// uneven, or other work shares the machine. See journal/speed/wake-ups.md.
 	f.BoolVar(&o.ShareCPUs, "share-cpus", o.ShareCPUs, "let them share their CPUs (default: each has its own, if that makes two or more)")
 	// --restore-load loads several times as fast. It is off since it leaves the nodes' caches cold and no request ids
-	// behind, unlike a shop that has been running. Turn it on for tens of millions of rows. See journal/bulk-speed.md.
+	// behind, unlike a shop that has been running. Turn it on for tens of millions of rows. See journal/features/bulk-speed.md.
 	f.BoolVar(&o.RestoreLoad, "restore-load", o.RestoreLoad, "load new tables as a restore does, and not by writes")
 	l := &o.Layout
 	f.Uint32Var(&l.AccountShards, "account-shards", l.AccountShards, "shards of the table accounts")
@@ -93,12 +93,12 @@ func (o *ClusterOptions) Bind(f *pflag.FlagSet) {
 	f.Uint32Var(&l.MerchantShards, "merchant-shards", l.MerchantShards, "shards of the index open_by_merchant")
 	f.Uint32Var(&l.StatusShards, "status-shards", l.StatusShards, "shards of the index by_status")
 	// --check-on-read makes a close a little quicker: a p99 of 3.8 ms against 4.1, at 4,000 operations a second. It is off since at 10,000
-	// a page's p99 was 6.0 ms, against 2.0. Turn it on to compare checks with marks. See journal/baseline.md and
-	// journal/marks-or-checks.md.
+	// a page's p99 was 6.0 ms, against 2.0. Turn it on to compare checks with marks. See journal/speed/baseline.md and
+	// journal/indexes/marks-or-checks.md.
 	f.BoolVar(&l.CheckOnRead, "check-on-read", l.CheckOnRead, "the orders' indexes check every row at its base shard, instead of marking rows")
 	// --no-spreading keeps a burst from spreading a merchant for good: the page took 1.05 to 1.09 times a clean one, against 2.4. It is
 	// off since a hot value then has writes refused: 47% in "bench hot", against 0.14%. Turn it on to see what spreading does. See
-	// journal/churn.md and journal/hot-values.md.
+	// journal/storage/churn.md and journal/indexes/hot-values.md.
 	f.BoolVar(&l.NoSpreading, "no-spreading", l.NoSpreading, "the orders' indexes do not spread hot values")
 }
 

@@ -24,7 +24,7 @@ func EchoCommand() *cobra.Command {
 	// started by hand may have no input. The benchmark turns it on for its own. No journal entry treats it.
 	attached := cmd.Flags().Bool("attached", false, "end when standard input does")
 	// --cpus: off the nodes' CPUs, with the generator, the floor's p99 was 1.1 to 1.2 ms, against 1.3 to 2.0. It is off since only you
-	// know which CPUs are spare. Turn it on beside nodes that have --cpus. See journal/cpu-per-operation.md.
+	// know which CPUs are spare. Turn it on beside nodes that have --cpus. See journal/speed/cpu-per-operation.md.
 	cpus := cmd.Flags().IntSlice("cpus", nil, "on Linux, run only on these CPUs, such as 0,1,2")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if len(*cpus) > 0 {

@@ -13,7 +13,7 @@ import (
 )
 
 // pinnedLoop is an event loop with a CPU of its own. A kernel may otherwise leave two busy loops on one CPU
-// for a quarter of a second, while others are idle: see journal/asynchronous-client.md.
+// for a quarter of a second, while others are idle: see journal/speed/asynchronous-client.md.
 type pinnedLoop struct {
 	*client.Loop
 	cpu int

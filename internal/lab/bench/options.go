@@ -57,7 +57,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&o.Duration, "duration", o.Duration, "the length of each measured run, in whole seconds")
 	f.DurationVar(&o.Warmup, "warmup", o.Warmup, "unmeasured load before each run")
 	// --hold finds rates that only short runs keep: at one commit 70,000 a second held for seconds, and not for ten minutes. It is off
-	// since each try takes that long. Turn it on for a capacity that you report. See journal/churn.md and journal/baseline.md.
+	// since each try takes that long. Turn it on for a capacity that you report. See journal/storage/churn.md and journal/speed/baseline.md.
 	f.DurationVar(&o.Hold, "hold", o.Hold, "for capacity: the rate must also hold this long")
 	f.Var(&o.Mix, "mix", "the weight of each operation; status_list needs the index by_status")
 	f.IntVar(&o.Clients, "clients", o.Clients, "this generator's clients, each with its own connections and caches")
@@ -71,10 +71,10 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.Float64Var(&o.Size.AccountSkew, "account-skew", o.Size.AccountSkew, "the Zipf exponent of active accounts")
 	f.IntVar(&o.Size.RecordBytes, "record-bytes", o.Size.RecordBytes, "the bytes of filler in each account and order")
 	// --loaded saves loading the data again. The gain was not measured. It is off since a new cluster has none. Turn it on after "bench
-	// load", or an earlier run with the same seed. See journal/benchmark-generator.md.
+	// load", or an earlier run with the same seed. See journal/testing/benchmark-generator.md.
 	f.BoolVar(&o.Loaded, "loaded", o.Loaded, "go on with the data of earlier runs; give their --seed and sizes")
 	// --unchanged spares each part reading every open order, which is 5 GB among 100 million records. It is off since after any
-	// run the generator would take right answers for wrong ones. Turn it on straight after "bench load". See journal/scale.md.
+	// run the generator would take right answers for wrong ones. Turn it on straight after "bench load". See journal/cluster/scale.md.
 	f.BoolVar(&o.Unchanged, "unchanged", o.Unchanged, "with --loaded: no run has followed the load, so read nothing first")
 	f.BoolVar(&o.Audit, "audit", o.Audit, "compare the indexes with the tables at the end")
 
@@ -88,7 +88,7 @@ func (o *Options) Bind(f *pflag.FlagSet) {
 	f.BoolVar(&o.Seconds, "seconds", o.Seconds, "also print the p99s of each second")
 	f.StringVar(&o.JSON, "json", o.JSON, "write the results to this file")
 	// --profiles shows where the CPU goes. The gain was not measured. It is off since profiling costs CPU in the measured time. Turn it on
-	// to explain a figure, and not to take one. See journal/cpu-per-operation.md.
+	// to explain a figure, and not to take one. See journal/speed/cpu-per-operation.md.
 	f.StringVar(&o.Profiles, "profiles", o.Profiles, "write CPU profiles of each run into this directory")
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A connected majority must serve unaided. So a run plays the operator only where the nodes cannot tell what happened from a
-// history in which going on would lose a write (journal/absent-voters.md). Any other wait keeps the cluster from healing, which fails the run.
+// history in which going on would lose a write (journal/recovery/absent-voters.md). Any other wait keeps the cluster from healing, which fails the run.
 
 // The operator leaves the cluster to itself for this long.
 const patience = 5 * time.Second

@@ -53,11 +53,11 @@ type Options struct {
 	// Audited demands an audit: a scan of each table, and for each index the
 	// pages of every value in it.
 	// A run that skipped its audit then fails. The gain was not measured. It is off since a history that was cut short has none. Turn it
-	// on for a run that ended healed. journal/checker.md treats the checker, but not this option.
+	// on for a run that ended healed. journal/testing/checker.md treats the checker, but not this option.
 	Audited bool
 	// WholePages says that no page had so much to examine that it may stop early.
 	// A page that stops early is then a violation. The gain was not measured. It is off since a large value's pages may rightly do so.
-	// Turn it on where the data is small. journal/bug-25-rare-filter.md says why pages stop early.
+	// Turn it on where the data is small. journal/bugs/bug-25-rare-filter.md says why pages stop early.
 	WholePages bool
 	// Timeout bounds Porcupine's search for one key or value; by default a
 	// minute. A search that runs out of time is a violation.

@@ -40,17 +40,17 @@ type Config struct {
 	// Founders, unless 0, is how many nodes bootstrap the cluster. The others join it.
 	Founders int
 	// Zones, unless 0, puts node i in zone i mod Zones.
-	// It is off by default. See --zones in internal/cli/dev.go, and journal/placement.md.
+	// It is off by default. See --zones in internal/cli/dev.go, and journal/cluster/placement.md.
 	Zones int
 	// TLS makes certificates in DIR/certs, and has the nodes require credentials.
-	// It is off by default. See --tls in internal/cli/dev.go, and journal/access.md.
+	// It is off by default. See --tls in internal/cli/dev.go, and journal/cluster/access.md.
 	TLS bool
 	Cap Cap
 	// CPUs, unless empty, are the only ones that the nodes run on.
 	CPUs []int
 	// OwnCPUs gives each node CPUs that no other node uses, if this is Linux and there are enough.
 	// That took a login's p99 from 6.2-7.9 ms to 3.2-3.7. It is off since tests run several clusters at once, which would take the same
-	// CPUs. Turn it on for a cluster that has the machine to itself, as dev and bench do. See journal/wake-ups.md.
+	// CPUs. Turn it on for a cluster that has the machine to itself, as dev and bench do. See journal/speed/wake-ups.md.
 	OwnCPUs bool
 	// Args and Env, unless nil, add to node i's flags and environment at each start.
 	Args func(i int) []string

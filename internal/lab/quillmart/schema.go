@@ -28,7 +28,7 @@ type Layout struct {
 	MerchantShards uint32 `json:"merchant_shards"`
 	StatusShards   uint32 `json:"status_shards"`
 	// These two go into the definitions of the orders' indexes.
-	// They are off by default. See their flags in internal/lab/bench/cluster.go, and journal/marks-or-checks.md and journal/hot-values.md.
+	// They are off by default. See their flags in internal/lab/bench/cluster.go, and journal/indexes/marks-or-checks.md and journal/indexes/hot-values.md.
 	CheckOnRead bool `json:"check_on_read"`
 	NoSpreading bool `json:"no_spreading"`
 }

@@ -140,7 +140,7 @@ func TestAFastCallerThatOneNodeAgreesWithCostsOthersNothing(t *testing.T) {
 	}
 }
 
-// No store of bounded size passes these: journal/bug-slow-nodes-refuse-own-ids.md.
+// No store of bounded size passes these: journal/bugs/bug-slow-nodes-refuse-own-ids.md.
 func TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid(t *testing.T) {
 	t.Parallel()
 	const bug = "wrong clocks have the ids of right callers refused"

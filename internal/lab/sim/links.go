@@ -95,7 +95,7 @@ func (w *world) hasMajorities(side []*machine) bool {
 }
 
 // countsOnDemoted reports whether some machines have a shard's majority only with a voter that is demoted: it was absent
-// for long, and another left before it could be promoted. They must then wait, for the reason in journal/absent-voters.md.
+// for long, and another left before it could be promoted. They must then wait, for the reason in journal/recovery/absent-voters.md.
 func (w *world) countsOnDemoted(side []*machine) bool {
 	within := func(m *api.Member) bool { return m != nil && slices.Contains(side, w.homes[m.Node]) && w.runs(m) }
 	for _, s := range w.view.Shards() {

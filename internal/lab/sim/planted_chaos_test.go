@@ -10,7 +10,7 @@ import (
 )
 
 // -planted-chaos shows how sharp a run on real processes is: one minute each caught 10 bugs of 22. It is off since it takes minutes for
-// each bug. Turn it on after changing the faults or the load of chaos. See journal/checker.md.
+// each bug. Turn it on after changing the faults or the load of chaos. See journal/testing/checker.md.
 var plantedChaos = flag.Int("planted-chaos", 0, "see whether so many minutes of `ledgerline chaos` catch each planted bug")
 
 // huntWithChaos measures how sharp the run on real processes is. It cannot catch

@@ -15,7 +15,7 @@ import (
 )
 
 // -planted shows that the checks can fail: one hunt found a check that had stopped checking. It is off since it is slow: 103 bugs took
-// five minutes on 11 cores. Turn it on after changing the simulation, the checker or a safety rule. See journal/planted-bugs.md.
+// five minutes on 11 cores. Turn it on after changing the simulation, the checker or a safety rule. See journal/testing/planted-bugs.md.
 var planted = flag.Bool("planted", false, "build each planted bug, and see that the simulation catches it")
 
 // A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.

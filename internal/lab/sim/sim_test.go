@@ -23,7 +23,7 @@ var (
 	failures  = flag.Int("failures", 3, "stop after so many seeds have failed")
 	only      = flag.String("only", "", "count only the failures that match this regular expression")
 	// -print-trace shows how a seed fails. The gain was not measured. It is off since it is long, and plays one seed only. Turn it on for
-	// a seed that has failed, and add -shard once you know where to look. No journal entry treats these flags; journal/simulation.md
+	// a seed that has failed, and add -shard once you know where to look. No journal entry treats these flags; journal/testing/simulation.md
 	// treats the simulation.
 	trace   = flag.Bool("print-trace", false, "play only the first seed, and tell what happens")
 	traceOf = flag.Uint("shard", 0, "with -print-trace, also tell this shard's messages")

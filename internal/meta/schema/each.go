@@ -12,7 +12,7 @@ import (
 
 // An index with `each` gives a record one entry for every distinct element of a list. That field is in the partition,
 // so a record still has at most one entry under any value, and no query meets a record twice.
-// journal/an-entry-for-each-element.md has the reasons for the choices here.
+// journal/indexes/an-entry-for-each-element.md has the reasons for the choices here.
 
 // These bound one record's entries in one index. They hold for the record and not for a write, so that
 // a record which has grown step by step can still be scanned by a build, and deleted in one commit.

@@ -16,7 +16,7 @@ import (
 )
 
 // -update saves writing the record by hand. The gain was not measured. It is off since the test would then accept any change. Turn it on
-// after changing the messages of a format that is not yet released. See journal/bug-24-same-format-number.md.
+// after changing the messages of a format that is not yet released. See journal/bugs/bug-24-same-format-number.md.
 var update = flag.Bool("update", false, "record the messages as those of the newest data format")
 
 // It sees the shape of messages. A change in what a field means, or in a key or a file that is no message, is left to its author.

@@ -12,7 +12,7 @@ import (
 
 // An AWS SDK never sends its secret, but signs with it, so whoever checks the signature must know the secret too. The catalog
 // has only its hash. So an access key id carries the secret, masked by a key that is derived from that hash. A node can then work
-// the secret out, while an id in a log tells nothing by itself, and neither does a copy of the catalog. journal/dynamodb.md has the alternatives.
+// the secret out, while an id in a log tells nothing by itself, and neither does a copy of the catalog. journal/features/dynamodb.md has the alternatives.
 
 // hintBytes of the hash begin an id, and say which key it is.
 const hintBytes = 4

@@ -4,7 +4,7 @@ import "time"
 
 // A side link spares each message a hand-over between two cores. But it costs packets: messages on different connections
 // share none, and on a connection that is seldom used each draws a bare acknowledgement. Across a slow network the
-// hand-over does not show and the packets do, so there a side link needs far more traffic. See journal/scale.md.
+// hand-over does not show and the packets do, so there a side link needs far more traffic. See journal/cluster/scale.md.
 
 const (
 	demandWindow  = time.Second

@@ -3,7 +3,7 @@
 //
 // It can be read by a poller and written from a lane, for neither ever has to
 // wait. That is what it has over a gRPC stream, which costs each message two
-// goroutines' wake-ups at each end (journal/wake-ups.md).
+// goroutines' wake-ups at each end (journal/speed/wake-ups.md).
 //
 // It shares the gRPC port, and differs in its first byte. TLS, if any, begins
 // after that byte. Then come a handshake message each way, and the messages.

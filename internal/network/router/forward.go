@@ -12,7 +12,7 @@ import (
 //
 // It bypasses a broken link. A leader goes on leading though some client cannot reach it, and moving it would only trade
 // that client for another. So the client goes by way of the replica that names the leader, or a gateway by way of its
-// own node, if that has a detour. A client that reaches no replica goes by way of any node. journal/detours.md has the numbers.
+// own node, if that has a detour. A client that reaches no replica goes by way of any node. journal/recovery/detours.md has the numbers.
 
 const (
 	// bypassAfter outlasts the silence after which followers give up a leader that is really gone.

@@ -7,7 +7,7 @@ import (
 
 // To doubt a node or a leader costs packets: pings, and copies of calls for the other replicas. On a network that is
 // slow because it is busy, those packets make it slower still, until everybody is doubted most of the time. So a client
-// waits a little longer after each false alarm, and slowly returns to its usual wait. journal/scale.md has the runs.
+// waits a little longer after each false alarm, and slowly returns to its usual wait. journal/cluster/scale.md has the runs.
 
 // What false alarms have added wears off by 1 ms in so many.
 const forgetOneIn = 100

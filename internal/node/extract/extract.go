@@ -33,7 +33,7 @@ type Config struct {
 	// Store is left as it is. Scratch is an empty directory with room for a copy of it, which the caller deletes.
 	Store, Scratch string
 	// Shelved chooses the replicas that the node has shelved, in place of all the others.
-	// It is off by default. See --shelved in internal/cli/extract.go, and journal/bug-given-up-majority-deleted.md.
+	// It is off by default. See --shelved in internal/cli/extract.go, and journal/bugs/bug-given-up-majority-deleted.md.
 	Shelved bool
 	Log     *slog.Logger
 	// Fatal is told when the disk fails, and must not return.

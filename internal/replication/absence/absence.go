@@ -9,7 +9,7 @@
 //
 // Every majority thus has a node that stayed up, and so was not given up. The catalog has nobody to ask, so its own
 // replicas ask each other instead (replica/absence.go). The clock only ever adds a wait. model/absence.pml checks the
-// rule, and journal/long-absence.md has the other designs.
+// rule, and journal/recovery/long-absence.md has the other designs.
 package absence
 
 import (

@@ -9,7 +9,7 @@ import (
 // there. While other tenants are writing, a node therefore has only a few bytes of large writes under way, and the
 // rest wait for their turn before they get that far. Each that ends lets the next begin. So their rate follows the
 // disks and the network, and what a small write can find ahead of it stays the same however many accounts send them.
-// journal/large-neighbours.md has the measurements.
+// journal/cluster/large-neighbours.md has the measurements.
 
 const (
 	// LargeWriteBytes is the size from which a write is large.

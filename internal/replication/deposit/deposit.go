@@ -13,7 +13,7 @@
 // A witness may forget a deposit at any time, and must if its own marker is lost, since its disk may then be from
 // before a grant. That costs time, and never an answer.
 //
-// The package does no I/O and reads no clock. model/deposit.pml checks the rule, and journal/planned-stops.md has the
+// The package does no I/O and reads no clock. model/deposit.pml checks the rule, and journal/recovery/planned-stops.md has the
 // other designs.
 package deposit
 

@@ -12,7 +12,7 @@
 // followers each enter and leave the fast path without the others knowing.
 //
 // Like the library, the package does no I/O. Its caller logs each entry that it is given at once, says when that is
-// synced, and keeps it in its raft.Storage until the Node has left. journal/fast-path.md has the alternatives.
+// synced, and keeps it in its raft.Storage until the Node has left. journal/speed/fast-path.md has the alternatives.
 package fastpath
 
 import (

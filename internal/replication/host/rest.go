@@ -14,7 +14,7 @@ import (
 // anyway. Requests and other timers are not delayed.
 //
 // From data format 4 on, a rest is deep: the node sends fewer heartbeats, and a lane whose replicas are all idle is
-// ticked only along with those. journal/fleet-costs.md has the figures.
+// ticked only along with those. journal/cluster/fleet-costs.md has the figures.
 
 const (
 	// restSlack is longer than a tick, so that a node which nothing wakes skips every other one.

@@ -8,7 +8,7 @@
 // given, and for four fifths of its length. So it is safe unless a follower's clock runs over a quarter faster than
 // both of the leader's. Only lookups in an index, and the marks that serve them, may rely on it.
 //
-// The package keeps no clock and does no I/O. journal/leader-leases.md has the other designs, and what a lease costs a failover.
+// The package keeps no clock and does no I/O. journal/speed/leader-leases.md has the other designs, and what a lease costs a failover.
 package lease
 
 import (

@@ -15,7 +15,7 @@ import (
 // syncs once for its own entries and its peers'. A wrong clock only loses that.
 //
 // A write that needs two commits in a row would wait twice, and the second time for most of an interval. So its
-// commands are hurried: they are proposed at once, as long as they are few. journal/commit-timing.md has the
+// commands are hurried: they are proposed at once, as long as they are few. journal/speed/commit-timing.md has the
 // measurements.
 
 // DefaultCommitInterval is how often a busy node proposes.

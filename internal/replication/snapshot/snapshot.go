@@ -6,7 +6,7 @@
 //
 // A transfer may break off, say by an election. The receiver keeps what it has, and the next sender begins by
 // sending only digests of small blocks of its own state, and then the blocks that differ. So the result is exactly the
-// last sender's state, whoever sent the rest and however old that was. journal/rebuild.md compares this with other ways to resume.
+// last sender's state, whoever sent the rest and however old that was. journal/storage/rebuild.md compares this with other ways to resume.
 //
 // It promises that a space which was not received whole never passes for a state, and that the entries
 // after a snapshot are kept for its follower even if the node's log drops them meanwhile.

@@ -8,7 +8,7 @@ import (
 
 // A bulk write is many ordinary writes in one request. The leader serves each of them as if it had come alone, so they
 // have no rules of their own. They gain by sharing messages and entries of the Raft log, and by being paced: like the
-// scan of a build, they get the time that other clients leave over. See journal/bulk-speed.md.
+// scan of a build, they get the time that other clients leave over. See journal/features/bulk-speed.md.
 
 const (
 	// So many of its writes are under way for each job that the lane can spare, and never fewer than the least. Those

@@ -21,7 +21,7 @@ import (
 //   - any change that let go of a unique value that it claims, since the claim's answer brings that time back.
 //     So the changes up to any one time, over all shards, never give a value two owners.
 //
-// Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/change-feed.md has the
+// Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/features/change-feed.md has the
 // alternatives.
 
 // capturedKey returns the key of a change's row. The record's key is in it so that several records of one partition can

@@ -22,7 +22,7 @@ import (
 // A shadow that is being built does not count. It gets no clients until it has a lease from this shard, and
 // no lease until the changes that were hidden meanwhile have been revealed (see mayLeaseShadow).
 //
-// model/invalidate.pml checks this, and journal/invalidation.md compares it with marking first.
+// model/invalidate.pml checks this, and journal/indexes/invalidation.md compares it with marking first.
 
 // hidden is a committed change whose invalidation is under way.
 type hidden struct {

@@ -119,7 +119,7 @@ type Options struct {
 	ChunkMemory *quota.Pool
 	// MarkFirst treats every write like one that changes several index shards, so that tests with one index meet those rules.
 	// It gains only that coverage, which was not measured. It is off since pages then read base shards more: 0.056 to 0.098 reads for a
-	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/invalidation.md.
+	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/indexes/invalidation.md.
 	MarkFirst bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes cache.Size

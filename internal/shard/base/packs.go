@@ -25,7 +25,7 @@ import (
 //
 // A result has a row of its own instead if a pack would be slow to search or awkward to keep: if its id has no fixed
 // time or an old one, if its slice has very many results already, if it is a refusal, or if the shard is being split.
-// journal/packed-results.md has the alternatives.
+// journal/storage/packed-results.md has the alternatives.
 
 const (
 	// packBytes of results gather before they are stored. Until then they are saved again with each state.

@@ -25,7 +25,7 @@ import (
 //     Any other would show it at once, and with it the hidden change.
 //
 // A write that may not follow waits until it is the first in its line. model/hotkey.pml checks the rules, and
-// journal/hot-keys.md has the measurements.
+// journal/speed/hot-keys.md has the measurements.
 
 const (
 	// maxFollowedBytes is the largest record whose writes overlap. Each of them holds a copy of it.

@@ -12,7 +12,7 @@ import (
 // As a rule each change is pushed to its subscribers as soon as it is applied. But a push costs both sides several
 // times what a further change in it does. So the changes for an index shard that gets many are gathered until the next
 // tick, if nobody waits for them: they end no mark, and that shard has said that its queries bring no tokens.
-// A change that cannot wait takes the gathered ones with it. journal/index-path.md has the measurements.
+// A change that cannot wait takes the gathered ones with it. journal/indexes/index-path.md has the measurements.
 
 const (
 	// Changes are gathered if the last subscription had at least so many, and at least one in each tick.

@@ -17,7 +17,7 @@ import (
 //   - A write relies on one only if no other leader of that index shard has been heard of since it was placed.
 //
 // They end with the first write that has nobody behind it, so a key that is not busy is marked no longer than before.
-// model/standing.pml checks the rules, and journal/hot-keys.md has the measurements.
+// model/standing.pml checks the rules, and journal/speed/hot-keys.md has the measurements.
 
 // maxStandingTime bounds how long marks are handed on, since the watermark also ends the intents of other keys.
 const maxStandingTime = 100 * time.Millisecond

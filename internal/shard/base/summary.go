@@ -16,7 +16,7 @@ import (
 // A lease may be renewed unasked because this shard has marked for its holder without a break since that refresh.
 // Whatever might break that, or needs an answer of its own, ends the epoch for all: a mark that fails, a new
 // definition, timeline or era, or so long without a summary that the leases have run out.
-// model/summaries.pml checks this, and journal/summaries.md has the measurements.
+// model/summaries.pml checks this, and journal/indexes/summaries.md has the measurements.
 
 const (
 	// A summary lists the changes of at least this long, so that an index shard may miss one or two.

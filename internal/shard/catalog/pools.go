@@ -8,7 +8,7 @@ import (
 )
 
 // An index shard serves many times the requests of a base shard, and talks to all of its table's. So a large cluster is
-// better off with a few large machines for its indexes, which are started as index nodes (journal/index-nodes.md).
+// better off with a few large machines for its indexes, which are started as index nodes (journal/indexes/index-nodes.md).
 
 // A pool is some kinds of shard and the nodes that are to hold them. Each pool is placed by itself.
 type pool struct {

@@ -32,7 +32,7 @@ import (
 // Options may be left zero.
 type Options struct {
 	// MaxChangesPerSecond limits what each shard takes in, to stand in for a slow machine.
-	// It is off by default. See --index-rate-limit in internal/cli/node.go, and journal/hot-values.md.
+	// It is off by default. See --index-rate-limit in internal/cli/node.go, and journal/indexes/hot-values.md.
 	MaxChangesPerSecond int
 	// HotRate is how many changes a second make a shard spread the value that causes them.
 	HotRate int

@@ -110,7 +110,7 @@ func TestTheVersionOfALostWriteIsNotGivenOutAgain(t *testing.T) {
 }
 
 // Two boots of one backup differ only in what they draw, so their versions are equal only if their draws are.
-// journal/bug-versions-after-a-restore.md has the chance of that.
+// journal/bugs/bug-versions-after-a-restore.md has the chance of that.
 func TestRestoresOfOneBackupGiveOutDifferentVersions(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":1`).succeeds()

@@ -45,7 +45,7 @@ const (
 type Job struct {
 	Table *api.Table
 	Index *api.Index
-	// Repair is off by default. See index verify --repair in internal/cli/verify.go, and journal/verifying-an-index.md.
+	// Repair is off by default. See index verify --repair in internal/cli/verify.go, and journal/indexes/verifying-an-index.md.
 	Repair bool
 	// Step has some node run [Step].
 	Step func(context.Context, *api.VerifyRequest) (*api.VerifyReply, error)

@@ -2,7 +2,7 @@
 //
 // It is for nodes, and a benchmark's generator, that share a machine, and for the loops of one node. Their threads
 // wake thousands of times a second, and Linux may queue them behind each other while other CPUs idle.
-// journal/wake-ups.md has the measurements.
+// journal/speed/wake-ups.md has the measurements.
 package affinity
 
 import (

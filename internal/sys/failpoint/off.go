@@ -7,7 +7,7 @@ import "time"
 // Enabled says whether this build has failpoints.
 // Failpoints let a test kill or stall a node at one step, and upset its clocks. The gain was not measured. They are off since a file can
 // then stop a node, or make it skip a step. Build with -tags failpoints for chaos and fault tests, and never to serve. No journal entry
-// treats the tag; journal/checks.md has the runs that used it.
+// treats the tag; journal/testing/checks.md has the runs that used it.
 const Enabled = false
 
 // Hit marks a step.

@@ -10,7 +10,7 @@ import (
 
 // The runtime begins a collection so late that whoever allocates must help to mark, or the heap would pass its goal.
 // That takes a loop away from its requests just when they are many. A collection that begins a second sooner is
-// done by the background workers alone, and so is its sweep. journal/long-runs.md has the measurements.
+// done by the background workers alone, and so is its sweep. journal/speed/long-runs.md has the measurements.
 
 const (
 	lookInterval = 500 * time.Millisecond

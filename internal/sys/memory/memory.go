@@ -25,7 +25,7 @@ const (
 	wantedPeriod = 30 * time.Second
 	stepPercent  = 50
 	// Where new pages are dear, a step is no larger than this. It then costs about as much as a collection does, in CPU
-	// and in delayed requests, and so has paid for itself soon. See journal/cache-misses.md.
+	// and in delayed requests, and so has paid for itself soon. See journal/speed/cache-misses.md.
 	maxDearStep = 256 << 20
 	// minLive is the least that the runtime takes the live heap to be.
 	minLive   = 4 << 20
@@ -79,7 +79,7 @@ func Log(memory int64) int64 { return min(memory, 1<<30) }
 // GOGC or GOMEMLIMIT in the environment take precedence.
 func PaceCollector(memory int64) {
 	// Either variable gives the collector back to Go's own rule. The gain was not measured. They are unset as a rule, since the node then
-	// no longer paces its heap by --memory. Set one only to compare collectors. journal/garbage.md treats the pacing.
+	// no longer paces its heap by --memory. Set one only to compare collectors. journal/speed/garbage.md treats the pacing.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

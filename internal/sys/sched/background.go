@@ -5,7 +5,7 @@ import "time"
 // Background work gets what clients leave over, and the measure of that is how many of their requests are open.
 // By Little's law this is their rate times their wait. So it is below one under a trickle, whatever the machine, and it
 // grows with the load and with anything that makes requests slower: the lane, a disk, a follower, or the background work itself.
-// What a lane spares is in inverse proportion to that number. journal/backfill.md has the measurements.
+// What a lane spares is in inverse proportion to that number. journal/indexes/backfill.md has the measurements.
 
 const (
 	// idleJobs run at once on a lane that has fewer requests open than noClients. Any

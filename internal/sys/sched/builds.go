@@ -10,7 +10,7 @@ import "time"
 // It has two signs of that. One is how long requests take on average, which by Little's law is their number over their
 // rate. That is mostly the time of writes, and so shows a busy follower or disk. The other is how long work waits for
 // the lane, which is what lookups feel, and which leads to refusals at several times the limit that is set here.
-// journal/backfill.md has the measurements.
+// journal/indexes/backfill.md has the measurements.
 
 const (
 	// Requests may take this long on average, or so many times as long as they do without a build if that is more.

@@ -21,7 +21,7 @@ import (
 //   - A turn may block, say on a disk. Then a new goroutine takes the loop over, so that
 //     the sockets and the other lane go on.
 //
-// journal/loops.md compares this with one loop for all lanes, and journal/wake-ups.md with a goroutine for each frame.
+// journal/speed/loops.md compares this with one loop for all lanes, and journal/speed/wake-ups.md with a goroutine for each frame.
 
 // A loop is taken over when one of its turns has lasted between once and twice stuckAfter.
 const stuckAfter = 50 * time.Millisecond

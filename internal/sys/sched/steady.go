@@ -2,7 +2,7 @@ package sched
 
 // Resharding is bulk work of another kind than a build. Nobody waits for it, so it should not take all that clients leave over.
 // But it is most needed when they leave nothing, since the cause of an overload may be too few shards. So it gets a small
-// share of the time whatever the load. journal/resharding-pace.md has the measurements.
+// share of the time whatever the load. journal/cluster/resharding-pace.md has the measurements.
 
 // These are the parts of the time in which a lane has such a job under way. A job's time
 // includes its waits for other nodes, so on a busy cluster it takes far less of the CPU than that.

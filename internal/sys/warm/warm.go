@@ -5,7 +5,7 @@
 // turn. A List remembers where they are, so that they can be fetched all at once, in about the time of one.
 //
 // Fetching is only a hint. It changes nothing, never fails, and keeps nothing alive, so a List may be incomplete or
-// out of date. On processors other than amd64 and arm64 it does nothing. journal/cache-misses.md has the figures.
+// out of date. On processors other than amd64 and arm64 it does nothing. journal/speed/cache-misses.md has the figures.
 package warm
 
 import "unsafe"

@@ -1,7 +1,7 @@
 """The little of HTTP/1.1 that both clients need, without any I/O.
 
 http.client sends a request's headers and its body in two packets, and parses a reply as if it were an email.
-That was most of a call's time: see journal/http-cost.md.
+That was most of a call's time: see journal/speed/http-cost.md.
 """
 
 from collections.abc import Generator

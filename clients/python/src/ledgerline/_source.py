@@ -134,11 +134,11 @@ class IndexCalls(SourceCalls):
         include_all: bool = False,
         # unique keeps a value to one record, and makes lookups current without a token. The gain was not measured. It
         # is off since most values repeat, and a write of a new value takes two commits in a row. Turn it on for a
-        # value that names one record, such as an email. See journal/one-hop-login.md.
+        # value that names one record, such as an email. See journal/indexes/one-hop-login.md.
         unique: bool = False,
         # case_insensitive makes two spellings of an email one value. The gain was not measured. It is off since it
         # merges values that differ. Turn it on for text that people type in either case. See
-        # journal/documents-and-keys.md.
+        # journal/storage/documents-and-keys.md.
         case_insensitive: bool = False,
         types: Sequence[Fields] | None = None,
         shards: int | None = None,

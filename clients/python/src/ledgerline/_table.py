@@ -27,7 +27,7 @@ class TableCalls(BatchCalls):
 
     # Five replicas serve while two nodes are away, and three while one is. What that gains in uptime was not
     # measured. Five are not the default since they need five nodes, and took a fifth to a third more CPU. Ask for
-    # them if a node may fail while another restarts. See journal/five-replicas.md.
+    # them if a node may fail while another restarts. See journal/cluster/five-replicas.md.
     def _create(
         self,
         key: Sequence[str],

@@ -36,7 +36,7 @@ class Write:
     _: KW_ONLY
     # if_version keeps a write from undoing one that you have not seen. The gain was not measured. It is off since
     # it needs the version from an earlier call. Give it when you write what you worked out from a read.
-    # journal/bug-versions-after-a-restore.md says how far it holds after a restore.
+    # journal/bugs/bug-versions-after-a-restore.md says how far it holds after a restore.
     if_version: IfVersion = ANY_VERSION
     # if_absent keeps a put from replacing a record. The gain was not measured. It is off since a put is meant to
     # replace. Turn it on to create a record that must be new. No journal entry treats it.
@@ -48,7 +48,7 @@ class Write:
     request_id: str | None = None
     # retry makes the answer hold for every try of the id. The gain was not measured. It is off since a first try
     # needs no such answer, and the refusal of a retry must be logged. Turn it on whenever you send an id again.
-    # See journal/late-tries.md.
+    # See journal/features/late-tries.md.
     retry: bool = False
 
     def body(self) -> dict[str, object]:

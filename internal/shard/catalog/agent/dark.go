@@ -13,7 +13,7 @@ import (
 // It never does without a member of the catalog. Every change is on the disk of some member, even one that was made
 // after the others had been given up. So a dark node can know better only if a member runs on a block-exact snapshot,
 // and so does every other node that answers and had heard of the change. model/dark.pml checks this, and
-// journal/dark-machines.md has the reasons.
+// journal/recovery/dark-machines.md has the reasons.
 
 const (
 	// At most one in so many of the awaited nodes may be dark. A smaller cluster waits for all.

@@ -8,7 +8,7 @@ import (
 
 // A node serves each shard on one of its lanes, and a lane has one core. So a node is full as soon as its busiest
 // lane is, and leaders are spread over lanes and not only over nodes. A shard's id decides its lane on every node.
-// journal/busiest-lane.md has the measurements.
+// journal/speed/busiest-lane.md has the measurements.
 
 type lane struct {
 	node *node

@@ -10,7 +10,7 @@ import (
 
 // A page whose sources' leases have run out makes a call for nearly every row, which is fifty times its usual work.
 // If every page did, the node would be too busy to renew the leases, and would stay so. Hence such pages take turns.
-// One that waits loses little, for once the leases are back it has nothing to check. journal/bug-index-node-without-leases.md has the story.
+// One that waits loses little, for once the leases are back it has nothing to check. journal/bugs/bug-index-node-without-leases.md has the story.
 
 const (
 	// A page needs a turn if it would check more rows than this.

@@ -16,7 +16,7 @@ import (
 //
 // A reader takes a buffer's runs before it turns to Pebble, and a flush gives them to Pebble before it takes them out
 // of the buffer. So a reader may see a commit in both, which changes nothing, but never in neither.
-// journal/write-buffers.md has the measurements.
+// journal/storage/write-buffers.md has the measurements.
 
 const (
 	// The latest runs are merged once they have so many times the entries of the largest of them. Each merge copies

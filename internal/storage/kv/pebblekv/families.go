@@ -13,7 +13,7 @@ import (
 // end of a family: the newest orders, or the latest request ids. A table that held the ends of two families would
 // overlap everything between them, and Pebble would rewrite all that cold data each time it pushed the table down.
 // So compactions end their tables wherever a large family begins. That changes no key and no format, only what is
-// rewritten. journal/write-amplification.md has the measurements.
+// rewritten. journal/storage/write-amplification.md has the measurements.
 
 const (
 	familyBytes = prefixBytes + 1

@@ -20,7 +20,7 @@ import (
 // of every other space would have to look through the files that pile up.
 //
 // The filler's caller only builds the tables' blocks. Another goroutine writes each table to its file, syncs that and
-// has it ingested, which together take about as long again. journal/rebuild.md has the measurements.
+// has it ingested, which together take about as long again. journal/storage/rebuild.md has the measurements.
 
 const (
 	// fillDir holds the tables that are being written. Open empties it.

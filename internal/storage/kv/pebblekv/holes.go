@@ -11,7 +11,7 @@ import (
 // steps over it. A queue leaves millions of them side by side. A range deletion would not help, since Pebble
 // also steps over what that covers in its own memtable. So an open space remembers its holes: ranges that a
 // cursor has found to hold only deleted keys, and that later cursors seek past. To forget one costs only time.
-// journal/deleted-keys.md has the measurements.
+// journal/storage/deleted-keys.md has the measurements.
 
 const (
 	// Fewer deleted keys than this are passed sooner by stepping than by seeking.

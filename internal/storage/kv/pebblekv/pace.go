@@ -12,7 +12,7 @@ import (
 // A flush or a compaction would keep a CPU for seconds, and the kernel lets a thread
 // that wakes there wait for milliseconds. As the data grows, that is ever more of the
 // time. So whoever writes a table works in short time slices, and rests less the further the engine is behind.
-// journal/churn.md has the measurements.
+// journal/storage/churn.md has the measurements.
 
 const (
 	timeSlice = 100 * time.Microsecond

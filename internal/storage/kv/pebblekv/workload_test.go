@@ -34,7 +34,7 @@ var (
 	orders      = flag.Int("orders", 1_000_000, "the orders that the whole node has when BenchmarkWrite begins")
 	memoryMB    = flag.Int64("memory", 2300, "the memory of the whole node's engine, in MiB")
 	// -random-keys shows the dearer case, in which every flush overlaps the whole table. It gains no speed. It is off
-	// since the shop's ids rise. Turn it on when you judge a setting of the engine. See journal/write-buffers.md.
+	// since the shop's ids rise. Turn it on when you judge a setting of the engine. See journal/storage/write-buffers.md.
 	randomKeys = flag.Bool("random-keys", false, "the benchmarks' new records fall anywhere, and not after the others")
 )
 

@@ -1,0 +1,245 @@
+# Bugs
+
+One file for each bug: what was wrong, how we knew, and the fix. [How they were found](how-they-were-found.md) has
+tables of further bugs, by the kind of test that found each, with the test that now holds it.
+
+## The numbered bugs of 9fffcf1, worst first
+
+- [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
+- [Bug 2: one old disk lost writes just after a removal](bug-02-old-disk-after-a-removal.md)
+- [Bug 3: history forked after restores and give-ups](bug-03-forks.md)
+- [Bug 4: a restore switched a unique index off](bug-04-unique-rebuild-fails.md)
+- [Bug 5: after a restore a token passed for another write](bug-05-tokens-after-a-restore.md)
+- [Bug 6: a new API key replaced another after a give-up](bug-06-api-key-ids.md)
+- [Bug 7: a claim or a mark of a lost term was never ended](bug-07-intents-of-a-lost-term.md)
+- [Bug 8: gRPC held memory that nobody counted](bug-08-strangers-by-grpc.md)
+- [Bug 9: an old disk revived a revoked key](bug-09-old-disk-revives-a-key.md)
+- [Bug 10: a key kept itself from being revoked](bug-10-key-blocks-its-revocation.md)
+- [Bug 11: refused changes filled the catalog](bug-11-refused-changes.md)
+- [Bug 12: a large `where` killed every node](bug-12-large-where.md)
+- [Bug 13: long spread values stalled the cluster](bug-13-long-spread-values.md)
+- [Bug 14: an odd tag passed the limit on fields](bug-14-odd-tag.md)
+- [Bug 15: refused gRPC writes were read with no charge and no deadline](bug-15-stalled-grpc-writes.md)
+- [Bug 16: HTTP headers were kept, and nobody counted them](bug-16-http-headers.md)
+- [Bug 17: included fields multiplied a write's memory](bug-17-included-fields.md)
+- [Bug 18: one account took all of the catalog's places](bug-18-catalogs-places.md)
+- [Bug 19: `import` exited 0 after skipping lines](bug-19-import-skips-lines.md)
+- [Bug 20: a resumed `import` undid later writes](bug-20-resumed-import-undoes-writes.md)
+- [Bug 21: a failed export emptied the last backup](bug-21-failed-export-empties-backup.md)
+- [Bug 22: a Go session's page missed the session's own record](bug-22-session-drops-old-tokens.md)
+- [Bug 23: Python raised `Invalid` for a write that it had made](bug-23-python-denies-its-write.md)
+- [Bug 24: two releases that cannot read each other had one format number](bug-24-same-format-number.md)
+- [25: A filter that few rows pass failed at every try](bug-25-rare-filter.md)
+- [26: A sparse table could not be scanned or exported from afar](bug-26-distant-export.md)
+- [27: A spread value with large rows refused its pages](bug-27-spread-value-with-large-rows.md)
+- [Bug 28: a fast clock failed the commands, and all changes of the catalog](bug-28-callers-wrong-clock.md)
+- [Bug 29: one stored zero made Python's scans raise](bug-29-python-long-exponent.md)
+- [Bug 30: the same index was refused as another](bug-30-same-index.md)
+- [Bug 31: two reboots in turn beside a dead node stopped shards](bug-31-reboots-in-turn.md)
+- [Bug 32: a node that had just started promoted a dead voter](bug-32-dead-voter-promoted.md)
+- [Bug 33: shards that were made beside a dead node waited for it](bug-33-shards-made-beside-a-dead-node.md)
+- [Bug 34: a last copy that had missed a move never served](bug-34-last-copy-that-missed-a-move.md)
+- [Bug 35: giving up one node rebuilt every index](bug-35-give-up-rebuilt-every-index.md)
+- [Bug 36: a give-up of five nodes timed out](bug-36-give-up-of-five-nodes.md)
+- [Bug 37: a node was ready before it had caught up](bug-37-ready-before-caught-up.md)
+- [Bug 38: one fast clock stopped writes later, or ruined a table's name](bug-38-one-fast-clock.md)
+- [Bug 39: setting fast clocks right stopped all writes](bug-39-clocks-set-right.md)
+- [Bug 40: one change under fast clocks froze the catalog later](bug-40-fast-clock-freezes-the-catalog.md)
+- [Bug 41: deletes filled a full disk](bug-41-deletes-fill-a-full-disk.md)
+- [Bug 42: a late answer in a snapshot crashed the follower](bug-42-late-snapshot-answer.md)
+- [Bug 43: a node whose disk hung grew by 10 MB a second](bug-43-hung-disk-fills-memory.md)
+- [Bug 44: small updates overran the memory](bug-44-small-updates.md)
+- [Bug 45: catching up took nodes to twice their memory](bug-45-catching-up-overruns-memory.md)
+- [Bug 46: shared pages leaked memory at each election](bug-46-shared-pages.md)
+- [Bug 47: deletes on nearly full disks stopped the engine for good](bug-47-deletes-wedge-the-engine.md)
+- [Bug 48: a node with a hung disk was never replaced](bug-48-hung-disk-counts-as-up.md)
+- [Bug 49: a move to a disk that filled was never called off](bug-49-move-to-a-disk-that-fills.md)
+- [Bug 50: a full node stayed full of outdated state](bug-50-full-node-never-recovers.md)
+- [Bug 51: a snapshot needed room beside the state that it replaces](bug-51-rebuild-needs-room-twice.md)
+- [Bug 52: with one node full and one dead, reads and deletes stopped (reads are fixed)](bug-52-full-disk-and-dead-node.md)
+- [Bug 53: a slow rebuild started again for ever, and its test held only by its seed](bug-53-slow-rebuilds.md)
+- [Bug 54: a leader with a slow disk needed 18 to 41 s to hand over](bug-54-slow-disk-cannot-hand-over.md)
+- [Bug 55: large entries outran a healthy index](bug-55-large-entries.md)
+- [Bug 56: a stuck build starved other tables' builds](bug-56-stuck-build.md)
+- [Bug 57: an idle cluster handed a leadership to and fro](bug-57-hand-overs-without-end.md)
+- [Bug 58: a few slow seconds earned a rest of ten minutes](bug-58-rests-that-were-cut-short.md)
+- [Bug 59: after drains, three of five replicas shared a zone](bug-59-crowded-zones.md)
+- [Bug 60: the loss of a zone during a move stopped shards](bug-60-zone-lost-during-a-move.md)
+- [Bug 61: an index contradicted a table that was restored without it](bug-61-index-contradicts-restored-table.md)
+
+## Several bugs in one entry
+
+- [Three wrong logins after a hand-over were not reproduced](wrong-logins-after-a-hand-over.md)
+- [The leads, and what the documents admitted](leads.md)
+- [Four failing seeds that had not been traced](four-old-seeds.md)
+- [Failing seeds after the features of format 4](seeds-of-format-4.md)
+- [Failing seeds after tie-breaks and transactions](seeds-of-ties-and-transfers.md)
+
+## Other bugs
+
+- [A few keys together took all of a node's memory, or connections](bug-a-few-keys-take-everything.md)
+- [An abandoned disk led alone, by a give-up that the catalog had lost](bug-abandoned-give-up.md)
+- [An empty volume ended the wait for a former holder](bug-unmounted-former-holder.md)
+- [Two replicas that were given up led their shard again](bug-given-up-majority-returns.md)
+- [One backup made a second catalog, by a give-up that had been undone](bug-second-catalog-by-a-lost-give-up.md)
+- [An empty list from an old copy of the catalog passed for fact](bug-empty-list-from-an-old-copy.md)
+- [A drop in doubt took the next table, after it had been made again](bug-drop-in-doubt-takes-the-next-table.md)
+- [A damaged replica that emptied itself forgot whose entries it had lost](bug-emptied-replica-forgets-whose-entries.md)
+- [A session's token outgrew its cookie](bug-token-outgrows-a-cookie.md)
+- [Read errors that outlasted ten seconds stopped a cluster for good](bug-storage-that-is-away.md)
+- [Three commands left out what an operator must know](bug-commands-that-left-something-out.md)
+- [The token of a lost table passed at an earlier one of its name](bug-token-of-a-lost-table.md)
+- [A former shadow granted every claim](bug-former-shadow-grants-all.md)
+- [Six small faults at the edges: values, options and request ids](bug-values-that-clients-changed.md)
+- [An overlapping request set the example shop's cookie back](bug-replies-set-a-cookie-back.md)
+- [One bit in a table's footer stopped a node at every start](bug-footer-names-another-format.md)
+- [After a restore, a login with a lost write's token was answered from before that write](bug-login-with-a-lost-token.md)
+- [The guide's restore made a revoked certificate valid again](bug-restore-revives-a-certificate.md)
+- [A revocation counted whoever answered at a node's address](bug-revocation-counts-another-store.md)
+- [A rebooted node told a retry that nothing was written](bug-retry-with-a-certificate.md)
+- [Two commands that an operator can give wrongly](bug-an-operator-who-is-wrong.md)
+- [A node that asked around could miss the one right node for a minute](bug-asking-around-by-chance.md)
+- [The admin of one table could push others' changes out of the audit log](bug-audit-entries-pushed-out.md)
+- [Backups that were started beside their originals took their place](bug-backup-beside-its-original.md)
+- [A backup missed its original, and took its place](bug-backup-that-reaches-its-original-late.md)
+- [A second power cut could stop the catalog for good](bug-bound-node-misses-the-next-canvass.md)
+- [Many builds of large entries killed a node](bug-builds-of-large-entries.md)
+- [A burst of large entries outruns a healthy index (partly open)](bug-burst-of-large-entries.md)
+- [A call to a new table gave up after 1.5 s, whatever its timeout](bug-call-gives-up-on-the-catalog.md)
+- [A cursor for `CheckReplicas` could condemn a sound replica, or stop its shard](bug-check-cursor-condemns.md)
+- [A client that reached no replica of a shard was not served](bug-client-reaches-no-replica.md)
+- [A client's `Status` stayed with a node that was cut off](bug-client-stays-with-a-cut-off-node.md)
+- [A Go client's view outlived a restore](bug-client-view-after-a-restore.md)
+- [Two bad copies outvoted a good one](bug-copies-outvote.md)
+- [One key's scans kept a lane for seconds, and its forwarded reads killed a node](bug-costly-reads-keep-the-lane.md)
+- [A node that is cut off accepts a revoked certificate (a remainder is open)](bug-cut-off-node-and-revoked-certificate.md)
+- [Damaged files that held the last copy were deleted, or could not be read](bug-damaged-last-copies.md)
+- [A damaged replica took two old disks' word for what it had lost](bug-damaged-replica-lowers-its-target.md)
+- [Voters that had been deleted kept a restored shard without a leader](bug-deleted-voters-are-awaited.md)
+- [A check without the demoted voter let an altered state win](bug-demoted-voter-is-no-witness.md)
+- [A deposed leader called a good token's write lost](bug-deposed-leader-refuses-a-token.md)
+- [A dropped table answered a retry](bug-deposed-leader-repeats-a-result.md)
+- [New shards counted on a node that was drained](bug-drained-node-counts-for-new-shards.md)
+- [A drained node's lease outlasted a revocation](bug-drained-node-lease.md)
+- [A node that was drained while it was off vouched for a revoked key](bug-drained-node-vouches.md)
+- [`certs revoke` judged nodes by a view that was behind](bug-revocation-by-an-old-view.md)
+- [No index could be dropped while a shard of its table had no copy](bug-drop-beside-a-shard-with-no-copy.md)
+- [A catalog that had been given up and dropped began an era (a remainder is open)](bug-dropped-catalog-begins-an-era.md)
+- [An empty replica refused its leader for good](bug-empty-replica-refuses-its-leader.md)
+- [Requests that had ended stayed in memory, uncharged](bug-ended-requests-are-kept.md)
+- [An era's jump fell short of the lost branch](bug-era-falls-short.md)
+- [A shard whose replicas were all empty waited for good](bug-every-replica-is-empty.md)
+- [`export` wrote its summary over its first record](bug-export-overwrites-its-first-record.md)
+- [`extract` found nothing in a store that had lost its log](bug-extract-needs-the-log.md)
+- [A failed sync of the data directory was a panic](bug-failed-directory-sync-panics.md)
+- [A restored first group waited for a replica that could not be made](bug-first-group-invites-no-answer.md)
+- [A fast clock's first write ended in doubt if it met a failover](bug-first-write-by-a-fast-clock.md)
+- [A rebuild deleted the only copy of writes that a give-up had lost](bug-former-state-after-a-give-up.md)
+- [A shard waited for a running node, over a gap that was older than its replica](bug-gap-doubts-later-replicas.md)
+- [A shard waited for a running node, over a gap that its replica had outlived](bug-gap-doubts-a-replica-that-outlived-it.md)
+- [In a fork `status` advised giving up the intact node](bug-give-up-advised-across-a-fork.md)
+- [`status` advised stopping and giving up the only intact node](bug-give-up-advised-of-a-running-node.md)
+- [A give-up was said to risk nothing, and lost writes](bug-give-up-said-to-risk-nothing.md)
+- [Two give-ups in turn took a majority, and neither listed the risk](bug-give-ups-in-turn-list-no-risk.md)
+- [A give-up beside a damaged node lost writes, and listed no risk](bug-give-up-beside-damage-lists-no-risk.md)
+- [Two give-ups at once took a majority, and neither listed the risk](bug-give-ups-at-once-list-no-risk.md)
+- [A give-up during a move was said to risk nothing](bug-give-up-during-a-move.md)
+- [A give-up did nothing for a damaged node that kept an earlier replica](bug-give-up-misses-a-blocked-replica.md)
+- [A give-up took a dropped voter with it, which had the latest copy](bug-give-up-takes-a-dropped-voter.md)
+- [A give-up under revoked credentials took over the cluster](bug-give-up-under-revoked-credentials.md)
+- [A replica that was given up beside old disks deleted the only copy](bug-given-up-beside-old-disks.md)
+- [A majority that was given up deleted its records when it returned](bug-given-up-majority-deleted.md)
+- [A replica that had been given up emptied the last copies](bug-given-up-replica-condemns.md)
+- [The catalog's replicas emptied themselves for a disk that had been given up](bug-given-up-disk-condemns-the-catalog.md)
+- [A shelved replica was overwritten when its id was listed again](bug-shelved-replica-is-listed-again.md)
+- [Three stalls after uneven restores (open)](bug-stalls-after-uneven-restores.md)
+- [Go structs read `ID` in place of `id`](bug-go-structs-ignore-case.md)
+- [A leader with an older view handed the lead straight back](bug-hand-back-by-an-older-view.md)
+- [A successor with a slow disk ignored a hand-over](bug-hand-over-before-a-sync.md)
+- [A node whose reads hung counted as up](bug-hung-reads.md)
+- [A drained node made one of two equal forks the larger](bug-idle-nodes-outnumber.md)
+- [`import` went on into the next table of the name](bug-import-goes-on-into-another-table.md)
+- [A wrong clock and a failover made `import` leave lines out](bug-import-with-a-fast-clock-and-a-failover.md)
+- [An index node that had lost its leases never recovered](bug-index-node-without-leases.md)
+- [A write waited for the leases of two leaders](bug-two-leaders-leases.md)
+- [An intact replica of an abandoned history was elected](bug-intact-replica-of-an-abandoned-history.md)
+- [Pages that were joined passed for one](bug-joined-pages.md)
+- [`extract` did not read remains that had been kept](bug-kept-remains-were-not-read.md)
+- [`extract` passed over the remains once a node had gone on without them](bug-extract-after-a-salvage.md)
+- [A power cut could lose a space that had been filled](bug-ingestion-not-durable.md)
+- [A power cut was reported as damage to the MANIFEST](bug-torn-manifest-called-damage.md)
+- [Two spellings of one email made two accounts](bug-two-spellings-of-one-email.md)
+- [`status --check` passed after a restart, and then failed again](bug-status-fails-again.md)
+- [Two logs whose holes lay side by side did not mend each other](bug-holes-side-by-side.md)
+- [`import` wrote a nested object over the record that had its key](bug-import-of-indented-json.md)
+- [Status did not name the node that a kept target waited for](bug-kept-target-names-nobody.md)
+- [Large entries outran an index that was being built](bug-large-entries-into-a-paused-build.md)
+- [Large replies by HTTP kept a node from its own work](bug-large-json-starves-the-lanes.md)
+- [Many keys that sent large writes kept out another's (a remainder is open)](bug-large-writes-beside-many-keys.md)
+- [The larger side of a fork gave way, even to a revoked certificate](bug-larger-side-gives-way.md)
+- [Each new leader hid an idle shard's last close again](bug-last-close-hidden-again.md)
+- [A last copy that takes itself for a learner](bug-last-copy-is-a-learner.md)
+- [A backup from before a re-imaging, beside a reboot (a wait that stays)](bug-backup-from-before-a-re-imaging.md)
+- [A shard's last copy removed itself](bug-last-copy-removes-itself.md)
+- [A shard whose only survivor had just joined could not be given back to it](bug-last-copy-still-joining.md)
+- [A hand-over passed for a restore, and an index was rebuilt](bug-hand-over-rebuilds-an-index.md)
+- [Late heartbeats set the cluster's time back](bug-late-heartbeats-set-time-back.md)
+- [A later backup that no restart named was elected](bug-later-backup-that-no-restart-names.md)
+- [A backup of an abandoned history passed for a current disk](bug-later-backup.md)
+- [A restored group on drained nodes went on beside an older one](bug-later-group-on-drained-nodes.md)
+- [On a throttled machine, leaderships never went back](bug-leaders-never-return.md)
+- [A fetch from a replica without a vote could stall](bug-lender-misses-the-fork.md)
+- [Three ways in which damage to the Raft log cost more than it had to](bug-log-rots-unseen.md)
+- [An index missed that its restored table had lost a change](bug-lost-change-pushed-during-a-fetch.md)
+- [A give-up that no view remembered stopped the catalog for good](bug-lost-give-up-names-a-joiner.md)
+- [A give-up in a lost history outranked the restored cluster](bug-lost-give-up-outranks.md)
+- [A node forgot that it might have lost a whole log](bug-lost-log-is-forgotten.md)
+- [A node that restarted itself lost a signal to stop](bug-lost-signal-to-stop.md)
+- [A build with cgo could hold over twice its memory](bug-malloc-keeps-large-blocks.md)
+- [A power cut during a start could cost a node its whole engine](bug-marker-without-its-manifest.md)
+- [A damaged log was mended from an abandoned history](bug-mended-from-an-abandoned-history.md)
+- [Four bugs that only load or size could reach](bug-new-data-path.md)
+- [When no checksums agreed, the leader served on](bug-no-checksums-agree.md)
+- [A node stayed down after its disk was well again](bug-node-stops-for-good.md)
+- [A drained node took an old gap in its log for a new one](bug-old-gap-of-a-drained-node.md)
+- [After backups of uneven age an old group went on beside a later one](bug-old-group-beside-a-later-one.md)
+- [An old group went on beside a later copy that it had heard, or could have](bug-old-group-goes-on-without-doubt.md)
+- [A change that was made could be told as refused](bug-overload-denies-a-change.md)
+- [A page could again run out of time at the same place, try after try](bug-page-of-too-many-rounds.md)
+- [A panic while serving one request stopped the node](bug-panic-in-a-request.md)
+- [Pauses of a few bytes each logged a megabyte](bug-pauses-copy-the-table.md)
+- [Python put an API key into its exception](bug-python-shows-api-key.md)
+- [A rebuild started again if its receiver restarted](bug-rebuild-after-a-receivers-restart.md)
+- [A damaged replica that had once been restored took its peers for stale](bug-rebuilt-replica-disowns-its-history.md)
+- [Abandoned disks passed for having all that a rebuilt replica had given up](bug-rebuilt-replica-forgets-its-history.md)
+- [One write of a record of many fields kept its lane for seconds](bug-records-of-many-fields.md)
+- [A forbidden write was `outcome_unknown` beside a slow follower](bug-refusal-beside-a-probe.md)
+- [On a slow network a refused write ended in doubt, with no fault](bug-refused-write-ends-in-doubt.md)
+- [An emptied replica passed an abandoned crash vector on](bug-relayed-vector.md)
+- [The last voter panicked at every start with "removed all voters"](bug-removed-all-voters.md)
+- [The reports of failing builds overran the catalog's node](bug-reports-of-failing-builds.md)
+- [A restart ended a node's binding to the canvass](bug-restart-ends-a-binding.md)
+- [The first writes after a restore could be abandoned](bug-restart-logged-late.md)
+- [An index whose drop the catalog had forgotten refused for good](bug-retired-index-stays-listed.md)
+- [A revocation failed while nodes were paused](bug-revocation-under-pauses.md)
+- [A scan by HTTP or gRPC held its rows uncharged while it waited](bug-scans-hold-rows-uncharged.md)
+- [Searches for a detour kept a busy catalog down](bug-searches-keep-the-catalog-down.md)
+- [A few large records cut a filtered page short](bug-short-page-beside-large-records.md)
+- [Where every disk was slow, elections never ended](bug-slow-elections.md)
+- [Slow nodes refused the ids that a right caller draws itself](bug-slow-nodes-refuse-own-ids.md)
+- [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
+- [A spread value's pages held memory that nobody was charged for](bug-spread-pages-are-not-charged.md)
+- [Without the catalog, `status` called a node behind a broken link down](bug-status-behind-a-broken-link.md)
+- [A store that was set aside could be spoiled, and nobody was told of it](bug-store-set-aside.md)
+- [A client stalled calls for 400 ms after a partition](bug-swallowed-connection.md)
+- [Three faults in a table that is made again (one is partly open)](bug-tables-that-are-made-again.md)
+- [A stalled shard gave no testimony soon after a change of its table](bug-testimony-after-a-new-definition.md)
+- [A rest that was shown as lag](bug-a-rest-shown-as-lag.md)
+- [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)
+- [A full change log was trimmed by far too much, or too little](bug-trim-over-a-jump.md)
+- [Writes that waited for a dead shard kept out large writes to live ones (a remainder is open)](bug-turns-at-a-dead-shard.md)
+- [A restore just after a move left shards without a leader](bug-unlisted-replicas-after-a-restore.md)
+- [After a restore, versions were given out again](bug-versions-after-a-restore.md)
+- [Two leads that are waits, and no bugs](bug-waits-that-stay.md)
+- [`--accept-data-loss` accepted later losses too](bug-word-outlasts-its-start.md)
+- [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)

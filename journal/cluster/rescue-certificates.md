@@ -1,0 +1,33 @@
+# Certificates for a rescue
+
+**The problem.** A node with an old disk, or one that was given up while it was off, has not heard of later revocations. It let any admin's certificate reach `status` and `give-up`, since an operator must get in when all other nodes are dead.
+A node behind a cut took a give-up under a revoked certificate or key too. Two tests showed the first as expected failures. We had [argued](../bugs/bug-cut-off-node-and-revoked-certificate.md) that the thief and the operator look the same. They need not.
+
+| Option | Outcome |
+|---|---|
+| Have the operator bring a fresh revocation list | It needs `ca.key` too, and a new field in each call. |
+| Give every admin's certificate a short life | Every use of the command would need `ca.key`. |
+| **Take only a certificate that lasts ten minutes, which the command makes from `ca.key`** | Chosen. It is never stored, and an older node takes it as any admin's. |
+
+It is known by its whole lifetime, and not by the time that it has left, or a stolen certificate would pass in its last ten minutes. A node's certificate is refused there too, but for the links and gateway sessions of peers.
+The command falls back on the ordinary certificate, or `status` would stop working from a machine whose clock is behind.
+
+**Give-ups.** We first demanded such a certificate for every give-up. That broke a test which gives up under an admin's API key, as programs may, for no gain: while the catalog answers, it can judge the caller.
+So other credentials are taken if the catalog confirms them, both before the watch and after it.
+
+**What we did not delete.** `disowns`, `Era.GivenUpBy` and `Heartbeat.WantsEra` keep a give-up under revoked credentials from outranking the majority. No node of this release begins one.
+But a node of the last release does, and may run beside these until the data format rises. Without those rules the majority would lose writes in the middle of an upgrade, which it did not before. They can go with data format 3. Unit tests hold them until then.
+
+**Tests.** `TestAnOldDiskTakesOnlyACertificateForARescue`, `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestNoCredentialsThatCanBeRevokedGiveNodesUp`, `TestOnlyTheKeyOfTheCAMakesACertificateForARescue`.
+
+## What is left
+
+A node that reaches nobody who knows gets the same bytes from the thief of a *node's* certificate as from its owner, with whom it must serve. That argument stands. An admin's certificate likewise works at a node that stays up behind a cut, for what needs no other node. In both cases `certs revoke` fails, and names the node.
+
+We considered two ways to contain the first, and built neither.
+
+- **A revocation marks each store that it has not reached as replaced.** It cannot tell a theft from a renewal, and the unreached nodes may have the only copies of acknowledged writes. It would also need the catalog, which a revocation must do without.
+- **A node that learns of a revocation empties itself, if it has since had a link under that certificate.** The rightful owner uses the same certificate behind the same cut, so that loses writes in the same way.
+
+Neither would make a cluster clean, because a theft comes before its revocation, and until then *every* node took the thief for a peer.
+What holds is that the thief's link ends as soon as the node hears another that knows (`TestAStolenCertificateOfANodeWorksOnlyUntilItsVictimHearsAnother`).

@@ -21,6 +21,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/bench"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
 )
 
 func main() {
@@ -38,6 +39,11 @@ func main() {
 		Short: "Plot p99 against load, and print the table",
 		Args:  cobra.ExactArgs(2),
 		RunE:  func(_ *cobra.Command, args []string) error { return chart.Draw(os.Stdout, args[0], args[1]) },
+	}, &cobra.Command{
+		Use:   "headline ROWS.csv",
+		Short: "Print the README's table, of the rates that kept the limits",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(_ *cobra.Command, args []string) error { return chart.PrintHeadline(os.Stdout, args[0]) },
 	}, &cobra.Command{
 		Use:   "plot-scale DIR",
 		Short: "Plot the results from real machines",
@@ -127,6 +133,8 @@ func mongoCommand() *cobra.Command {
 	var cfg mongodb.Config
 	cmd := sweepCommand("mongodb", "shards of three replicas, and majority writes and reads", 0,
 		func(ctx context.Context, g *process.Group, options bench.Options) (traffic.Store, error) {
+			// As with PostgreSQL, a connection carries one request at a time, and is a client in itself.
+			cfg.Connections = max(cfg.Connections, options.Clients)
 			return mongodb.Start(ctx, g, cfg, options.Timeout)
 		})
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 3, "how many replica sets hold the data")
@@ -157,6 +165,11 @@ func sweepCommand(name, what string, practice time.Duration, start starter) *cob
 	return cmd
 }
 
+// A bulkLoader takes the first data faster than one write at a time.
+type bulkLoader interface {
+	BulkLoad(context.Context, *quillmart.Data) error
+}
+
 // sweep reports wrong answers but does not fail on them: peers promise less.
 func sweep(ctx context.Context, options bench.Options, practice time.Duration, start starter) error {
 	runner, err := bench.NewRunner(options, os.Stderr)
@@ -185,6 +198,12 @@ func sweep(ctx context.Context, options bench.Options, practice time.Duration, s
 	}
 	defer stopFloor()
 	runner.Meter = &usage.Processes{PIDs: group.PIDs, Children: true, Dir: group.Dir}
+	if s, ok := store.(bulkLoader); ok {
+		if err := s.BulkLoad(ctx, quillmart.NewData(runner.Size, runner.Seed)); err != nil {
+			return err
+		}
+		runner.Loaded, runner.Unchanged = true, true
+	}
 	if err := runner.Prepare(ctx, store); err != nil {
 		return err
 	}

@@ -1,12 +1,15 @@
 package chart
 
 import (
+	"cmp"
 	"fmt"
 	"image/color"
 	"io"
 	"slices"
 	"strconv"
 
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/plotutil"
@@ -19,8 +22,19 @@ import (
 const ceiling = 1000
 
 var colors = []color.Color{
-	color.RGBA{0, 114, 178, 255}, color.RGBA{0, 158, 115, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{204, 121, 167, 255},
+	color.RGBA{0, 114, 178, 255}, color.RGBA{0, 158, 115, 255}, color.RGBA{213, 94, 0, 255},
+	color.RGBA{204, 121, 167, 255}, color.RGBA{230, 159, 0, 255}, color.Gray{90},
 }
+
+// The README shows these systems, at the common rates and at the highest of each.
+var (
+	headlined = []struct{ system, title string }{
+		{"ledgerline", "Ledgerline, 3 nodes"},
+		{"postgres", "PostgreSQL 15, not sharded"},
+		{"mongodb", "MongoDB 7.0, sharded"},
+	}
+	common = []float64{12_000, 30_000}
+)
 
 // Draw prints the rows of a file as a Markdown table, and plots them.
 func Draw(table io.Writer, rows, picture string) error {
@@ -89,10 +103,11 @@ func ticks(values ...float64) (ticks plot.ConstantTicks) {
 }
 
 func printTable(out io.Writer, points []point) {
-	fmt.Fprintln(out, "| System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |")
-	fmt.Fprintln(out, "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
+	fmt.Fprintln(out, "| System | Offered, ops/s | Answered | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |")
+	fmt.Fprintln(out, "|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|")
 	for _, p := range points {
-		fmt.Fprintf(out, "| %s | %.0f | %.0f of %d |", p.system, p.rate, p.sum(holds), len(p.runs))
+		_, rate, _ := p.spread(answered)
+		fmt.Fprintf(out, "| %s | %.0f | %.0f | %.0f of %d |", p.system, p.rate, rate, p.sum(holds), len(p.runs))
 		for _, columns := range [][]int{{lookupP50}, {login, list}, {tokenList}, {create, closeOrder, update}, {signup, changeEmail}} {
 			_, median, worst := p.spread(columns...)
 			fmt.Fprintf(out, " %s (%s) |", wait(median), wait(worst))
@@ -100,6 +115,39 @@ func printTable(out io.Writer, points []point) {
 		_, cpu, _ := p.spread(serverCPU)
 		fmt.Fprintf(out, " %.0f | %.0f |\n", cpu, p.sum(wrong))
 	}
+}
+
+// PrintHeadline prints the README's table. It has only rates that kept the limits in most runs: of each system those
+// that all are compared at, and its highest. A system that kept them at no rate is shown at its lowest.
+func PrintHeadline(out io.Writer, rows string) error {
+	points, err := read(rows)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(out, "| | Operations a second | Lookup p99, ms | Write p99, ms | Server CPU, µs an operation |"+
+		" Runs within the limits |")
+	fmt.Fprintln(out, "|---|--:|--:|--:|--:|--:|")
+	for _, shown := range headlined {
+		for _, p := range headlinePoints(points, shown.system) {
+			_, lookups, _ := p.spread(login, list)
+			_, writes, _ := p.spread(create, closeOrder, update, signup, changeEmail)
+			_, cpu, _ := p.spread(serverCPU)
+			_, _ = message.NewPrinter(language.English).Fprintf(out, "| %s | %.0f | %s | %s | %.0f | %.0f of %d |\n",
+				shown.title, p.rate, wait(lookups), wait(writes), cpu, p.sum(holds), len(p.runs))
+		}
+	}
+	return nil
+}
+
+func headlinePoints(points []point, system string) []point {
+	own := slices.DeleteFunc(slices.Clone(points), func(p point) bool { return p.system != system })
+	slices.SortFunc(own, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
+	held := slices.DeleteFunc(slices.Clone(own), func(p point) bool { return 2*int(p.sum(holds)) <= len(p.runs) })
+	if len(held) == 0 {
+		return own[:min(1, len(own))]
+	}
+	highest := held[len(held)-1].rate
+	return slices.DeleteFunc(held, func(p point) bool { return p.rate != highest && !slices.Contains(common, p.rate) })
 }
 
 func wait(ms float64) string {

@@ -34,6 +34,12 @@ const (
 	holds
 )
 
+// timed are the operations that have a column, in the columns' order.
+var timed = []report.Kind{
+	report.Login, report.List, report.TokenList,
+	report.Create, report.Close, report.Update, report.Signup, report.ChangeEmail,
+}
+
 // PrintRows writes a line for each run of a sweep.
 func PrintRows(out io.Writer, name, path string) error {
 	sweep, err := report.Read(path)
@@ -43,10 +49,10 @@ func PrintRows(out io.Writer, name, path string) error {
 	for _, r := range sweep.Runs {
 		fmt.Fprintf(out, "%s,%s,%.0f,%.2f", name, r.Name, r.Rate, max(r.Ops["login"].P50, r.Ops["list"].P50))
 		var errors, held int64
+		for _, kind := range timed {
+			fmt.Fprintf(out, ",%.4g", r.Ops[kind.String()].P99)
+		}
 		for kind := range report.Operations {
-			if kind != report.StatusList {
-				fmt.Fprintf(out, ",%.4g", r.Ops[kind.String()].P99)
-			}
 			errors += r.Ops[kind.String()].Errors
 		}
 		if r.Holds() {

@@ -22,7 +22,7 @@ import (
 const (
 	// conda-forge's builds of release 8 are debug builds.
 	version   = "7.0"
-	firstPort = 19400
+	firstPort = 18400
 )
 
 // Config has the settings that are worth trying other values of.
@@ -41,7 +41,9 @@ type cluster struct {
 // Start installs and starts the servers, and makes the collections. It needs micromamba.
 func Start(ctx context.Context, g *process.Group, cfg Config, timeout time.Duration) (*Store, error) {
 	home := filepath.Join(g.Dir, "mongodb")
-	if err := g.Run(ctx, "micromamba", "create", "--yes", "--prefix", home, "--channel", "conda-forge", "mongodb="+version); err != nil {
+	err := g.Run(ctx, "micromamba", "create", "--yes", "--prefix", home,
+		"--override-channels", "--channel", "conda-forge", "mongodb="+version)
+	if err != nil {
 		return nil, err
 	}
 	c := &cluster{Group: g, Config: cfg, bin: filepath.Join(home, "bin")}
@@ -55,8 +57,10 @@ func Start(ctx context.Context, g *process.Group, cfg Config, timeout time.Durat
 			return nil, err
 		}
 	}
+	// The routers open their connections to the shards ahead of the load, as the driver does to them.
+	warm := fmt.Sprint("ShardingTaskExecutorPoolMinSize=", cfg.Connections/cfg.Shards)
 	for i := range routers {
-		if routers[i], err = c.startServer(ctx, "mongos", "--configdb", configSet); err != nil {
+		if routers[i], err = c.startServer(ctx, "mongos", "--configdb", configSet, "--setParameter", warm); err != nil {
 			return nil, err
 		}
 	}
@@ -71,7 +75,9 @@ func Start(ctx context.Context, g *process.Group, cfg Config, timeout time.Durat
 func (c *cluster) startServer(ctx context.Context, program string, args ...string) (address string, _ error) {
 	port := strconv.Itoa(firstPort + c.started)
 	c.started++
-	argv := []string{filepath.Join(c.bin, program), "--bind_ip", "127.0.0.1", "--port", port, "--nounixsocket", "--slowms", "10000"}
+	argv := []string{filepath.Join(c.bin, program), "--bind_ip", "127.0.0.1", "--port", port, "--nounixsocket"}
+	// Logging slow operations would add to an overload, and compression between servers only costs CPU on loopback.
+	argv = append(argv, "--slowms", "10000", "--networkMessageCompressors", "disabled")
 	if err := c.Start(program+port, append(argv, args...)...); err != nil {
 		return "", err
 	}

@@ -36,6 +36,10 @@ type order struct {
 	Note      string `bson:"note"`
 }
 
+func orderOf(o quillmart.Order) order {
+	return order{o.ID, o.Merchant, o.Buyer, o.CreatedAt, o.Total, o.Status(), o.Note}
+}
+
 // listed are the fields of a page's rows. An index has them all, so that a page reads no documents.
 var listed = ascending("merchant_id", "status", "created_at", "_id", "buyer_id", "total")
 
@@ -55,7 +59,8 @@ type Store struct {
 func connect(ctx context.Context, routers []string, cfg Config, timeout time.Duration) (*Store, error) {
 	s := &Store{timeout: timeout}
 	for _, database := range []**mongo.Database{&s.reads, &s.writes} {
-		client, err := mongo.Connect(options.Client().SetHosts(routers).SetMaxPoolSize(uint64(cfg.Connections)).
+		client, err := mongo.Connect(options.Client().SetHosts(routers).
+			SetMinPoolSize(uint64(cfg.Connections)).SetMaxPoolSize(uint64(cfg.Connections)).
 			SetWriteConcern(writeconcern.Majority()).SetReadConcern(readconcern.Majority()))
 		if err != nil {
 			return nil, err
@@ -152,7 +157,7 @@ func (s *Store) Login(ctx context.Context, email string) (found quillmart.Accoun
 }
 
 func (s *Store) PutOrder(ctx context.Context, o quillmart.Order) (string, error) {
-	return "", unlessSentTwice(s.insert(ctx, quillmart.Orders, order{o.ID, o.Merchant, o.Buyer, o.CreatedAt, o.Total, o.Status(), o.Note}))
+	return "", unlessSentTwice(s.insert(ctx, quillmart.Orders, orderOf(o)))
 }
 
 func (s *Store) CloseOrder(ctx context.Context, o quillmart.Order) (string, error) {

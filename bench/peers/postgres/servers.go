@@ -21,7 +21,7 @@ import (
 const (
 	version   = "15"
 	bin       = "/usr/lib/postgresql/" + version + "/bin/"
-	firstPort = 15432
+	firstPort = 18432
 	servers   = 3
 )
 

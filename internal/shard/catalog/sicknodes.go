@@ -9,7 +9,7 @@ import (
 
 // A sick node leads nothing, so the other two of its copyset do its work, and if one of those fails the last does the
 // work of three. The rest of the cluster cannot help until replicas move. So a node that stays sick is emptied, for as
-// long as it does. journal/slow-machines.md has the measurements.
+// long as it does. journal/cluster/slow-machines.md has the measurements.
 
 const (
 	emptySickAfter = 2 * time.Minute

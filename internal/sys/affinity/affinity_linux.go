@@ -75,12 +75,10 @@ func Confine(part, parts int) (release func()) {
 	runtime.LockOSThread() // From now on the runtime makes no new thread from this one, so none inherits its part.
 	whole := setOf(cpus)
 	confinedFrom.Store(whole)
-	own := setOf(cpus[part*len(cpus)/parts : (part+1)*len(cpus)/parts])
-	_ = unix.SchedSetaffinity(0, own) // It is only for speed.
+	stop := keepUnlessCrowded(setOf(cpus[part*len(cpus)/parts:(part+1)*len(cpus)/parts]), whole)
 	setSlice(shortSlice)
-	stopWatching := watchCrowding(unix.Gettid(), own, whole)
 	return func() {
-		stopWatching()
+		stop()
 		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 		runtime.UnlockOSThread()

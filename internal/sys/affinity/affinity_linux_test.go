@@ -38,6 +38,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 	for parts := 1; parts <= len(all); parts++ {
 		var together []int
 		for part := range parts {
+			crowdedParts.Clear()
 			release := Confine(part, parts)
 			together = append(together, Usable()...)
 			release()
@@ -65,6 +66,7 @@ func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
 	if _, err := os.Stat("/proc/self/schedstat"); err != nil || len(all) < 2 {
 		t.Skip("it takes two CPUs, and a kernel that counts the waits for them")
 	}
+	defer crowdedParts.Clear()
 	var free atomic.Bool
 	var rivals sync.WaitGroup
 	for range 4 {
@@ -84,19 +86,21 @@ func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
 
 func TestOnlyALastingWaitIsCrowding(t *testing.T) {
 	var c crowding
+	var now time.Time
 	for _, step := range []struct {
 		intervals int
 		waited    time.Duration
 		crowded   bool
 	}{
 		{1, time.Second, false}, {50, crowdingInterval / 10, false}, {3, crowdingInterval / 2, true},
-		{50, crowdingInterval / 10, true}, {20, 0, false},
+		{200, 0, true}, {200, 0, false},
 	} {
 		for range step.intervals {
-			c.note(step.waited)
+			now = now.Add(crowdingInterval)
+			c.note(step.waited, now)
 		}
-		if c.crowded != step.crowded {
-			t.Errorf("after %+v it has %+v", step, c)
+		if c.crowded(now) != step.crowded {
+			t.Errorf("after %+v its share is %.2f", step, c.share)
 		}
 	}
 }

@@ -10,56 +10,79 @@ import (
 
 // A thread that is confined to one CPU cannot get out of the way of another process's. If that one has a higher
 // priority, ours waits for tens of milliseconds while other CPUs are idle. The kernel counts how long each thread has
-// waited for a CPU, so one that waits much is let out of its part. journal/slow-machines.md has the measurements.
+// waited for a CPU, so one that waits much is let out of its part. journal/cluster/slow-machines.md has the measurements.
 
 const (
-	crowdingInterval = 100 * time.Millisecond
+	// The wait is read this soon after a thread is confined, and then at each interval.
+	firstReading, crowdingInterval = 10 * time.Millisecond, 100 * time.Millisecond
 	// Each interval has this weight in the average part of the time that the thread waits.
 	crowdingWeight = 0.125
-	// It is let out above the first of these, and confined again below the second.
-	crowdedShare, clearShare = 0.2, 0.04
+	// Above this average it is let out. It then waits less, so only another try shows whether the rival has gone.
+	crowdedShare, retryAfter = 0.2, 30 * time.Second
 )
 
-// crowding follows how much one thread waits for a CPU.
+// crowding follows how much the threads that are confined to one part wait for a CPU.
 type crowding struct {
-	share   float64
-	crowded bool
+	mu    sync.Mutex
+	share float64
+	until time.Time
 }
 
-// note takes how long the thread has waited in the last interval, and reports whether crowded has changed.
-func (c *crowding) note(waited time.Duration) (changed bool) {
+// crowdedParts has a *crowding for each set of CPUs that has been a part. It outlasts a thread's confinement, since a
+// loop that is kept waiting is soon taken over by another thread.
+var crowdedParts sync.Map
+
+// note takes how long a thread has waited in the last interval.
+func (c *crowding) note(waited time.Duration, now time.Time) {
 	c.share += (min(float64(waited)/float64(crowdingInterval), 1) - c.share) * crowdingWeight
-	was := c.crowded
-	c.crowded = c.share > crowdedShare || c.crowded && c.share > clearShare
-	return c.crowded != was
+	if c.share > crowdedShare {
+		c.until = now.Add(retryAfter)
+	}
 }
 
-// watchCrowding gives a thread the whole set of CPUs while it is crowded, and its own otherwise, until stop is called.
-func watchCrowding(thread int, own, whole *unix.CPUSet) (stop func()) {
-	done := make(chan struct{})
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		var c crowding
-		ticks := time.Tick(crowdingInterval)
-		for before := time.Duration(0); ; {
-			select {
-			case <-done:
-				return
-			case <-ticks:
-			}
-			total := timeWaited(thread)
-			switch changed := before > 0 && c.note(max(total-before, 0)); {
-			case changed && c.crowded:
-				_ = unix.SchedSetaffinity(thread, whole)
-			case changed:
-				_ = unix.SchedSetaffinity(thread, own)
-			}
-			before = total
+func (c *crowding) crowded(now time.Time) bool { return now.Before(c.until) }
+
+// keepUnlessCrowded keeps the calling thread on its own CPUs, but gives it the whole set while those are crowded.
+// Once stop has returned, it leaves the thread alone.
+func keepUnlessCrowded(own, whole *unix.CPUSet) (stop func()) {
+	known, _ := crowdedParts.LoadOrStore(*own, &crowding{})
+	c, thread := known.(*crowding), unix.Gettid()
+	var given *unix.CPUSet
+	place := func() {
+		wanted := own
+		if c.crowded(time.Now()) {
+			wanted = whole
 		}
+		if wanted != given {
+			given = wanted
+			_ = unix.SchedSetaffinity(thread, wanted) // It is only for speed.
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	place()
+	var timer *time.Timer // nil once stopped
+	var before time.Duration
+	timer = time.AfterFunc(firstReading, func() {
+		total := timeWaited(thread)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if timer == nil {
+			return
+		}
+		if before > 0 {
+			c.note(max(total-before, 0), time.Now())
+		}
+		before = total
+		place()
+		timer.Reset(crowdingInterval)
 	})
 	return func() {
-		close(done)
-		watcher.Wait()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		timer.Stop()
+		timer = nil
 	}
 }
 

@@ -49,7 +49,7 @@ measure() {
   07279f2b) run=(bench sweep) rates=12000,30000,50000,60000 cpus=5 ;;
   baseline) run=(bench sweep) rates=2000,12000,30000 ;;
   postgres) run=(postgres) rates=12000,30000,40000,50000 cpus=6 ;;
-  mongodb) run=(mongodb) rates=2000,4000,6000,12000 cpus=4 ;;
+  mongodb) run=(mongodb) rates=4000,6000,8000,12000,30000 cpus=4 ;;
   cassandra) run=(cassandra) rates=4000,8000,12000 cpus=4 ;;
   esac
   [[ -z ${cpus:-} ]] || run+=(--generator-cpus $(($(nproc) * cpus / 32)))

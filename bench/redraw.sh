@@ -1,7 +1,19 @@
-#!/bin/bash
-# Draws results/p99.svg and the table in README.md again, from results/peers.csv.
+#!/usr/bin/env bash
+# Draws results/p99.svg, and the tables in this folder's README and the repository's, from results/peers.csv.
 set -euo pipefail
 cd "$(dirname "$0")"
-table=$(go run -C peers -mod=mod . plot ../results/peers.csv ../results/p99.svg)
-readme=$(TABLE=$table awk '/^\|/ { if (!done++) print ENVIRON["TABLE"]; next } { print }' README.md)
-echo "$readme" >README.md
+
+# Replaces the table that follows the comment which names this script.
+put() {
+  local text
+  text=$(TABLE=$2 awk '
+    old && /^\|/ { next }
+    { old = 0; print }
+    /^<!-- bench\/redraw.sh/ { print ENVIRON["TABLE"]; old = 1 }' "$1")
+  echo "$text" >"$1"
+}
+
+all=$(go run -C peers . plot ../results/peers.csv ../results/p99.svg)
+headline=$(go run -C peers . headline ../results/peers.csv)
+put README.md "$all"
+put ../README.md "$headline"

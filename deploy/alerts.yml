@@ -1,4 +1,4 @@
-# Each runbook is a section of docs/operating.md.
+# Each runbook is a section of docs/troubleshooting.md or docs/security.md.
 groups:
   - name: ledgerline
     rules:

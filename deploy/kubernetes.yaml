@@ -1,4 +1,4 @@
-# See "Containers" in docs/operating.md. Set the image, which needs only the ledgerline binary on its path.
+# See "Kubernetes" in docs/installing.md. Set the image, which needs only the ledgerline binary on its path.
 apiVersion: v1
 kind: Service
 metadata: {name: ledgerline}

@@ -12,7 +12,7 @@
 - A node that has rebooted doubts certificates as it does keys, but for `status`, `give-up` and `certs revoke`.
 
 **What cannot be fixed.** Take two histories. In one, the other nodes have died. In the other they are cut off, and have revoked the certificate. The node receives the same in both, however long it waits.
-In the first an operator's certificate must reach `status` and `give-up`, which is the only way on, and [the guide](../../docs/operating.md#api-keys) says that it does. To wait for a node that knows would never end there. So in the second the thief's does, and after a give-up it has what that node has.
+In the first an operator's certificate must reach `status` and `give-up`, which is the only way on, and [the guide](../../docs/security.md#api-keys) says that it does. To wait for a node that knows would never end there. So in the second the thief's does, and after a give-up it has what that node has.
 If the node has not rebooted, the first history also demands that it serves what it can without the others; but then the revocation has failed, and named it.
 
 A stolen certificate of a node can pose as a peer to it, and so put into its replicas what it likes. In one history the certificate's owner calls, the third node is dead, and the two must serve, as [is promised](../../docs/promises.md) of any connected majority. To wait for the third would stop every cluster that has lost a node.

@@ -31,7 +31,7 @@ With them it looks too heavy: twice the median node's load, for about 1.1 times 
 ## What an import did
 
 The figures above are with ten seconds. Then nine real machines at 60,000 a second refused 16,000 to 92,000 writes of 540,000 while they were half idle. The import before each run had loaded one table at a time, the record had followed it,
-and the main job then began with 10 leaders on one node and 63 on another. With a node resting too, it was 1 and 125. In turn on nine other machines ([series j](../../bench/results/packets.md#the-result)):
+and the main job then began with 10 leaders on one node and 63 on another. With a node resting too, it was 1 and 125. In turn on nine other machines ([series j](../results/packets.md#the-result)):
 
 | A shift must last | Refused writes | Hand-overs during the run | Slower lookup's p99, ms |
 |---|--:|--:|--:|

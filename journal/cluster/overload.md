@@ -41,7 +41,7 @@ with refusals at 19 and 11 ms and lookups at 45 and 49; one at four times never 
 | It lets idle workers go. With 30,000 of them its collections took 50 to 335 ms, and now 7 to 21. | 152% | 97.3% | 1.3, 27 | 1 s |
 | Lookups are shed only beyond 32 ms, not 8 | 168% | 100%, p99 24 ms | 0.8, 15 | 1 s |
 
-At 401eaaa, for a whole minute at 180,000 a second (`bench overload --capacity 90000`, one run, [raw](../../bench/results/scenarios/hot-and-overload.txt)): about 140,000 a second were served, every lookup
+At 401eaaa, for a whole minute at 180,000 a second (`bench overload --capacity 90000`, one run, [raw](../results/scenarios/hot-and-overload.txt)): about 140,000 a second were served, every lookup
 among them, at a p99 of 29 ms. Refusals took 0.9 ms, and 16 at the p99. There was no election, and the limits held again in the first second after the fall.
 At 067629a it was 162,000, at 22 ms; refusals took 18 ms at the p99, and the limits held again after 1 s.
 
@@ -57,7 +57,7 @@ At 067629a it was 162,000, at 22 ms; refusals took 18 ms at the p99, and the lim
 
 Nine four-core machines at 60,000 a second refused 39,000 writes in 15 s while they were 64% busy. Virtual machines stall for some milliseconds now and then, and that lifted the *average* wait of a lane over the limit.
 Refusing cures no stall. So it now begins only when even the *least* wait of a tick is over the limit, as in CoDel, and goes by the average from then on (ab749dd). On the same machines the refusals fell to 2,900.
-Those writes then waited instead: their p99 was 71 to 136 ms. One run each ([series b and c](../../bench/results/packets.md)).
+Those writes then waited instead: their p99 was 71 to 136 ms. One run each ([series b and c](../results/packets.md)).
 
 ## Back-pressure
 

@@ -1,7 +1,7 @@
 # Resharding an index, and resharding unasked
 
 **The problem.** An index's number of shards was fixed when it was made, and a spread never ended. A new user had to guess the number, and a busy index could only be dropped and built again,
-which for a unique one means a time without its rule. [The design](../../docs/resharding.md#an-index) has the rules. This page has the choices.
+which for a unique one means a time without its rule. [The design](../../docs/design-resharding.md#an-index) has the rules. This page has the choices.
 
 ## A shadow, and not a split
 

@@ -29,7 +29,7 @@ The work that was to come, on speed and on splitting shards, would have added to
 - A node's *run* (one start of its process) and its *incarnation* (the runs in which its log has not gone back) are two things, and kept two words.
 - `replica` is still large. What is left all touches the Raft library's one object, so splitting it further would only pass that around.
 
-**Speed.** At 12,000 operations a second nothing changed. At 50,000, all the changes before the leases together cost 7% of CPU and 20% of the writes' p99 ([the runs](../../bench/results/round-trips.md)).
+**Speed.** At 12,000 operations a second nothing changed. At 50,000, all the changes before the leases together cost 7% of CPU and 20% of the writes' p99 ([the runs](../results/round-trips.md)).
 [cpu-per-operation](../speed/cpu-per-operation.md) says what became of that.
 
 **The test of it.** An engineer who had seen only the repository explained a sign-up, a close, a page, a login and a restart correctly, and placed a change feed, a DynamoDB front end and an increment.

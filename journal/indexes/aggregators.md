@@ -22,7 +22,7 @@ The batching proxies, the barrier for routine work and the forwarding of envelop
 
 ## What it gave
 
-On 27 four-core machines with the main job's 380 shards ([every run](../../bench/results/packets.md)). The idle rows also owe much to [copysets](../cluster/copysets.md), which cut a node's heartbeats from 26 peers to two.
+On 27 four-core machines with the main job's 380 shards ([every run](../results/packets.md)). The idle rows also owe much to [copysets](../cluster/copysets.md), which cut a node's heartbeats from 26 peers to two.
 
 | | 7519856 | With aggregators |
 |---|--:|--:|

@@ -4,7 +4,7 @@
 clients. On 300 machines no lane had enough to count, and 270 scans together pushed the p99 of `list` to 2.5 s ([scale](../cluster/scale.md)).
 
 Unless said otherwise, figures are single runs of `ledgerline bench backfill` with 3 nodes on an 8-core virtual machine, from 270 shards into 32. The raw output is in
-[bench/results/large](../../bench/results/large/backfill.txt). **The machines were noisy:** with the scans all but stopped, two runs gave p99 ratios of 1.0 and 1.95.
+[journal/results/large](../results/large/backfill.txt). **The machines were noisy:** with the scans all but stopped, two runs gave p99 ratios of 1.0 and 1.95.
 
 ## The first design, with 9 nodes
 
@@ -67,7 +67,7 @@ Under load a lane runs one chunk at a time, which is at most 4,000 rows a second
 | A match in another index is visible within | 49 ms | 2 s |
 | Memory's growth over 45 s of building, all nodes | 63 MiB | |
 
-That left no slack, so a lane now rests 24 times as long as a chunk took, instead of 16. At 067629a ([raw](../../bench/results/scenarios/final-backfill-20m.txt), once) that gave 633,000 rows a second when idle, and
+That left no slack, so a lane now rests 24 times as long as a chunk took, instead of 16. At 067629a ([raw](../results/scenarios/final-backfill-20m.txt), once) that gave 633,000 rows a second when idle, and
 39,000 under load, with a p99 of 4.7 against 4.2 ms: 1.12 times.
 
 ## What else a build promises

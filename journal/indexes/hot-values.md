@@ -20,7 +20,7 @@ The page's p99 was **26.9 ms, a miss**, where `list` had 9.3 over the whole run:
 An earlier run of 10 s had left the busiest shard at 6.1 times the mean. That was not settled: closes of the rows from before the spread go to the first bucket until there are none left.
 Moving those rows would not help, as the first bucket must delete each of them either way. A value with a long queue therefore stays lopsided for long, and should be declared beforehand.
 
-At 401eaaa, on 32 cores, one run each ([raw](../../bench/results/scenarios/hot-and-overload.txt)):
+At 401eaaa, on 32 cores, one run each ([raw](../results/scenarios/hot-and-overload.txt)):
 
 | `ledgerline bench hot` | Writes refused | Spread after | Visible within | Busiest shard / mean | The hot page's p99 |
 |---|--:|--:|--:|--:|--:|
@@ -32,7 +32,7 @@ At 401eaaa, on 32 cores, one run each ([raw](../../bench/results/scenarios/hot-a
 We did not find out why the giant merchant's run misses. A value is spread only when its shard is hot, so the merchants just below that stay whole,
 and we suspect them. Its pages with tokens had a p99 of 81 ms over the whole run, and 11 ms once settled.
 
-At 067629a ([raw](../../bench/results/scenarios/final-hot-and-overload.txt)) the giant merchant had 2.72, and `--runs on` had a page p99 of **81 ms** once settled, and 19 over the whole run. To see whether that was
+At 067629a ([raw](../results/scenarios/final-hot-and-overload.txt)) the giant merchant had 2.72, and `--runs on` had a page p99 of **81 ms** once settled, and 19 over the whole run. To see whether that was
 the code's doing we ran it in turn with cf2723e, on a quiet machine: 14.7, 15.4 and 13.2 ms, against 17.8, 15.7 and 14.7. Both refused 0.2 to 0.6% of the writes.
 
 ## When to spread

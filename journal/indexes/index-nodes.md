@@ -14,7 +14,7 @@ The planner did not change. The catalog runs it twice, once for each *pool*, and
 as all could, that sort's shards may go anywhere. So a cluster with three index nodes that loses one for good spreads its indexes over the others, and gathers them again once it has a third.
 
 **It is for large clusters of small machines.** With 15 four-core index nodes, 300 one-core machines served 100,000 a second with nothing failing, where before over 1% of pages had (measured at 40ab17a, with its speed work).
-On 27 equal machines it lost. With six of them as index nodes a create's p99 fell from 47 ms to 28, but a page's rose from 18 to 25, since six network loops did the lookups of 27 ([series k](../../bench/results/packets.md#the-result), one run each).
+On 27 equal machines it lost. With six of them as index nodes a create's p99 fell from 47 ms to 28, but a page's rose from 18 to 25, since six network loops did the lookups of 27 ([series k](../results/packets.md#the-result), one run each).
 
 ## Links that are open before they are needed
 

@@ -15,7 +15,7 @@ Half of the lookups are pages, so an eighth or a fifth of those took a second ro
 
 Marking beside the commit would speed up closes, but do nothing for pages, and those are what matters. It would also need all that the last row needs: the commit can come first, and must then be hidden.
 
-The first and the last ran in turn on 27 four-core machines at 100,000 operations a second, once on each of two sets ([every run](../../bench/results/packets.md)). The switch `TRIAL_MARK_FIRST` is in f184374.
+The first and the last ran in turn on 27 four-core machines at 100,000 operations a second, once on each of two sets ([every run](../results/packets.md)). The switch `TRIAL_MARK_FIRST` is in f184374.
 
 | | Reads at base shards, per lookup | Packets an operation | Login p99, ms | Page p99, ms |
 |---|--:|--:|--:|--:|

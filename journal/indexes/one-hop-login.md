@@ -19,7 +19,7 @@ What is new is which writes mark: every one, since even a write that changes no 
 
 **The bound** is 4 KB. A larger record is read at its base shard, and its writes place no mark. We did not measure other bounds.
 
-**What it gave.** On one machine, as medians of three runs in turn ([all runs](../../bench/results/round-trips.md)):
+**What it gave.** On one machine, as medians of three runs in turn ([all runs](../results/round-trips.md)):
 
 | ms, at 12,000 and 50,000 a second | With leases (08c7d5c) | One hop (2c19266) |
 |---|--:|--:|
@@ -27,7 +27,7 @@ What is new is which writes mark: every one, since even a write that changes no 
 | The slower lookup's p99 | 4.0; 7.0 | 2.9; 5.6 |
 | CPU for an operation, µs | 647; 239 | 620; 233 |
 
-On [27 machines](../../bench/results/round-trips.md#on-27-machines) a login's median is 1.2 to 1.3 times the bare round trip.
+On [27 machines](../results/round-trips.md#on-27-machines) a login's median is 1.2 to 1.3 times the bare round trip.
 
 **What it costs.** An update of an account now waits for a round trip to the index, and a dead index shard holds such updates up for one lease. The benchmark's mix has no such update
 but the change of an email, whose mark we now place beside its claim. So we timed them apart, with a throwaway program: 5,000 a second for 8 s on five nodes, three times in turn, on a busy machine.

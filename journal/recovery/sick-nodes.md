@@ -38,7 +38,7 @@ It stays sick for 3 s after that, twice as long with each relapse, and its shard
 **False alarms.** On 27 machines the first rule called nodes that we had done nothing to sick three times in about three minutes, and the present one twice in as long. Each lasted 3 to 7 s. We do not know whether
 those virtual machines really were slow.
 
-**Measured** on 27 four-core machines at 20,000 operations a second, with 64 clients: [the figures](../../bench/results/round-trips.md#a-sick-machine).
+**Measured** on 27 four-core machines at 20,000 operations a second, with 64 clients: [the figures](../results/round-trips.md#a-sick-machine).
 
 ## A fast clock beside resting peers
 

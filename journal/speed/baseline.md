@@ -11,7 +11,7 @@ $sweep --rates 4000,10000,20000 --check-on-read    # 401eaaa
 $sweep --rates 4000,10000,20000 --tls              # 401eaaa, with marks
 ```
 
-Waits are in milliseconds: the median run, and in brackets the worst. Every run is in [baseline.csv](../../bench/results/baseline.csv),
+Waits are in milliseconds: the median run, and in brackets the worst. Every run is in [baseline.csv](../results/baseline.csv),
 in the order that they were made.
 
 | System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |
@@ -36,7 +36,7 @@ CPU per operation falls steeply with load in both, so compare it only at equal r
 That alone is worth up to a tenth of the CPU and half of the p99 ([wake-ups](wake-ups.md)).
 
 **Capacity** is here the highest rate tried that held the limits in short runs, of 5 or 6 s. The baseline held 4,000 a second once in three, and nothing higher. On the
-[full data](../../bench/README.md) the latest held 40,000 every time, 70,000 in the two runs on a quiet host, and never 80,000. Sign-ups are the first to break their limit.
+[full data](first-comparison.md) the latest held 40,000 every time, 70,000 in the two runs on a quiet host, and never 80,000. Sign-ups are the first to break their limit.
 So we miss three goals: 100,000 a second within the limits (the lookups' p99 is then 16 ms, and writes' 59), 170 µs an operation (200 at 70,000), and 2 ms at 12,000 (2.6).
 A match was always visible within 9 ms at 12,000, where the goal was 50.
 
@@ -59,7 +59,7 @@ for 12 and 18% less CPU. A close pays a little: its p99 at 4,000 is 4.1 ms inste
 ## A lost node
 
 `ledgerline bench failover --capacity 70000` at 401eaaa runs 42,000 a second on the full data. The busiest of the nine nodes is killed, and after its return the busiest is frozen.
-These are all three runs ([failover.csv](../../bench/results/failover.csv)), over the 10 s after the fault. None had an error or a wrong answer, and each audit passed.
+These are all three runs ([failover.csv](../results/failover.csv)), over the 10 s after the fault. None had an error or a wrong answer, and each audit passed.
 
 | | Goal | Killed | Frozen |
 |---|--:|--:|--:|
@@ -78,7 +78,7 @@ A rehearsal at 70ef414, before marks left the log, missed the same goal and no o
 
 ## The final code
 
-The same sweep, the baseline and 067629a in turn, three times each ([raw](../../bench/results/baseline-final.csv)):
+The same sweep, the baseline and 067629a in turn, three times each ([raw](../results/baseline-final.csv)):
 
 | System | Offered, ops/s | Runs within the limits | Lookup p50 | Lookup p99 | `token_list` p99 | Order writes p99 | Email writes p99 | Server CPU, µs/op | Wrong answers |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -104,7 +104,7 @@ At these rates little has changed since 401eaaa. The gain is at higher ones. Aga
 
 We did not find the cause of the stall behind that 238 ms. The host was not short of CPU, and the older code had such stalls too.
 
-**A lost node,** the same two in turn ([raw](../../bench/results/failover-final.csv)). The final code had no error, and neither had a wrong answer.
+**A lost node,** the same two in turn ([raw](../results/failover-final.csv)). The final code had no error, and neither had a wrong answer.
 
 | | Goal | Killed: cf2723e | 067629a | Frozen: cf2723e | 067629a |
 |---|--:|--:|--:|--:|--:|

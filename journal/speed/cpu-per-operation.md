@@ -38,7 +38,7 @@ list of ideas, but in a library's pool.
 
 ## Later: where 7% of CPU went, and why a bare echo is slow beside us
 
-**The problem.** At 50,000 operations a second, 79ae78b used 7% more CPU than b829bca and its writes had a 20% higher p99 ([the figures](../../bench/results/round-trips.md)).
+**The problem.** At 50,000 operations a second, 79ae78b used 7% more CPU than b829bca and its writes had a 20% higher p99 ([the figures](../results/round-trips.md)).
 At 12,000, a bare echo had a p99 of 2.3 ms beside our cluster and 0.9 ms beside PostgreSQL.
 
 ### What was added
@@ -73,7 +73,7 @@ until segments are used again. It is how a segment that was cut short gets notic
 
 ### Old against new, on a quiet machine
 
-b829bca ([patched](../../bench/compare/b829bca.patch)) and 7b981fd ran in turn, three times, on 32 cores. No operation failed and no answer was wrong.
+b829bca ([patched](../results/b829bca.patch)) and 7b981fd ran in turn, three times, on 32 cores. No operation failed and no answer was wrong.
 `perf stat` counted for 4 s of each run at 50,000, which slows both versions a little. Waits are p99s in milliseconds.
 
 ```

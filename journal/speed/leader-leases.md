@@ -18,7 +18,7 @@ those are few: 80 index shards here, against 300 base shards that need no lease 
 **Why 125 ms.** A busy node that freezes is missed after 140 ms, so a promise that is shorter costs a freeze nothing. A killed process is missed at once, and there the promise is the whole
 wait. It must outlast two ticks of 50 ms, with a fifth for drift, or a late tick would end it. A lease that lapses costs one round, which renews it.
 
-**What it gave.** On one machine, as medians of three runs in turn ([all runs](../../bench/results/round-trips.md)):
+**What it gave.** On one machine, as medians of three runs in turn ([all runs](../results/round-trips.md)):
 
 | At 12,000 a second, ms | Before (79ae78b) | With the lease (08c7d5c) | Bare round trip |
 |---|--:|--:|--:|
@@ -26,7 +26,7 @@ wait. It must outlast two ticks of 50 ms, with a fifth for drift, or a late tick
 | A close's median | 2.59 | 2.21 | |
 | A page's p99 | 3.4 | 3.3 | 2.4 |
 
-On [27 machines](../../bench/results/round-trips.md#on-27-machines) a page's median went from 2.8 times the bare round trip to 1.3.
+On [27 machines](../results/round-trips.md#on-27-machines) a page's median went from 2.8 times the bare round trip to 1.3.
 
 **A wrong guess.** We expected the p99 on one machine to halve, as it had in a trial with one client. With 64 clients most of that tail is in the bare round trip already.
 

@@ -4,7 +4,7 @@
 main job's messages and syncs but does no other work, needed 7.8 packets and 3.5 ms. So our own traffic between nodes set the lookups' tail.
 
 Five changes took the packets to about 11. Three have pages of their own: [copysets](../cluster/copysets.md), [aggregators](../indexes/aggregators.md) and [invalidation](../indexes/invalidation.md). This page is about when a node sends and sleeps.
-[Every run](../../bench/results/packets.md) is kept. Each row below is one run of 15 s, and on these machines a p99 can double from one run to the next. Packets and a process's CPU repeat within about 5%.
+[Every run](../results/packets.md) is kept. Each row below is one run of 15 s, and on these machines a p99 can double from one run to the next. Packets and a process's CPU repeat within about 5%.
 
 ## Frames with patience
 
@@ -70,7 +70,7 @@ The lookups' p99 hardly moved (12.8 against 14.5 ms), and more writes were refus
 
 ## The result
 
-On 27 noisy machines at 100,000 a second, as the median of three runs in turn, with the worst in brackets ([series h](../../bench/results/packets.md#the-result)).
+On 27 noisy machines at 100,000 a second, as the median of three runs in turn, with the worst in brackets ([series h](../results/packets.md#the-result)).
 
 | | The skeleton | 7519856 | 5257f64 | Times the skeleton | Goal |
 |---|--:|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Churn, and what storage costs
 
 **The question.** Does anything grow, or slow down, when the mix runs for long? `ledgerline bench churn` ran twice with 3 nodes on an 8-core virtual machine, and
-`--memory 1800MiB`. The raw output is in [bench/results/large](../../bench/results/large/churn.txt).
+`--memory 1800MiB`. The raw output is in [journal/results/large](../results/large/churn.txt).
 
 | | 20 minutes at 15,000 a second (6026c47) | 24 minutes at 12,000 (186818e) |
 |---|--:|--:|
@@ -29,7 +29,7 @@ The benchmark now reports both the paced pile and the burst, each against the go
 
 ## On 32 cores
 
-`ledgerline bench churn --rate R` with 9 nodes, one run each, on one machine but hours apart ([raw](../../bench/results/scenarios/)). These are also the 10-minute holds for `capacity`.
+`ledgerline bench churn --rate R` with 9 nodes, one run each, on one machine but hours apart ([raw](../results/scenarios)). These are also the 10-minute holds for `capacity`.
 
 | | Operations a second | Login p99 | Slowest write's p99 | Refused | Last minute / first | CPU | The page behind closed orders: paced, burst |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -45,7 +45,7 @@ The nine nodes then use 25 to 28 GiB in all.
 ## The tenth minute
 
 **The measure** is a third of that cluster at about the same load for each CPU: 3 nodes of two CPUs and 5 GiB, a third of the shards and data, and 15,000 a second. Other work ran on the machine's other cores.
-Each column is one run ([raw, with the command](../../bench/results/scenarios/churn-third.txt)).
+Each column is one run ([raw, with the command](../results/scenarios/churn-third.txt)).
 
 | | Before (a0e091c) | With the three changes below |
 |---|--:|--:|

@@ -3,7 +3,7 @@
 **The problem.** Nothing had run on more data than fits in memory. `ledgerline bench large` now does: three nodes, a few large shards,
 and a cgroup that holds each node, page cache included, to a fifth of its data. Half of that is its `--memory`. It runs the mix, then kills and
 restarts a node, then gives one an empty disk. All figures are single runs on 8-core virtual machines that also ran the generator.
-The raw output is in [bench/results/large](../../bench/results/large).
+The raw output is in [journal/results/large](../results/large).
 
 | One shard of 20 million orders, and 1.3 million accounts | 5,000 a second (186818e) | 12,000 (0d1005b) |
 |---|--:|--:|

@@ -22,9 +22,9 @@ import (
 // getBack follows the operating guide, word for word, but for what it extracts.
 func (l *lab) getBack(source string) {
 	l.t.Helper()
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/recovery.md")
 	must(l.t, err)
-	_, steps, _ := strings.Cut(string(guide), "### A store that was set aside")
+	_, steps, _ := strings.Cut(string(guide), "## A store that was set aside")
 	_, steps, _ = strings.Cut(steps, "```sh\n")
 	steps, _, _ = strings.Cut(steps, "```")
 	must(l.t, l.shell(l.t.TempDir(), a, strings.Replace(steps, "/var/lib/ledgerline/replaced-1", source, 1)))

@@ -118,7 +118,8 @@ func printTable(out io.Writer, points []point) {
 }
 
 // PrintHeadline prints the README's table. It has only rates that kept the limits in most runs: of each system those
-// that all are compared at, and its highest. A system that kept them at no rate is shown at its lowest.
+// that all are compared at, and its highest. A system that kept them at no rate is shown at the highest at which its
+// lookups did.
 func PrintHeadline(out io.Writer, rows string) error {
 	points, err := read(rows)
 	if err != nil {
@@ -144,7 +145,11 @@ func headlinePoints(points []point, system string) []point {
 	slices.SortFunc(own, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
 	held := slices.DeleteFunc(slices.Clone(own), func(p point) bool { return 2*int(p.sum(holds)) <= len(p.runs) })
 	if len(held) == 0 {
-		return own[:min(1, len(own))]
+		quick := slices.DeleteFunc(own, func(p point) bool {
+			_, lookups, _ := p.spread(login, list)
+			return lookups > report.LookupLimit
+		})
+		return quick[max(0, len(quick)-1):]
 	}
 	highest := held[len(held)-1].rate
 	return slices.DeleteFunc(held, func(p point) bool { return p.rate != highest && !slices.Contains(common, p.rate) })

@@ -133,7 +133,9 @@ func TestAlertsDashboardAndGuideNameOnlyWhatExists(t *testing.T) {
 		}
 		return string(text)
 	}
-	page, alerts, guide := scraped(t), file("deploy/alerts.yml"), file("docs/operating.md")
+	page, alerts := scraped(t), file("deploy/alerts.yml")
+	guide := file("docs/operating.md") + file("docs/troubleshooting.md") + file("docs/security.md") +
+		file("docs/recovery.md")
 	for _, name := range regexp.MustCompile(`ledgerline_\w+`).FindAllString(alerts+guide+file("deploy/dashboard.json"), -1) {
 		if !strings.Contains(page, "\n"+name+" ") && !strings.Contains(page, "\n"+name+"{") {
 			t.Errorf("there is no metric %s", name)

@@ -1,6 +1,6 @@
 # Packets and wake-ups: the raw figures
 
-These are the runs behind [the journal's page](../../journal/speed/packets.md), in the order in which they ran. The machines were virtual, with four cores each, in three zones, and their traffic went through tunnels.
+These are the runs behind [the journal's page](../speed/packets.md), in the order in which they ran. The machines were virtual, with four cores each, in three zones, and their traffic went through tunnels.
 Each series had a set of its own unless it says otherwise. **Compare only within a series.**
 
 Every run had a new cluster, the default data and mix, and 64 clients, and measured 15 or 20 s. No answer was wrong. A run in which some generators began late had less load than its rate, and its costs count too little.
@@ -128,7 +128,7 @@ The skeleton is a program that sends the main job's messages, in fixed triples a
 | The skeleton (late) | 4.1; 1037.1 | 4.8; 1037.1 | 10.7; 1037.1 | 11.3; 1037.1 | 13.6; 1037.1 | 5.0 | 19% | 53 |  |
 | Ledgerline | 2.9; 17.0 | 2.7; 16.4 | 8.0; 35.1 | 12.0; 47.9 | 19.2; 68.6 | 10.6 | 45% | 187 | 0 |
 
-**i. 9 machines, 60,000 a second,** at 9c78b94. The import before each run had the leaders [placed for its own load](../../journal/cluster/leaders-by-load.md#what-an-import-did).
+**i. 9 machines, 60,000 a second,** at 9c78b94. The import before each run had the leaders [placed for its own load](../cluster/leaders-by-load.md#what-an-import-did).
 
 | Run | Login | Page | Create | Close | Sign-up | Packets | CPU | µs | Failed |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -4,7 +4,7 @@ Four versions and PostgreSQL ran in turn, three times, on a quiet 32-core virtua
 
 | Version | Commit | What it adds |
 |---|---|---|
-| b829bca | b829bca, with [its patch](../compare/b829bca.patch) | The first round's version. |
+| b829bca | b829bca, with [its patch](b829bca.patch) | The first round's version. |
 | reshaped | 79ae78b | All changes since then, up to the leases. |
 | lease | 08c7d5c | Leader leases. |
 | one-hop | 2c19266 | A unique index's entries carry their records. |
@@ -23,8 +23,8 @@ The order was reshaped, b829bca, one-hop, lease, PostgreSQL. No answer was wrong
 - **The goals for the p99 are missed.** At 50,000 the slower lookup's is 5.6 ms: 0.8 of b829bca's 7.0, where we wanted half, and about PostgreSQL's 5.5.
   At 12,000 it is 2.9 ms against PostgreSQL's 1.07.
 - **Most of that tail is in the floor**, whose p99 is 2.3 and 4.7 ms in the same runs. At 12,000 it is only 0.9 beside PostgreSQL, so
-  our nodes or our clients delay even a bare echo. Most of that is from [sharing CPUs with the nodes](../../journal/speed/cpu-per-operation.md).
-- **The changes before the leases cost something.** At 50,000, in runs 2 and 3, they add about 7% of CPU and 20% to the p99 of writes. [Profiles](../../journal/speed/cpu-per-operation.md) explain a part of it.
+  our nodes or our clients delay even a bare echo. Most of that is from [sharing CPUs with the nodes](../speed/cpu-per-operation.md).
+- **The changes before the leases cost something.** At 50,000, in runs 2 and 3, they add about 7% of CPU and 20% to the p99 of writes. [Profiles](../speed/cpu-per-operation.md) explain a part of it.
   One-hop wins back the CPU, but its creates and sign-ups still have a p99 about 10% above b829bca's.
 - PostgreSQL's writes break their limit in every run at 50,000. One-hop keeps all limits in two runs of three.
 

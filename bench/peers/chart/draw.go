@@ -143,7 +143,11 @@ func PrintHeadline(out io.Writer, rows string) error {
 func headlinePoints(points []point, system string) []point {
 	own := slices.DeleteFunc(slices.Clone(points), func(p point) bool { return p.system != system })
 	slices.SortFunc(own, func(a, b point) int { return cmp.Compare(a.rate, b.rate) })
-	held := slices.DeleteFunc(slices.Clone(own), func(p point) bool { return 2*int(p.sum(holds)) <= len(p.runs) })
+	held := own
+	// A rate that held above one that did not was lucky, and is left out.
+	if missed := slices.IndexFunc(own, func(p point) bool { return 2*int(p.sum(holds)) <= len(p.runs) }); missed >= 0 {
+		held = own[:missed]
+	}
 	if len(held) == 0 {
 		quick := slices.DeleteFunc(own, func(p point) bool {
 			_, lookups, _ := p.spread(login, list)

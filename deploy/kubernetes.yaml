@@ -98,3 +98,9 @@ spec:
                     - {key: ca.crt, path: db-2/ca.crt}
                     - {key: node.crt, path: db-2/node.crt}
                     - {key: node.key, path: db-2/node.key}
+  # Choose a storage class with local SSDs that honour fsync.
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 100Gi}}

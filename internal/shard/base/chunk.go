@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -26,10 +27,8 @@ import (
 // index cannot become ready, whenever the catalog hears of the record and fails the build, or waits for it to be mended.
 
 const (
-	// A chunk is read in slices of this many records, since a thread that keeps its CPU for long makes others wait.
-	sliceRows = 512
-	// Sorting and packing so many entries takes about as long.
-	sliceEntries  = 4 * sliceRows
+	// Sorting and packing so many entries takes about as long as reading a slice of records.
+	sliceEntries  = 4 * layout.SliceRows
 	maxChunkBytes = 1 << 20 // for all its builds together
 	// One large record can have such an entry in every build. Those that come after so many bytes are left to a later chunk.
 	cutChunkBytes = maxChunkBytes * 3 / 2
@@ -134,9 +133,9 @@ func (c *chunk) makeParts() (all bool) {
 }
 
 func (c *chunk) readSlice(space kv.Reader) {
-	left, next := sliceRows, c.limit
+	left, next := layout.SliceRows, c.limit
 	c.atEnd = true
-	recordReader{space: space, patched: true, tombstones: true}.scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
+	layout.ReaderOf(space).Scan(c.cursor, c.limit, func(key []byte, stored *wire.Stored) bool {
 		if c.full || left == 0 {
 			next, c.atEnd = bytes.Clone(key), false
 			return false

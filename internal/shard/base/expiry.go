@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
@@ -180,8 +181,8 @@ func (l *leader) scanForTimers(e *expiry, now int64, done func(pause time.Durati
 	from, horizon := e.cursor, e.horizon
 	l.term.ReadAside(func(space kv.Reader) {
 		rows, size := 0, 0
-		recordReader{space: space, patched: true, tombstones: true}.scan(from, nil, func(key []byte, stored *wire.Stored) bool {
-			if rows, size = rows+1, size+len(stored.Record); rows > sliceRows || rows > 1 && size > maxChunkBytes {
+		layout.ReaderOf(space).Scan(from, nil, func(key []byte, stored *wire.Stored) bool {
+			if rows, size = rows+1, size+len(stored.Record); rows > layout.SliceRows || rows > 1 && size > maxChunkBytes {
 				next = bytes.Clone(key)
 				return false
 			}
@@ -209,7 +210,7 @@ func (l *leader) fireTimers(e *expiry, now int64, done func(pause time.Duration)
 	l.term.ReadAside(func(space kv.Reader) {
 		var stored wire.Stored
 		for i, t := range fired {
-			recordReader{space: space, patched: true, tombstones: true}.decode(&stored, t.key, space.Get(append([]byte{recordPrefix}, t.key...)))
+			layout.ReaderOf(space).Decode(&stored, t.key, space.Get(append([]byte{recordPrefix}, t.key...)))
 			fired[i].at = schema.Expiry(e.field, stored.Record, now)
 		}
 	}, func() {

@@ -7,6 +7,8 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/aggregate"
+	"github.com/ledgerline/ledgerline/internal/shard/base/bulkwrite"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -35,12 +37,12 @@ type leader struct {
 	// No change after definedAt was made under an earlier definition.
 	definedAt api.LSN
 
-	feeds  map[api.ShardID]*feed             // by index shard
-	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
-	round  *round                            // nil unless refreshes are being gathered
-	epoch  *summaryEpoch                     // nil unless summaries renew some leases
-	lapses lapses
-	wakes  wakes
+	feeds      map[api.ShardID]*feed             // by index shard
+	widths     map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
+	epoch      *summaryEpoch                     // nil unless summaries renew some leases
+	lapses     lapses
+	aggregator aggregate.Aggregator
+	wakes      wakes
 	// unacknowledged is in order of LSN. Each of its changes holds a latch.
 	unacknowledged []unacknowledged
 	outgoing       outgoing
@@ -151,7 +153,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_AwaitIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
 	case *wire.Request_Aggregate:
-		l.aggregate(req, op.Aggregate)
+		l.aggregator.Add(l.term, req, op.Aggregate)
 	case *wire.Request_Refreshes:
 		l.term.Barrier(req, func() { l.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
@@ -163,7 +165,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Changes:
 		l.term.Barrier(req, func() { l.watch(req, op.Changes) })
 	case *wire.Request_BulkWrite:
-		l.serveBulkWrite(req, op.BulkWrite)
+		bulkwrite.Serve(l.term, req, op.BulkWrite, l.Serve)
 	case *wire.Request_Load:
 		l.serveLoad(req, op.Load)
 	default:

@@ -84,6 +84,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -94,19 +95,19 @@ import (
 
 // The first byte of each key in the space.
 const (
-	changePrefix      = 'c' // + the last LSN of a batch → its changes
-	tablePrefix       = 'd' // → api.Table
-	capturedPrefix    = 'f' // + commit time + the record's key and hash → wire.StoredChange
-	dirtyPrefix       = 'h' // + LSN → the keys of the rows that the commit touched
-	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
-	packPrefix        = 'j' // + epoch + request → the results of that request and of some lesser ones
-	timelinesPrefix   = 'l' // → wire.Timelines
-	patchPrefix       = 'p' // + key → wire.Stored
-	recordPrefix      = 'r' // + key → wire.Stored
-	tombstonePrefix   = 't' // + key → wire.Tombstone
-	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
-	localPrefix       = 'x' // + a local index's position (1 byte) + entry key → 1
-	ledgerPrefix      = 'z' // + what package txn adds → prepared branches and decisions
+	changePrefix      = 'c'                    // + the last LSN of a batch → its changes
+	tablePrefix       = 'd'                    // → api.Table
+	capturedPrefix    = 'f'                    // + commit time + the record's key and hash → wire.StoredChange
+	dirtyPrefix       = 'h'                    // + LSN → the keys of the rows that the commit touched
+	idempotencyPrefix = 'i'                    // + epoch + request → wire.IdempotencyRecord
+	packPrefix        = 'j'                    // + epoch + request → the results of that request and of some lesser ones
+	timelinesPrefix   = 'l'                    // → wire.Timelines
+	patchPrefix       = layout.PatchPrefix     // + key → wire.Stored
+	recordPrefix      = layout.RecordPrefix    // + key → wire.Stored
+	tombstonePrefix   = layout.TombstonePrefix // + key → wire.Tombstone
+	undoPrefix        = 'u'                    // + epoch + key + version → wire.Undo
+	localPrefix       = 'x'                    // + a local index's position (1 byte) + entry key → 1
+	ledgerPrefix      = 'z'                    // + what package txn adds → prepared branches and decisions
 )
 
 // Options may be left zero.

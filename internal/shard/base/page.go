@@ -157,7 +157,7 @@ func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
 // visit lends each key of a plan's range in turn, with its record.
 func (m *machine) visit(o order, p *schema.Plan, visit func(key []byte, stored *wire.Stored) bool) {
 	if !o.local && !p.Descending {
-		m.recordReader().scan(p.Lo, p.Hi, visit)
+		m.recordReader().Scan(p.Lo, p.Hi, visit)
 		return
 	}
 	var stored wire.Stored
@@ -167,7 +167,7 @@ func (m *machine) visit(o order, p *schema.Plan, visit func(key []byte, stored *
 			row = m.space.Get(m.rowKey(recordPrefix, recordKey))
 			invariant.Check(row != nil, "an entry of a local index has a record")
 		}
-		m.recordReader().decode(&stored, recordKey, row)
+		m.recordReader().Decode(&stored, recordKey, row)
 		return visit(key, &stored)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -57,7 +58,7 @@ func (r *cachedRecords) readRows(stored *wire.Stored, key []byte) (unpatched []b
 	if !r.mayHavePatch(stored) {
 		return nil
 	}
-	return applyPatch(stored, r.load(r.rowKey(patchPrefix, key)))
+	return layout.ApplyPatch(stored, r.load(r.rowKey(patchPrefix, key)))
 }
 
 // readUncached is read for any replica.
@@ -68,24 +69,13 @@ func (m *machine) readUncached(key []byte) *wire.Stored {
 	}
 	wire.MustReread(stored, m.space.Get(m.rowKey(recordPrefix, key)))
 	if m.mayHavePatch(stored) {
-		applyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
+		layout.ApplyPatch(stored, m.space.Get(m.rowKey(patchPrefix, key)))
 	}
 	return stored
 }
 
 func (m *machine) mayHavePatch(stored *wire.Stored) bool {
 	return stored.Patchable && m.state.Patches > 0
-}
-
-// applyPatch brings a record up to date by its patch's row, if there is one, and then returns what it was.
-func applyPatch(stored *wire.Stored, row []byte) (unpatched []byte) {
-	if len(row) == 0 {
-		return nil
-	}
-	unpatched, *stored = stored.Record, wire.Stored{}
-	wire.MustReread(stored, row)
-	stored.Record = patch.Patch(stored.Record).Apply(make([]byte, 0, len(unpatched)+len(stored.Record)), unpatched)
-	return unpatched
 }
 
 func (r *cachedRecords) load(rowKey []byte) []byte {
@@ -177,83 +167,11 @@ func fillStored(stored *wire.Stored, c *wire.Commit, lsn api.LSN, epoch uint64) 
 
 // scanRecords visits the records from a key on. What it lends is valid only during the visit.
 func (m *machine) scanRecords(from []byte, visit func(key []byte, stored *wire.Stored) bool) {
-	m.recordReader().scan(from, nil, visit)
+	m.recordReader().Scan(from, nil, visit)
 }
 
-// recordReader reads records without the machine, and so on any goroutine. Its space must not change meanwhile, for a patch fits only one row.
-type recordReader struct {
-	space kv.Reader
-	// Some record may have a patch, or a tombstone.
-	patched, tombstones bool
-}
-
-func (m *machine) recordReader() recordReader {
-	return recordReader{m.space, m.state.Patches > 0, m.state.Tombstones > 0}
-}
-
-// scan stops before a key, unless that is nil. It visits a hidden record as one that is absent,
-// with version 0, so that the caller can bound its work however many there are.
-func (r recordReader) scan(from, before []byte, visit func(key []byte, stored *wire.Stored) bool) {
-	var stored wire.Stored
-	end := []byte{recordPrefix + 1}
-	if before != nil {
-		end = append([]byte{recordPrefix}, before...)
-	}
-	patches := rowCursor{space: r.space, prefix: patchPrefix, atEnd: !r.patched}
-	tombstones := rowCursor{space: r.space, prefix: tombstonePrefix, atEnd: !r.tombstones}
-	r.space.Scan(append([]byte{recordPrefix}, from...), end, false, func(key, value []byte) bool {
-		if stored = (wire.Stored{}); tombstones.find(key[1:]) != nil {
-			return visit(key[1:], &stored)
-		}
-		if wire.MustReread(&stored, value); stored.Patchable {
-			applyPatch(&stored, patches.find(key[1:]))
-		}
-		return visit(key[1:], &stored)
-	})
-}
-
-// readAheadBytes is about how much of the patches or tombstones a scan reads at a time.
-const readAheadBytes = 8 << 10
-
-// rowCursor follows a scan of the records through their patches or tombstones, which is far cheaper than a read for each.
-type rowCursor struct {
-	space  kv.Reader
-	prefix byte
-	ahead  []sideRow
-	atEnd  bool
-}
-
-type sideRow struct{ key, value []byte }
-
-// find takes rising keys, and returns each one's row, or nil.
-func (c *rowCursor) find(key []byte) []byte {
-	for len(c.ahead) > 0 && bytes.Compare(c.ahead[0].key, key) < 0 {
-		c.ahead = c.ahead[1:]
-	}
-	if len(c.ahead) == 0 && !c.atEnd {
-		read := 0
-		c.space.Scan(append([]byte{c.prefix}, key...), []byte{c.prefix + 1}, false, func(key, value []byte) bool {
-			c.ahead, read = append(c.ahead, sideRow{bytes.Clone(key[1:]), bytes.Clone(value)}), read+len(key)+len(value)
-			return read < readAheadBytes
-		})
-		c.atEnd = read < readAheadBytes
-	}
-	if len(c.ahead) > 0 && bytes.Equal(c.ahead[0].key, key) {
-		return c.ahead[0].value
-	}
-	return nil
-}
-
-// decode makes a record of a row that a scan has found. One that a tombstone hides gets version 0.
-func (r recordReader) decode(stored *wire.Stored, key, row []byte) {
-	*stored = wire.Stored{}
-	if r.tombstones && r.space.Get(append([]byte{tombstonePrefix}, key...)) != nil {
-		return
-	}
-	wire.MustReread(stored, row)
-	if stored.Patchable && r.patched {
-		applyPatch(stored, r.space.Get(append([]byte{patchPrefix}, key...)))
-	}
+func (m *machine) recordReader() layout.Reader {
+	return layout.Reader{Space: m.space, Patches: m.state.Patches > 0, Tombstones: m.state.Tombstones > 0}
 }
 
 // rowKey's result is valid until the next call.
@@ -342,7 +260,7 @@ func Records(of shard.Machine, others ...shard.Machine) (*api.Table, iter.Seq[re
 	return m.table, func(yield func(record.Doc) bool) {
 		passedOn := m.passedTo(others)
 		// Damage may have taken the counts of patches and tombstones.
-		recordReader{m.space, true, true}.scan(nil, nil, func(key []byte, stored *wire.Stored) bool {
+		layout.ReaderOf(m.space).Scan(nil, nil, func(key []byte, stored *wire.Stored) bool {
 			return stored.Version == 0 || passedOn(key) || yield(stored.Record)
 		})
 	}

@@ -34,7 +34,7 @@ func (l *leader) sample(req *shard.Request, s *wire.Sample) {
 				return true
 			}
 			var stored wire.Stored
-			l.recordReader().decode(&stored, key[1:], value)
+			l.recordReader().Decode(&stored, key[1:], value)
 			entries, _ := x.Entries(stored.Record, key[1:])
 			for _, entry := range entries {
 				read += len(entry.Key)

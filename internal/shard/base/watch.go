@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -25,7 +26,7 @@ import (
 
 const (
 	// One answer goes through at most so many rows, or bytes of them, wanted or not. More would hold up lookups.
-	maxWatchedRows, maxWatchedBytes = sliceRows, changefeed.AnswerBytes
+	maxWatchedRows, maxWatchedBytes = layout.SliceRows, changefeed.AnswerBytes
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
 	// An answer costs as much as several writes, so a busy shard lets this much time pass between two that are not full.
@@ -311,8 +312,8 @@ func (r *changeReader) decode(key, row []byte) *api.Change {
 func (r *changeReader) readSnapshot(space kv.Reader) {
 	at := r.reply.To.Snapshot
 	r.reply.To.Snapshot = nil
-	records := recordReader{space: space, patched: true, tombstones: true}
-	records.scan(at.Key, nil, func(key []byte, stored *wire.Stored) bool {
+	records := layout.ReaderOf(space)
+	records.Scan(at.Key, nil, func(key []byte, stored *wire.Stored) bool {
 		unchanged := stored.Version != 0 && stored.Version <= at.Version
 		if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
 			c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}

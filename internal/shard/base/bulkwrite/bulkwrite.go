@@ -1,14 +1,15 @@
-package base
+// Package bulkwrite feeds the writes of one large request to a base shard, a few at a time.
+//
+// A bulk write is many ordinary writes in one request. The leader serves each of them as if it had come alone, so they
+// have no rules of their own. They gain by sharing messages and entries of the Raft log, and by being paced: like the
+// scan of a build, they get the time that other clients leave over. See journal/bulk-speed.md.
+package bulkwrite
 
 import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
-
-// A bulk write is many ordinary writes in one request. The leader serves each of them as if it had come alone, so they
-// have no rules of their own. They gain by sharing messages and entries of the Raft log, and by being paced: like the
-// scan of a build, they get the time that other clients leave over. See journal/bulk-speed.md.
 
 const (
 	// So many of its writes are under way for each job that the lane can spare, and never fewer than the least. Those
@@ -19,9 +20,10 @@ const (
 )
 
 type bulkWrite struct {
-	leader *leader
-	req    *shard.Request
-	op     *api.BulkWriteRequest
+	term  shard.Term
+	serve func(*shard.Request)
+	req   *shard.Request
+	op    *api.BulkWriteRequest
 	// leaveLane lets the lane's next job begin. It may be called more than once.
 	leaveLane func()
 
@@ -37,20 +39,21 @@ type bulkPart struct {
 	result  api.WriteResult
 }
 
-func (l *leader) serveBulkWrite(req *shard.Request, op *api.BulkWriteRequest) {
+// Serve hands each of the writes to serve as a request of its own, and answers once all have ended.
+func Serve(term shard.Term, req *shard.Request, op *api.BulkWriteRequest, serve func(*shard.Request)) {
 	if err := op.Check(); err != nil {
 		req.Fail(err)
 		return
 	}
-	l.term.Build(func(finish func()) {
-		b := &bulkWrite{leader: l, req: req, op: op, results: make([]*api.WriteResult, len(op.Writes))}
-		b.leaveLane = l.finishInTime(finish)
+	term.Build(func(finish func()) {
+		b := &bulkWrite{term: term, serve: serve, req: req, op: op, results: make([]*api.WriteResult, len(op.Writes))}
+		b.leaveLane = shard.FinishWithin(term, shard.OtherShardsPatience, finish)
 		b.step()
 	})
 }
 
 func (b *bulkWrite) mayBegin() bool {
-	window := max(bulkWindow*b.leader.term.Spare(), leastBulkWindow)
+	window := max(bulkWindow*b.term.Spare(), leastBulkWindow)
 	return b.begun < len(b.results) && float64(b.begun-b.ended) < window && !b.req.Answered()
 }
 
@@ -74,7 +77,7 @@ func (b *bulkWrite) advance() {
 		b.req.Reply(&wire.Reply{Result: &wire.Reply_BulkWrite{BulkWrite: &api.BatchWriteReply{Results: b.results}}})
 	case b.mayBegin():
 		b.stepDue = true
-		b.leader.term.After(0, b.step)
+		b.term.After(0, b.step)
 	}
 }
 
@@ -94,6 +97,6 @@ func (b *bulkWrite) beginNext() {
 		b.advance()
 	})
 	write.Memory = b.req.Memory
-	b.leader.term.Adopt(write)
-	b.leader.Serve(write)
+	b.term.Adopt(write)
+	b.serve(write)
 }

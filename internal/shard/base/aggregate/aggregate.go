@@ -1,4 +1,13 @@
-package base
+// Package aggregate carries the refreshes between many index shards and many base shards in few calls.
+//
+// Every index shard refreshes every source twice a second, and a call for each pair would be most of an idle
+// cluster's work. So the leader of the first shard in a span of the table is also that span's aggregator. It gathers
+// one call from each index shard, makes one to each source, and deals the answers out again.
+//
+// It keeps nothing between rounds and reads neither the fetches nor their answers. Each still reaches its
+// source after it was sent, so to the rules of freshness and leases the aggregator is only a slow stretch of network.
+// It also collects the summaries of the sources (base/summary.go), and gives each index shard the changes listed for it.
+package aggregate
 
 import (
 	"slices"
@@ -8,19 +17,16 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Every index shard refreshes every source twice a second, and a call for each pair would be most of an idle
-// cluster's work. So the leader of the first shard in a span of the table is also that span's aggregator. It gathers
-// one call from each index shard, makes one to each source, and deals the answers out again.
-//
-// It keeps nothing between rounds and reads neither the fetches nor their answers. Each still reaches its
-// source after it was sent, so to the rules of freshness and leases the aggregator is only a slow stretch of network.
-// It also collects the summaries of the sources (summary.go), and gives each index shard the changes listed for it.
-
 // A round does not wait longer for a source. The index shards then ask that one themselves.
 const sourceTimeout = 2 * shard.TickInterval
 
 // Index shards that want summaries are too many to do that, so their round waits until the next is nearly due.
 const summaryTimeout = 6 * shard.TickInterval
+
+// Aggregator is one leader's part in that. The zero value is ready.
+type Aggregator struct {
+	round *round // nil unless refreshes are being gathered
+}
 
 // round is one gathering of refreshes. Open requests bound it.
 type round struct {
@@ -50,13 +56,13 @@ type source struct {
 	places    []*[]byte
 }
 
-// aggregate adds an index shard's refreshes to the next round.
-func (l *leader) aggregate(req *shard.Request, all *wire.Refreshes) {
-	if l.round == nil {
-		l.round = &round{byShard: map[api.ShardID]*source{}}
-		l.term.After(wire.GatherTime, l.sendRound)
+// Add adds an index shard's refreshes to the next round.
+func (a *Aggregator) Add(term shard.Term, req *shard.Request, all *wire.Refreshes) {
+	if a.round == nil {
+		a.round = &round{byShard: map[api.ShardID]*source{}}
+		term.After(wire.GatherTime, func() { a.sendRound(term) })
 	}
-	r, feeds := l.round, make([][]byte, len(all.Fetches))
+	r, feeds := a.round, make([][]byte, len(all.Fetches))
 	reply := &wire.RefreshesReply{Feeds: feeds}
 	r.callers = append(r.callers, caller{req, reply})
 	if len(all.Summarized) > 0 {
@@ -111,16 +117,16 @@ func (sp *summarizedSpan) take(source api.ShardID, summary *wire.Summaries) {
 	}
 }
 
-func (l *leader) sendRound() {
-	r := l.round
-	l.round = nil
+func (a *Aggregator) sendRound(term shard.Term) {
+	r := a.round
+	a.round = nil
 	left, timeout := len(r.sources), sourceTimeout
 	if len(r.spans) > 0 {
 		timeout = summaryTimeout
 	}
 	for _, s := range r.sources {
 		call := &wire.Request{Op: &wire.Request_Refreshes{Refreshes: &s.refreshes}}
-		l.term.Call(s.shard, call, timeout, func(reply *wire.Reply) {
+		term.Call(s.shard, call, timeout, func(reply *wire.Reply) {
 			for _, sp := range r.spans {
 				sp.take(s.shard, reply.GetRefreshes().GetSummaries())
 			}

@@ -55,7 +55,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	if w.ReturnOld {
 		c.ReturnedOld, w.returnedOld = old.Version, bytes.Clone(old.Record)
 	}
-	w.expires = l.expiresSooner(old.Record, c.Record)
+	w.expires = l.expirer.Sooner(old.Record, c.Record)
 	whole := c.Record
 	if unpatched = l.chooseRows(w, old, unpatched); len(whole) <= maxFollowedBytes {
 		w.whole, w.unpatched = whole, unpatched

@@ -36,6 +36,9 @@ func (l *leader) disowned() bool {
 	return table.GetVersion() > l.table.GetVersion() && (!topology.Has(table.Ranges, l.id) || l.cutsOverAgain(table))
 }
 
+// closed reports whether the shard has no records to serve, since its table is being dropped or children have them.
+func (l *leader) closed() bool { return l.table.Dropping || l.fencing }
+
 // inLimbo reports whether the shard can tell an index shard neither that it is current, nor where its changes end.
 func (l *leader) inLimbo() bool { return l.fencing && !l.fenced }
 

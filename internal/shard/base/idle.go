@@ -2,14 +2,10 @@ package base
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
-
-// expiryNotice is longer than a replica sleeps, so a leader is awake when a record's time comes.
-const expiryNotice = 2 * time.Minute
 
 // Idle implements shard.Idler. What is left for the rare ticks only frees space: trimming the change log, aging
 // results, purging tombstones, and dropping captured changes.
@@ -29,21 +25,12 @@ func (l *leader) Idle() bool {
 	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls) + len(l.scanners)
 	defined := l.table != nil && l.table.Version == l.term.View().Table(l.table.Id).GetVersion()
 	building := slices.ContainsFunc(l.builds, func(b *build) bool { return b.State == api.Index_BUILDING })
-	return waiting == 0 && defined && !building && l.reconciling == nil && !l.changesShape() && !l.expiresSoon()
+	return waiting == 0 && defined && !building && l.reconciling == nil && !l.changesShape() && l.expirer.Idle()
 }
 
 // changesShape reports whether the catalog is waiting for this shard's reports, to go on with a split, merge or drop.
 func (l *leader) changesShape() bool {
 	return l.fencing || l.state.Dirty != nil || l.table.Dropping || topology.ChildIn(l.table, l.id) != nil
-}
-
-func (l *leader) expiresSoon() bool {
-	e := l.expiry
-	if e == nil {
-		return false
-	}
-	soon := l.term.AgreedTime().Add(expiryNotice).Unix()
-	return e.busy || e.scanning || e.due(soon) || e.horizon <= soon
 }
 
 // Idle implements shard.Idler.

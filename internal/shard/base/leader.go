@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/aggregate"
 	"github.com/ledgerline/ledgerline/internal/shard/base/bulkwrite"
+	"github.com/ledgerline/ledgerline/internal/shard/base/expiry"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -53,7 +54,7 @@ type leader struct {
 	indexDisksFullUntil time.Duration
 
 	purging                   purging
-	expiry                    *expiry // nil unless the table's records expire
+	expirer                   expiry.Expirer
 	scanners                  []*scanner
 	defining, trimming, aging bool
 	putOff                    putOff
@@ -100,6 +101,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
+	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
 	if m.state.Unreconciled {
 		l.beginReconciling()
 	}
@@ -193,7 +195,7 @@ func (l *leader) Tick() {
 	l.wakeIndexShards(now)
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
-	l.expireRecords()
+	l.expirer.Tick()
 	l.tendChanges(now)
 }
 
@@ -263,7 +265,7 @@ func (l *leader) followCatalog() {
 			l.announceFence()
 		}
 		l.forgetRemovedBuilds()
-		l.followExpiry()
+		l.expirer.Defined()
 		l.wakeWatchers()
 		l.serveEarly()
 	})

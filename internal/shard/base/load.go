@@ -57,7 +57,7 @@ func (l *leader) serveLoad(req *shard.Request, op *api.LoadRequest) {
 
 func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
 	switch {
-	case l.table.Dropping || l.fencing:
+	case l.closed():
 		return nil, l.gone()
 	case !l.table.Restoring || len(l.builds) > 0:
 		return nil, api.Errorf(api.Error_CONDITION_FAILED,

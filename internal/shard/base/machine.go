@@ -224,6 +224,9 @@ func (m *machine) dropScratch() {
 // Rows makes a base shard a shard.Counted.
 func (m *machine) Rows() uint64 { return m.state.Rows }
 
+// Table returns the definition that the shard has logged, or nil.
+func (m *machine) Table() *api.Table { return m.table }
+
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.
 func (m *machine) Begin(term api.Term) {

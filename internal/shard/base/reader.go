@@ -42,7 +42,7 @@ func (l *leader) answerRead(req *shard.Request) {
 	if req.Answered() {
 		return
 	}
-	if l.table.Dropping || l.fencing {
+	if l.closed() {
 		req.Fail(l.gone())
 		return
 	}

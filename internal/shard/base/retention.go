@@ -41,7 +41,7 @@ func (l *leader) tendChanges(now time.Duration) {
 	if now-l.changesReadAt > tailTimeout {
 		l.tail = nil
 	}
-	if !l.capturing() || l.tending || l.fencing || l.table.Dropping {
+	if !l.capturing() || l.tending || l.closed() {
 		return
 	}
 	s, retention := l.state.Captured, changefeed.Retention(l.table)

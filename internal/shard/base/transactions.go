@@ -108,7 +108,7 @@ func (t *transactions) Inherit(prepared *wire.TxnBranch) txn.Work {
 
 func (t *transactions) Serves() bool {
 	l := t.leader
-	return !l.table.Dropping && !l.fencing && !l.term.View().Table(l.table.Id).GetDropping()
+	return !l.closed() && !l.term.View().Table(l.table.Id).GetDropping()
 }
 
 func (t *transactions) Forget(ids []*wire.TxnID) {

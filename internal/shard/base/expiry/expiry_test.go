@@ -1,19 +1,21 @@
-package base
+package expiry
 
 import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/storage/kv/memkv"
 )
+
+type largeShard struct{ Shard }
+
+func (largeShard) Rows() uint64 { return 1 << 30 }
 
 func TestALargeShardsTimersKeepWithinItsShareOfMemory(t *testing.T) {
 	const share = 64 << 10
-	l := &leader{machine: Open(1, memkv.New().Space(1), nil, Options{CacheBytes: func() int { return share }}).(*machine)}
-	l.state.Rows = 1 << 30
-	e := &expiry{horizon: schema.Never}
+	x := New(nil, largeShard{}, 0, func() int { return share })
+	e := &schedule{horizon: schema.Never}
 	for at := int64(10_000); at > 0; at-- {
-		if l.setTimer(e, timer{at, []byte("key")}); len(e.timers)*timerBytes > share {
+		if x.setTimer(e, timer{at, []byte("key")}); len(e.timers)*timerBytes > share {
 			t.Fatalf("it keeps %d timers", len(e.timers))
 		}
 	}

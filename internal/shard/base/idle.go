@@ -22,9 +22,10 @@ func (l *leader) Idle() bool {
 	if unsent > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
 		return false
 	}
-	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls) + len(l.scanners)
+	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers) + len(l.pulls)
 	defined := l.table != nil && l.table.Version == l.term.View().Table(l.table.Id).GetVersion()
-	building := slices.ContainsFunc(l.builds, func(b *build) bool { return b.State == api.Index_BUILDING })
+	building := !l.backfills.Idle() ||
+		slices.ContainsFunc(l.builds, func(b *build) bool { return b.State == api.Index_BUILDING })
 	return waiting == 0 && defined && !building && l.reconciling == nil && !l.changesShape() && l.expirer.Idle()
 }
 

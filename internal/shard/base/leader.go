@@ -55,7 +55,7 @@ type leader struct {
 
 	purging                   purging
 	expirer                   expiry.Expirer
-	scanners                  []*scanner
+	backfills                 *backfills
 	defining, trimming, aging bool
 	putOff                    putOff
 	// fencing says that other shards have the records, by the log or by the view. pulls holds those that wait for the fence.
@@ -77,8 +77,6 @@ type leader struct {
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
 	early                     []*shard.Request
 	trimmedAt, trimAt, agedAt time.Duration
-	// rescanAt is when to look again at the unindexable records that a rebuild waits for.
-	rescanAt time.Duration
 
 	// command is scratch for encoding a proposal.
 	command []byte
@@ -101,6 +99,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
+	l.backfills = newBackfills(l)
 	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
 	if m.state.Unreconciled {
 		l.beginReconciling()
@@ -182,8 +181,7 @@ func (l *leader) Tick() {
 	l.resumeIfRebooted()
 	l.reconcile()
 	l.followCatalog()
-	l.startScans()
-	l.rescanIfMended(now)
+	l.backfills.tick(now)
 	l.trimLog(now)
 	l.forgetAbsent(now)
 	l.giveTurns()

@@ -1,4 +1,4 @@
-package base
+package backfill
 
 import (
 	"bytes"
@@ -61,7 +61,7 @@ type chunk struct {
 
 // delivery is one build's share of a chunk.
 type delivery struct {
-	build    *build
+	build    *Build
 	progress *wire.Scan
 	// gathered has each destination's entries while the chunk is being read, and parts has them afterwards.
 	gathered map[api.ShardID]*wire.ChunkBuilder
@@ -81,8 +81,8 @@ type chunkPart struct {
 // chunkBuilders are empty. One belongs to a delivery from its first entry until the parts have been made.
 var chunkBuilders = sync.Pool{New: func() any { return new(wire.ChunkBuilder) }}
 
-func (c *chunk) include(b *build) {
-	progress := b.scan.CloneVT()
+func (c *chunk) include(b *Build) {
+	progress := b.Scan.CloneVT()
 	if !begun(progress) {
 		progress.Origin, progress.Cursor = c.cursor, c.cursor
 	}
@@ -93,12 +93,12 @@ func (c *chunk) include(b *build) {
 	d.parts, c.deliveries = map[api.ShardID]chunkPart{}, append(c.deliveries, d)
 }
 
-func (l *leader) readChunk(c *chunk, done func()) {
-	l.term.ReadAside(c.workSlice, func() {
+func (f *Backfiller) readChunk(c *chunk, done func()) {
+	f.term.ReadAside(c.workSlice, func() {
 		if c.ready {
 			done()
 		} else {
-			l.readChunk(c, done)
+			f.readChunk(c, done)
 		}
 	})
 }
@@ -163,7 +163,7 @@ func (c *chunk) readSlice(space kv.Reader) {
 // add takes a record's entries, and reports whether some part has no room for another.
 func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full bool) {
 	d.scratch = d.scratch[:0]
-	entries, unindexable := d.build.schema.AppendEntries(make([]schema.Entry, 0, 1), &d.scratch, stored.Record, key)
+	entries, unindexable := d.build.Schema.AppendEntries(make([]schema.Entry, 0, 1), &d.scratch, stored.Record, key)
 	if listed := d.progress.Unindexable; unindexable != nil && len(listed) < api.MaxListed {
 		d.progress.Unindexable = append(listed, &api.Unindexable{Key: keys.Document(table.Key, key), Reason: shard.AsError(unindexable).Message})
 	}
@@ -175,7 +175,7 @@ func (d *delivery) add(table *api.Table, key []byte, stored *wire.Stored) (full 
 
 // gather copies an entry, and reports whether its part has no room for another.
 func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
-	to := d.build.shardFor(e, d.build.widthOf(stored, valueOf(e)))
+	to := d.build.ShardOf(e, stored)
 	part := d.gathered[to]
 	if part == nil {
 		part = chunkBuilders.Get().(*wire.ChunkBuilder)
@@ -188,10 +188,10 @@ func (d *delivery) gather(e schema.Entry, stored *wire.Stored) (full bool) {
 }
 
 // deliverChunk calls done once each build has either logged its progress or failed.
-func (l *leader) deliverChunk(c *chunk, done func()) {
+func (f *Backfiller) deliverChunk(c *chunk, done func()) {
 	left := len(c.deliveries)
 	for _, d := range c.deliveries {
-		l.deliver(c, d, func() {
+		f.deliver(c, d, func() {
 			if left--; left == 0 {
 				done()
 			}
@@ -199,7 +199,7 @@ func (l *leader) deliverChunk(c *chunk, done func()) {
 	}
 }
 
-func (l *leader) deliver(c *chunk, d *delivery, done func()) {
+func (f *Backfiller) deliver(c *chunk, d *delivery, done func()) {
 	progress := d.progress
 	progress.Cursor = c.cursor
 	progress.Rows += uint64(c.read)
@@ -209,19 +209,17 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 		if progress.Done {
 			progress.Origin, progress.Cursor, progress.Receipts = nil, nil, nil
 		}
-		l.propose(&wire.BaseCommand{Scanned: progress}, func(any) { done() })
+		f.shard.LogScan(progress, done)
 	}
-	l.sendParts(d, func(to api.ShardID) chunkPart { return d.parts[to] }, done, func() {
+	f.sendParts(d, func(to api.ShardID) chunkPart { return d.parts[to] }, done, func() {
 		failpoint.Hit("chunk-delivered")
 		if !progress.Done || len(progress.Unindexable) > 0 {
 			logProgress()
 			return
 		}
 		// Only now, with every chunk delivered, may a destination drop its tombstones.
-		lsn, latest := l.state.Lsn, l.latestCaptured()
-		l.sendParts(d, func(api.ShardID) chunkPart {
-			return chunkPart{Chunk: &wire.Chunk{Done: true, Lsn: lsn, TimeUs: latest, Ancestors: l.timelines.Ancestors}}
-		}, done, func() {
+		last := f.shard.LastChunk()
+		f.sendParts(d, func(api.ShardID) chunkPart { return chunkPart{Chunk: last.CloneVT()} }, done, func() {
 			failpoint.Hit("scan-done")
 			logProgress()
 		})
@@ -230,19 +228,19 @@ func (l *leader) deliver(c *chunk, d *delivery, done func()) {
 
 // sendParts calls delivered once every destination has logged its part.
 // Otherwise it calls failed, and the build's scan starts again from its logged cursor.
-func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, failed, delivered func()) {
+func (f *Backfiller) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, failed, delivered func()) {
 	// Each chunk starts at another destination, or all sources would call on the same ones together.
 	ranges := d.build.Ranges
-	first := l.term.Rand().IntN(len(ranges))
+	first := f.term.Rand().IntN(len(ranges))
 	unsent := slices.Concat(ranges[first:], ranges[:first])
 	if len(d.progress.Receipts) == 0 {
 		d.progress.Receipts = make([]uint64, len(ranges))
 	}
-	readAt := l.position()
+	readAt := f.shard.Position()
 	waiting, entries := 0, 0 // the parts that are on their way, and their entries
 	var send func()
 	send = func() {
-		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*l.term.Spare(), leastInFlight) && !d.failed; unsent = unsent[1:] {
+		for ; len(unsent) > 0 && float64(entries) < max(entriesInFlight*f.term.Spare(), leastInFlight) && !d.failed; unsent = unsent[1:] {
 			part := partFor(unsent[0].Shard)
 			if part.Chunk == nil {
 				continue
@@ -252,12 +250,12 @@ func (l *leader) sendParts(d *delivery, partFor func(to api.ShardID) chunkPart, 
 			part.ReadAt = readAt
 			waiting++
 			entries += part.entries
-			l.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part.Chunk}}, chunkTimeout, func(reply *wire.Reply) {
+			f.term.Call(unsent[0].Shard, &wire.Request{Op: &wire.Request_Chunk{Chunk: part.Chunk}}, chunkTimeout, func(reply *wire.Reply) {
 				waiting--
 				entries -= part.entries
 				*receipt = max(*receipt, reply.GetChunk().GetReceipt())
 				d.failed = d.failed || reply.Error != nil
-				d.nextAt = max(d.nextAt, l.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
+				d.nextAt = max(d.nextAt, f.term.Now()+time.Duration(reply.GetChunk().GetWaitUs())*time.Microsecond)
 				send()
 			})
 		}

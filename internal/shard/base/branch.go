@@ -335,7 +335,7 @@ func (b *branch) end(applied *wire.TxnBranch) {
 		b.remember(part)
 		b.noteExpiryOf(part.Key)
 	}
-	b.wakeWatchers()
+	b.watchers.wakeAll()
 	if b.step != nil { // An earlier leader's spreads are not this one's to count on.
 		b.noteSpreads(mutations)
 	}

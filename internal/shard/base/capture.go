@@ -2,11 +2,11 @@ package base
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -23,22 +23,6 @@ import (
 //
 // Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/change-feed.md has the
 // alternatives.
-
-// capturedKey returns the key of a change's row. The record's key is in it so that several records of one partition can
-// change at one time.
-func capturedKey(dst []byte, timeUs int64, key []byte, hash uint64) []byte {
-	dst = binary.BigEndian.AppendUint64(append(dst, capturedPrefix), uint64(timeUs))
-	return binary.BigEndian.AppendUint64(append(dst, key...), hash)
-}
-
-// capturedAt returns the key that precedes the rows of a commit time, and follows those of earlier ones.
-func capturedAt(timeUs int64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{capturedPrefix}, uint64(timeUs))
-}
-
-func recordKeyOfRow(key []byte) []byte { return key[1+8 : len(key)-keyHashBytes] }
-
-func timeOfRow(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
 
 func (m *machine) capturing() bool { return m.state.Captured.GetOn() }
 
@@ -120,10 +104,10 @@ func (m *machine) keepChange(c *wire.Commit, timeUs int64) {
 	if c.Op != wire.Commit_PATCH {
 		change.Record = c.Record
 	}
-	m.key = capturedKey(m.key[:0], timeUs, c.Key, schema.RecordHash(m.table, c.Key))
+	m.key = captured.AppendKey(m.key[:0], timeUs, c.Key, schema.RecordHash(m.table, c.Key))
 	m.set(m.key, change)
 	s.Bytes += uint64(len(m.key) + len(m.value))
-	m.tail = m.tail.with(m.key, m.value)
+	m.tail = m.tail.With(m.key, m.value)
 }
 
 // countCaptured is called before a child stores a row of a change, or deletes one that its parent has dropped.

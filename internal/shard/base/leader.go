@@ -62,13 +62,9 @@ type leader struct {
 	fencing bool
 	pulls   []*shard.Request
 	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
-	filled func() []api.ReplicaID
-	// watchers wait for the next change. Open requests bound them.
-	watchers        []*watcher
-	waking, tending bool
-	tendAt          time.Duration
-	// changesReadAt is when a reader was last given changes.
-	changesReadAt time.Duration
+	filled   func() []api.ReplicaID
+	watchers watchers
+	retainer retainer
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration
@@ -99,6 +95,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
+	l.watchers.leader, l.retainer.leader = l, l
 	l.backfills = newBackfills(l)
 	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
 	if m.state.Unreconciled {
@@ -164,7 +161,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Sample:
 		l.sample(req, op.Sample)
 	case *wire.Request_Changes:
-		l.term.Barrier(req, func() { l.watch(req, op.Changes) })
+		l.term.Barrier(req, func() { l.watchers.watch(req, op.Changes) })
 	case *wire.Request_BulkWrite:
 		bulkwrite.Serve(l.term, req, op.BulkWrite, l.Serve)
 	case *wire.Request_Load:
@@ -194,7 +191,8 @@ func (l *leader) Tick() {
 	l.expireIdempotencyRecords(now)
 	l.purgeTombstones(now)
 	l.expirer.Tick()
-	l.tendChanges(now)
+	l.watchers.tick(now)
+	l.retainer.tick(now)
 }
 
 func (l *leader) Report(r *wire.Report) {
@@ -264,7 +262,7 @@ func (l *leader) followCatalog() {
 		}
 		l.forgetRemovedBuilds()
 		l.expirer.Defined()
-		l.wakeWatchers()
+		l.watchers.wakeAll()
 		l.serveEarly()
 	})
 }

@@ -84,6 +84,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
@@ -97,7 +98,7 @@ import (
 const (
 	changePrefix      = 'c'                    // + the last LSN of a batch → its changes
 	tablePrefix       = 'd'                    // → api.Table
-	capturedPrefix    = 'f'                    // + commit time + the record's key and hash → wire.StoredChange
+	capturedPrefix    = captured.Prefix        // + commit time + the record's key and hash → wire.StoredChange
 	dirtyPrefix       = 'h'                    // + LSN → the keys of the rows that the commit touched
 	idempotencyPrefix = 'i'                    // + epoch + request → wire.IdempotencyRecord
 	packPrefix        = 'j'                    // + epoch + request → the results of that request and of some lesser ones
@@ -162,7 +163,7 @@ type machine struct {
 	openedAt     api.LSN
 
 	// tail is nil unless somebody follows the change feed here.
-	tail *tail
+	tail *captured.Tail
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte

@@ -1,20 +1,15 @@
 package base
 
 import (
-	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
-	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
-	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
-	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -25,8 +20,8 @@ import (
 // of the past, and can take as long as changes are kept. A reader never gets a key's versions twice, or out of order.
 
 const (
-	// One answer goes through at most so many rows, or bytes of them, wanted or not. More would hold up lookups.
-	maxWatchedRows, maxWatchedBytes = layout.SliceRows, changefeed.AnswerBytes
+	// The tail of changes in memory is dropped if nobody has read for so long.
+	tailTimeout = time.Second
 	// A change waits so long for company, before it goes to those who wait for one.
 	watchGather = 5 * time.Millisecond
 	// An answer costs as much as several writes, so a busy shard lets this much time pass between two that are not full.
@@ -34,6 +29,25 @@ const (
 	// lastCutUs is the end of the year 9999. A cut moves a shard's time on, and must leave room for later changes.
 	lastCutUs = 253402300800e6
 )
+
+// watchers answers the readers of the shard's changes, and holds those that wait for the next one.
+type watchers struct {
+	leader  *leader
+	waiting []*watcher // Open requests bound them.
+	waking  bool       // A timer is set that wakes them all.
+	// readAt is when a reader was last given changes.
+	readAt time.Duration
+}
+
+// tick lets go of what was kept for readers who have gone.
+func (ws *watchers) tick(now time.Duration) {
+	if len(ws.waiting) > 0 {
+		ws.waiting = slices.DeleteFunc(ws.waiting, (*watcher).ended)
+	}
+	if now-ws.readAt > tailTimeout {
+		ws.leader.tail = nil
+	}
+}
 
 // watcher is a request that waits for the next change.
 type watcher struct {
@@ -45,54 +59,52 @@ func (w *watcher) ended() bool { return w.woken || w.Answered() }
 
 // watch is called after a barrier. Once the prepared branches have ended, the horizon has passed every acknowledged
 // write.
-func (l *leader) watch(req *shard.Request, ask *api.ShardChangesRequest) {
-	l.afterPrepared(req, func() { l.watchNow(req, ask) })
+func (ws *watchers) watch(req *shard.Request, ask *api.ShardChangesRequest) {
+	ws.leader.afterPrepared(req, func() { ws.watchNow(req, ask) })
 }
 
 // horizon returns the time up to which the shard has all the changes that it will ever have.
 func (m *machine) horizon() int64 { return m.ledger.Horizon(m.state.Captured.TimeUs) }
 
-func (l *leader) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
-	if err := l.checkWatch(req); err != nil {
+func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
+	l := ws.leader
+	if err := ws.check(req); err != nil {
 		req.Fail(err)
 		return
 	}
 	switch s, from := l.state.Captured, ask.From; {
 	case from.TimeUs == 0 && ask.Start == api.ChangesRequest_SNAPSHOT && l.horizon() < s.TimeUs:
 		// A snapshot needs a time and a version that divide the changes alike. The answer reads nothing aside.
-		l.txns.WhenQuiet(req, func() { l.watchNow(req, ask) })
+		l.txns.WhenQuiet(req, func() { ws.watchNow(req, ask) })
 	case from.TimeUs == 0:
-		l.replyWithChanges(req, &api.ShardChangesReply{To: l.startOf(ask), More: ask.Start != api.ChangesRequest_NOW})
+		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: ask.Start != api.ChangesRequest_NOW})
 	case from.Snapshot != nil:
-		l.term.Background(func(finish func()) { l.readChanges(req, finish) })
+		l.term.Background(func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:
 		l.propose(&wire.BaseCommand{Advance: &wire.Advance{TimeUs: ask.UntilUs, Timeline: l.newTimeline()}}, func(any) {
-			l.term.After(0, func() { l.watch(req, ask) })
+			l.term.After(0, func() { ws.watch(req, ask) })
 		})
 	case ask.Backup && ask.UntilUs > l.horizon():
-		l.watch(req, ask)
+		ws.watch(req, ask)
 	case from.TimeUs == s.TimeUs && ask.WaitMs > 0:
-		l.addWatcher(req)
-	case ask.WaitMs > 0 && ask.UntilUs == 0 && l.tail.fits(from.TimeUs, int(ask.Limit), roomFor(ask)):
-		l.addWatcher(req)
-		l.wakeWatchers()
+		ws.add(req)
+	case ask.WaitMs > 0 && ask.UntilUs == 0 && l.tail.Fits(ask):
+		ws.add(req)
+		ws.wakeAll()
 	default:
-		l.readChanges(req, func() {})
+		ws.readChanges(req, func() {})
 	}
 }
 
-func roomFor(ask *api.ShardChangesRequest) (bytes int) {
-	return int(cmp.Or(ask.MaxBytes, math.MaxInt32))
-}
-
-func (l *leader) addWatcher(req *shard.Request) {
+func (ws *watchers) add(req *shard.Request) {
 	w := &watcher{Request: req}
-	l.watchers = append(l.watchers, w)
-	l.term.After(req.Dwell(), func() { l.wake(w) })
+	ws.waiting = append(ws.waiting, w)
+	ws.leader.term.After(req.Dwell(), func() { ws.wake(w) })
 }
 
-// checkWatch refuses a request that the shard cannot answer without a gap.
-func (l *leader) checkWatch(req *shard.Request) *api.Error {
+// check refuses a request that the shard cannot answer without a gap.
+func (ws *watchers) check(req *shard.Request) *api.Error {
+	l := ws.leader
 	ask := req.GetChanges()
 	from, absent := ask.From, changefeed.Absent(l.table, ask.Backup)
 	switch view := l.term.View(); {
@@ -116,7 +128,8 @@ func (l *leader) checkWatch(req *shard.Request) *api.Error {
 	return nil
 }
 
-func (l *leader) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
+func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
+	l := ws.leader
 	s := l.state.Captured
 	start := &api.FeedPosition{First: ask.From.First, Last: ask.From.Last, TimeUs: l.horizon(), Timeline: s.Timeline}
 	switch ask.Start {
@@ -130,57 +143,57 @@ func (l *leader) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	return start
 }
 
-func (l *leader) wakeWatchers() {
-	if len(l.watchers) == 0 || l.waking {
+func (ws *watchers) wakeAll() {
+	l := ws.leader
+	if len(ws.waiting) == 0 || ws.waking {
 		return
 	}
-	l.waking = true
-	l.term.After(max(watchGather, l.changesReadAt+watchPace-l.term.Now()), func() {
-		watchers := l.watchers
-		l.watchers, l.waking = nil, false
-		for _, w := range watchers {
-			l.wake(w)
+	ws.waking = true
+	l.term.After(max(watchGather, ws.readAt+watchPace-l.term.Now()), func() {
+		waiting := ws.waiting
+		ws.waiting, ws.waking = nil, false
+		for _, w := range waiting {
+			ws.wake(w)
 		}
 	})
 }
 
-func (l *leader) wake(w *watcher) {
+func (ws *watchers) wake(w *watcher) {
 	if !w.ended() {
 		w.woken = true
-		l.readChanges(w.Request, func() {})
+		ws.readChanges(w.Request, func() {})
 	}
 }
 
 // readChanges checks the position again once it has read, since changes may have been dropped meanwhile.
-func (l *leader) readChanges(req *shard.Request, finish func()) {
-	if err := l.checkWatch(req); err != nil || req.Answered() {
+func (ws *watchers) readChanges(req *shard.Request, finish func()) {
+	l := ws.leader
+	if err := ws.check(req); err != nil || req.Answered() {
 		finish()
 		req.Fail(err)
 		return
 	}
 	ask, s := req.GetChanges(), l.state.Captured
-	r := &changeReader{
-		table: l.table, bare: ask.Backup, reply: &api.ShardChangesReply{To: ask.From.CloneVT()},
-		rows: max(int(ask.Limit), 1), bytes: roomFor(ask),
-		throughUs: max(min(cmp.Or(ask.UntilUs, s.TimeUs), l.horizon()), ask.From.TimeUs),
-	}
-	read, timeline := r.readSnapshot, ask.From.Timeline
+	throughUs := max(min(cmp.Or(ask.UntilUs, s.TimeUs), l.horizon()), ask.From.TimeUs)
+	reply := &api.ShardChangesReply{To: ask.From.CloneVT()}
+	r := captured.NewReader(l.table, ask, throughUs, reply)
+	read, timeline := r.ReadSnapshot, ask.From.Timeline
 	if ask.From.Snapshot == nil {
-		read, timeline = r.readChanges, s.Timeline
+		read, timeline = r.ReadChanges, s.Timeline
 	}
 	done := func() {
 		finish()
-		if err := cmp.Or(l.checkWatch(req), l.withheldChanges(r.reply.Changes)); err != nil {
+		if err := cmp.Or(ws.check(req), ws.withheldChanges(reply.Changes)); err != nil {
 			req.Fail(err)
-		} else if req.Reserve(l.term.Rand(), r.reply.SizeVT()) {
-			r.reply.To.Timeline = timeline
-			l.replyWithChanges(req, r.reply)
+		} else if req.Reserve(l.term.Rand(), reply.SizeVT()) {
+			reply.To.Timeline = timeline
+			ws.replyWithChanges(req, reply)
 		}
 	}
 	switch {
-	case ask.From.Snapshot == nil && ask.From.TimeUs == r.throughUs:
+	case ask.From.Snapshot == nil && ask.From.TimeUs == throughUs:
 		done()
-	case ask.From.Snapshot == nil && l.readFromTail(r):
+	case ask.From.Snapshot == nil && ws.readFromTail(r):
 		done()
 	case req.Reserve(l.term.Rand(), min(r.bytes, maxWatchedBytes+2*record.MaxSerializedBytes)):
 		l.term.ReadAside(read, done)
@@ -190,21 +203,17 @@ func (l *leader) readChanges(req *shard.Request, finish func()) {
 }
 
 // readFromTail reports whether the tail had the reader's changes. If there is none, it begins one for the next time.
-func (l *leader) readFromTail(r *changeReader) bool {
-	fromUs := r.reply.To.TimeUs
-	if l.changesReadAt = l.term.Now(); l.tail == nil {
-		l.tail = &tail{afterUs: l.state.Captured.TimeUs}
+func (ws *watchers) readFromTail(r *captured.Reader) bool {
+	l := ws.leader
+	if ws.readAt = l.term.Now(); l.tail == nil {
+		l.tail = captured.NewTail(l.state.Captured.TimeUs)
 	}
-	if !l.tail.covers(fromUs) {
-		return false
-	}
-	r.readChangesBy(l.tail.scan)
-	l.tail.follow(fromUs)
-	return true
+	return r.ReadTail(l.tail)
 }
 
 // withheldChanges says why a reader may not see some changes yet (reconcile.go), or is nil.
-func (l *leader) withheldChanges(changes []*api.Change) *api.Error {
+func (ws *watchers) withheldChanges(changes []*api.Change) *api.Error {
+	l := ws.leader
 	if l.reconciling == nil {
 		return nil
 	}
@@ -219,115 +228,8 @@ func (l *leader) withheldChanges(changes []*api.Change) *api.Error {
 }
 
 // replyWithChanges waits for every hidden change, since even a bare position may lead a reader to one.
-func (l *leader) replyWithChanges(req *shard.Request, reply *api.ShardChangesReply) {
+func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChangesReply) {
+	l := ws.leader
 	reply.NowUs = max(l.term.ClusterTime().UnixMicro(), l.state.Captured.TimeUs)
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, func([]byte) bool { return true })
-}
-
-// changeReader reads one answer, off the lane.
-type changeReader struct {
-	table *api.Table
-	// bare leaves out what a backup does not need.
-	bare      bool
-	throughUs int64
-	// rows and bytes are what the answer still has room for.
-	rows, bytes             int
-	examined, examinedBytes int
-	reply                   *api.ShardChangesReply
-}
-
-func (r *changeReader) wants(hash uint64) bool {
-	return r.reply.To.First <= hash && hash <= r.reply.To.Last
-}
-
-// goesOn is asked before each row.
-func (r *changeReader) goesOn(size int) bool {
-	r.reply.More = r.rows <= 0 || r.examined >= maxWatchedRows || r.examinedBytes >= maxWatchedBytes
-	r.examined, r.examinedBytes = r.examined+1, r.examinedBytes+size
-	return !r.reply.More
-}
-
-// fits is asked before a wanted row is added.
-func (r *changeReader) fits(c *api.Change) bool {
-	if size := len(c.Key) + len(c.Record) + len(c.Old); size > r.bytes {
-		r.reply.More, r.reply.NextBytes = true, uint32(size)
-	}
-	return !r.reply.More
-}
-
-func (r *changeReader) add(c *api.Change) {
-	r.rows, r.bytes = r.rows-1, r.bytes-len(c.Key)-len(c.Record)-len(c.Old)
-	r.reply.Changes = append(r.reply.Changes, c)
-}
-
-func (r *changeReader) readChanges(space kv.Reader) {
-	r.readChangesBy(func(from, before []byte, visit func(key, value []byte) bool) { space.Scan(from, before, false, visit) })
-}
-
-// readChangesBy never ends between two rows of one time, which a merged shard may have from different parents.
-func (r *changeReader) readChangesBy(scan func(from, before []byte, visit func(key, value []byte) bool)) {
-	to := r.reply.To
-	scan(capturedAt(to.TimeUs+1), capturedAt(r.throughUs+1), func(key, value []byte) bool {
-		at := timeOfRow(key)
-		tied := at == to.TimeUs
-		to.TimeUs = max(to.TimeUs, at-1) // If the answer ends here, the reader's lag is the age of this row.
-		if !tied && !r.goesOn(len(value)) {
-			return false
-		}
-		if r.wants(hashOfRow(r.table, key)) {
-			c := r.decode(key, value)
-			if !tied && !r.fits(c) {
-				return false
-			}
-			r.add(c)
-		}
-		to.TimeUs = at
-		return true
-	})
-	if !r.reply.More {
-		to.TimeUs = r.throughUs
-	}
-}
-
-func (r *changeReader) decode(key, row []byte) *api.Change {
-	var stored wire.StoredChange
-	wire.MustReread(&stored, row)
-	c := &api.Change{Version: stored.Version, TimeUs: timeOfRow(key), Record: slices.Clone(stored.Record)}
-	if !r.bare || len(c.Record) == 0 {
-		c.Key = keys.Document(r.table.Key, recordKeyOfRow(key))
-	}
-	if len(stored.Transaction) > 0 && !r.bare {
-		c.Transaction = schema.RequestID(stored.Transaction).String()
-	}
-	switch {
-	case r.bare:
-	case stored.Patched:
-		c.Old = patch.Patch(stored.Old).Apply(nil, c.Record)
-	default:
-		c.Old = slices.Clone(stored.Old)
-	}
-	return c
-}
-
-func (r *changeReader) readSnapshot(space kv.Reader) {
-	at := r.reply.To.Snapshot
-	r.reply.To.Snapshot = nil
-	records := layout.ReaderOf(space)
-	records.Scan(at.Key, nil, func(key []byte, stored *wire.Stored) bool {
-		unchanged := stored.Version != 0 && stored.Version <= at.Version
-		if r.goesOn(len(stored.Record)) && unchanged && r.wants(schema.RecordHash(r.table, key)) {
-			c := &api.Change{Version: stored.Version, Record: bytes.Clone(stored.Record)}
-			if !r.bare {
-				c.Key = keys.Document(r.table.Key, key)
-			}
-			if r.fits(c) {
-				r.add(c)
-			}
-		}
-		if r.reply.More {
-			r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}
-		}
-		return !r.reply.More
-	})
-	r.reply.More = true // The changes are still to come.
 }

@@ -54,14 +54,14 @@ func (m *machine) lostWrite(read *wire.Read) *api.Error {
 
 // checkTokens refuses a query of this shard's own records if a token is bad, or is of a write that the shard or an ancestor has lost.
 // It must follow a barrier. A loss always begins an era, so a write of the present one is not lost, even if it is undecided.
-func (l *leader) checkTokens(tokens []string) error {
-	demand, err := token.DemandOf(tokens, l.term.View(), l.table)
+func (r *reads) checkTokens(tokens []string) error {
+	demand, err := token.DemandOf(tokens, r.term.View(), r.table)
 	if demand.LaterTable {
-		return token.LostTable(l.table.Name)
+		return token.LostTable(r.table.Name)
 	}
 	for _, at := range demand.Positions {
-		ancestor := wire.FindAncestor(l.timelines.Ancestors, at.Shard)
-		if at.Shard == l.id && wire.ShardEraOf(l.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
+		ancestor := wire.FindAncestor(r.timelines.Ancestors, at.Shard)
+		if at.Shard == r.id && wire.ShardEraOf(r.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
 			return token.NoSuchWrite(at.Shard)
 		}
 	}

@@ -117,7 +117,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
 	// No other refusal may come before the look for a result, since Refuse may log one under this key.
-	if err := cmp.Or(b.untimely(w.request), b.withheldAny(w.key)); err != nil {
+	if err := cmp.Or(b.untimely(w.request), b.reads.withheldAny(w.key)); err != nil {
 		return &wire.TxnOutcome{Refusal: err}, 0, true
 	}
 	c := w.slot.parts.Reset()
@@ -126,7 +126,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	w.commit, w.follows = c, ahead.last
 	refusal := b.evaluate(w)
 	if refusal == nil && c.Op != wire.Commit_ABORT {
-		_, refusal = b.pressure(c)
+		_, refusal = b.throttle.pressure(c)
 	}
 	if refusal != nil {
 		return &wire.TxnOutcome{Refusal: refusal}, w.oldBytes, true
@@ -146,7 +146,7 @@ const leastMutationBytes = schema.MaxTransactionBytes/lastPiece + 1
 
 // readPart returns the outcome of a part of a transactional get.
 func (b *branch) readPart(key []byte) *wire.TxnOutcome {
-	if err := b.withheldAny(key); err != nil {
+	if err := b.reads.withheldAny(key); err != nil {
 		return &wire.TxnOutcome{Refusal: err}
 	}
 	stored := b.read(key)
@@ -217,7 +217,7 @@ func (b *branch) gather(vote *wire.TxnVote) {
 		}
 		change.Mutations, w.commit.Mutations = append(change.Mutations, w.commit.Mutations...), w.commit.Mutations[:0]
 	}
-	b.countLarge(b.whole)
+	b.throttle.countLarge(b.whole)
 }
 
 func (b *branch) Announce(released []*wire.Mutation, done func(refusal *wire.TxnOutcome)) {
@@ -320,7 +320,7 @@ func (b *branch) end(applied *wire.TxnBranch) {
 	b.ended = true
 	mutations, marked := applied.GetChange().GetMutations(), b.step == nil
 	if b.whole != nil && b.whole.release != nil {
-		b.followLarge(b.whole, mutations)
+		b.throttle.followLarge(b.whole, mutations)
 	}
 	b.uncountRemovals()
 	for _, w := range b.writes {

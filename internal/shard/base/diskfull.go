@@ -13,35 +13,46 @@ import (
 // fullDiskTTL is how long an index shard's report of a full disk is taken to hold. It spans several fetches.
 const fullDiskTTL = 2 * time.Second
 
+// fullDisks is what a leader knows of the disks that its writes go to.
+type fullDisks struct {
+	leader *leader
+	// own is the fullest of this shard's disks as of the last tick, or nil if all have room.
+	own *wire.FullDisk
+	// After indexesFullUntil, every index shard's report of a full disk has run out.
+	indexesFullUntil time.Duration
+}
+
 // noRoom returns the refusal of a commit that some disk has no room for, or nil.
-func (l *leader) noRoom(c *wire.Commit) *api.Error {
+func (d *fullDisks) noRoom(c *wire.Commit) *api.Error {
+	l := d.leader
 	blocks := func(full *wire.FullDisk) bool {
 		return full != nil && (c.Op != wire.Commit_DELETE || full.State == api.Disk_EXHAUSTED)
 	}
 	// A change feed keeps the record of a delete, which therefore takes room and frees none.
-	if blocks(l.fullDisk) || l.fullDisk != nil && l.capturesOldRecords() {
-		return l.diskIsFull(l.fullDisk)
+	if blocks(d.own) || d.own != nil && l.capturesOldRecords() {
+		return d.refusal(d.own)
 	}
-	if l.term.Now() >= l.indexDisksFullUntil {
+	if l.term.Now() >= d.indexesFullUntil {
 		return nil
 	}
 	for _, e := range c.Mutations {
-		if full := l.indexFullDisk(e.Shard); blocks(full) {
-			return l.diskIsFull(full)
+		if full := d.ofIndexShard(e.Shard); blocks(full) {
+			return d.refusal(full)
 		}
 	}
 	return nil
 }
 
-func (l *leader) hearOfDisks(f *feed, full *wire.FullDisk) {
+func (d *fullDisks) hear(f *feed, full *wire.FullDisk) {
 	f.fullDisk = full
-	f.fullUntil = l.term.Now() + fullDiskTTL
+	f.fullUntil = d.leader.term.Now() + fullDiskTTL
 	if full != nil {
-		l.indexDisksFullUntil = f.fullUntil
+		d.indexesFullUntil = f.fullUntil
 	}
 }
 
-func (l *leader) indexFullDisk(shard api.ShardID) *wire.FullDisk {
+func (d *fullDisks) ofIndexShard(shard api.ShardID) *wire.FullDisk {
+	l := d.leader
 	if f := l.feeds[shard]; f != nil && l.term.Now() < f.fullUntil {
 		return f.fullDisk
 	}
@@ -49,16 +60,17 @@ func (l *leader) indexFullDisk(shard api.ShardID) *wire.FullDisk {
 }
 
 // roomToBackfill reports whether all of a build's shards can take more entries.
-func (l *leader) roomToBackfill(b *build) bool {
-	for i := 0; i < len(b.Ranges) && l.term.Now() < l.indexDisksFullUntil; i++ {
-		if l.indexFullDisk(b.Ranges[i].Shard) != nil {
+func (d *fullDisks) roomToBackfill(b *build) bool {
+	for i := 0; i < len(b.Ranges) && d.leader.term.Now() < d.indexesFullUntil; i++ {
+		if d.ofIndexShard(b.Ranges[i].Shard) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-func (l *leader) diskIsFull(full *wire.FullDisk) *api.Error {
+func (d *fullDisks) refusal(full *wire.FullDisk) *api.Error {
+	l := d.leader
 	remedy := "delete records, drop a table or an index"
 	if full.State == api.Disk_EXHAUSTED {
 		remedy = "drop a table or an index"

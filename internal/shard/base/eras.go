@@ -53,7 +53,7 @@ func (l *leader) resumeIfRebooted() {
 	}
 	l.propose(&wire.BaseCommand{Resumption: v}, func(any) {
 		l.resuming = false
-		l.releasePulls()
+		l.parent.releasePulls()
 	})
 	if v.Era != 0 {
 		l.beginReconciling()

@@ -87,7 +87,7 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 		l.hearSpreads(b, fetch.Spreads)
 		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
 	}
-	l.hearOfDisks(f, fetch.FullDisk)
+	l.fullDisks.hear(f, fetch.FullDisk)
 	if fetch.Checkpoint > f.checkpoint {
 		f.checkpoint = fetch.Checkpoint
 		f.unlogged.logged(f.checkpoint, l.term.Now())
@@ -122,7 +122,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
 		}
 		if f.unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
-			l.giveTurns()
+			l.throttle.giveTurns()
 		}
 	}
 }

@@ -31,9 +31,9 @@ func outlastsFence(req *shard.Request) bool {
 // disowned reports whether a later definition than the logged one gives this shard's records to others. The shard
 // then turns clients away at once. It may have logged that fence before and lost it, so that its children serve.
 // Or it is a child whose cutover the catalog has lost, so that its parent may.
-func (l *leader) disowned() bool {
-	table := l.term.View().Table(l.table.GetId())
-	return table.GetVersion() > l.table.GetVersion() && (!topology.Has(table.Ranges, l.id) || l.cutsOverAgain(table))
+func (m *machine) disowned(view *topology.View) bool {
+	table := view.Table(m.table.GetId())
+	return table.GetVersion() > m.table.GetVersion() && (!topology.Has(table.Ranges, m.id) || m.cutsOverAgain(table))
 }
 
 // closed reports whether the shard has no records to serve, since its table is being dropped or children have them.
@@ -44,14 +44,14 @@ func (l *leader) inLimbo() bool { return l.fencing && !l.fenced }
 
 // contradicts reports whether a definition would lift this shard's fence, or take its records away without naming
 // children. Both come from a catalog that has lost a cutover, and which learns of that from the shard's report.
-func (l *leader) contradicts(table *api.Table) bool {
+func (m *machine) contradicts(table *api.Table) bool {
 	if table.Dropping {
 		return false
 	}
-	if topology.Has(table.Ranges, l.id) {
-		return l.fenced
+	if topology.Has(table.Ranges, m.id) {
+		return m.fenced
 	}
-	return topology.ParentIn(table, l.id) == nil
+	return topology.ParentIn(table, m.id) == nil
 }
 
 // cutsOverAgain reports whether a definition repeats a cutover that this shard has logged and the catalog has lost.
@@ -79,7 +79,7 @@ func (l *leader) announceFence() {
 			}
 		}
 	}
-	l.releasePulls()
+	l.parent.releasePulls()
 }
 
 // Heirs makes a base shard a shard.Parent. This replica's own definition may be from long before its step.

@@ -22,7 +22,7 @@ func (l *leader) Idle() bool {
 	if unsent > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
 		return false
 	}
-	waiting := len(l.early) + len(l.awaitingTurn) + len(l.watchers.waiting) + len(l.pulls)
+	waiting := len(l.early) + len(l.throttle.awaitingTurn) + len(l.watchers.waiting) + len(l.parent.pulls)
 	defined := l.table != nil && l.table.Version == l.term.View().Table(l.table.Id).GetVersion()
 	building := !l.backfills.Idle() ||
 		slices.ContainsFunc(l.builds, func(b *build) bool { return b.State == api.Index_BUILDING })

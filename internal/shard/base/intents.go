@@ -24,7 +24,7 @@ const awaitIntentsPause = 5 * time.Millisecond
 // The attempt is decided only when all have ended, since a mark is counted until then (see removal).
 func (l *leader) placeIntents(w *write) {
 	if len(w.claims)+len(w.leaves) == 0 && !w.req.Answered() {
-		l.commitInTurn(w)
+		l.throttle.commitInTurn(w)
 		return
 	}
 	var refusal *api.Error
@@ -38,7 +38,7 @@ func (l *leader) placeIntents(w *write) {
 		case w.req.Answered():
 			l.abort(w, deadlinePassed())
 		default:
-			l.commitInTurn(w)
+			l.throttle.commitInTurn(w)
 		}
 	}
 	for _, leave := range w.leaves {

@@ -140,7 +140,7 @@ func (l *leader) reveal(h *hidden) {
 	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
 	l.locks.Reveal(h.guard)
 	h.revealed()
-	l.releasePulls()
+	l.parent.releasePulls()
 }
 
 // revealed returns the LSN up to which no change is hidden.

@@ -68,22 +68,22 @@ func largeBytesOf(c *wire.Commit) (bytes int) {
 
 // countLarge counts an attempt's large entries for as long as it is charged. It begins before the commit, or a burst would
 // all be let in. And it is one count for all indexes, since those share their nodes' time.
-func (l *leader) countLarge(w *write) {
+func (t *throttle) countLarge(w *write) {
 	if bytes, release := largeBytesOf(w.commit), w.release; bytes > 0 {
-		l.largeBytes += bytes
+		t.largeBytes += bytes
 		w.release = func() {
-			l.largeBytes -= bytes
+			t.largeBytes -= bytes
 			release()
 		}
 	}
 }
 
 // awaited returns the feed that a mutation is for, if the mutation is large and that index shard is in service.
-func (l *leader) awaited(e *wire.Mutation) *feed {
+func (t *throttle) awaited(e *wire.Mutation) *feed {
 	if !e.Large() {
 		return nil
 	}
-	if f := l.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !l.absent(f) {
+	if f := t.leader.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !t.absent(f) {
 		return f
 	}
 	return nil
@@ -96,21 +96,23 @@ type part struct {
 }
 
 // commitInTurn takes an attempt whose intents are placed. To the rest of the shard its wait is that of a slow claim.
-func (l *leader) commitInTurn(w *write) {
+func (t *throttle) commitInTurn(w *write) {
+	l := t.leader
 	if largeBytesOf(w.commit) == 0 {
 		l.decide(w)
 		return
 	}
 	w.queuedAt = l.term.Now()
-	l.offerTurn(w)
+	t.offerTurn(w)
 }
 
 // offerTurn decides an attempt, or has it wait. None overtakes another for the same index shard, so the largest get through too.
-func (l *leader) offerTurn(w *write) {
+func (t *throttle) offerTurn(w *write) {
+	l := t.leader
 	window, fits := min(max(windowBytes/len(l.table.Ranges), minWindowBytes), maxWindowBytes), true
 	w.parts, w.waited = w.parts[:0], l.term.Now()-w.queuedAt
 	for _, e := range w.commit.Mutations {
-		if f := l.awaited(e); f != nil {
+		if f := t.awaited(e); f != nil {
 			u := &f.unlogged
 			w.parts = append(w.parts, part{u, len(e.Fields)})
 			fits = fits && !u.queued && (u.bytes == 0 || u.bytes+len(e.Fields) <= window)
@@ -125,9 +127,9 @@ func (l *leader) offerTurn(w *write) {
 		l.decide(w)
 	case w.waited >= turnTimeout:
 		w.parts = nil
-		l.abort(w, l.indexIsSlow())
+		l.abort(w, t.indexIsSlow())
 	default:
-		l.awaitingTurn = append(l.awaitingTurn, w)
+		t.awaitingTurn = append(t.awaitingTurn, w)
 		for _, p := range w.parts {
 			p.to.queued = true
 		}
@@ -135,16 +137,16 @@ func (l *leader) offerTurn(w *write) {
 }
 
 // giveTurns must not be called between a commit's apply and its hiding, or it would log that change as revealed.
-func (l *leader) giveTurns() {
-	waiting := l.awaitingTurn
-	l.awaitingTurn = nil
+func (t *throttle) giveTurns() {
+	waiting := t.awaitingTurn
+	t.awaitingTurn = nil
 	for _, w := range waiting {
 		for _, p := range w.parts {
 			p.to.queued = false
 		}
 	}
 	for _, w := range waiting {
-		l.offerTurn(w)
+		t.offerTurn(w)
 	}
 }
 
@@ -155,11 +157,12 @@ func (w *write) countParts(sign int) {
 }
 
 // followLarge takes the mutations of an attempt that has just been applied, and releases that once no index shard is waited for.
-func (l *leader) followLarge(w *write, mutations []*wire.Mutation) {
+func (t *throttle) followLarge(w *write, mutations []*wire.Mutation) {
+	l := t.leader
 	w.countParts(-1)
 	var c *largeChange
 	for _, e := range mutations {
-		f := l.awaited(e)
+		f := t.awaited(e)
 		if f == nil {
 			continue
 		}
@@ -177,16 +180,18 @@ func (l *leader) followLarge(w *write, mutations []*wire.Mutation) {
 
 // absent reports whether an index shard has stopped fetching, for longer than its entries may take to reach it. One that has
 // not had the time to find a new leader is waited for like any other. So is one that is being built, since its memory is at stake too.
-func (l *leader) absent(f *feed) bool {
+func (t *throttle) absent(f *feed) bool {
+	l := t.leader
 	silence := l.term.Now() - max(f.heardAt, f.summarizedAt(), l.electedAt)
 	return silence >= backlogTTL+time.Duration(f.unlogged.bytes)*slowestByte
 }
 
 // longestChase returns for how long a live index shard has been fetching without reaching the end of the log. It must read past
 // all large entries, whoever they are for. One that takes much longer is recovering from an outage, and is not waited for.
-func (l *leader) longestChase() (longest time.Duration) {
+func (t *throttle) longestChase() (longest time.Duration) {
+	l := t.leader
 	for _, f := range l.feeds {
-		if chase := l.term.Now() - f.behindSince; f.behindSince != 0 && chase < 2*stalledAfter && !l.absent(f) {
+		if chase := l.term.Now() - f.behindSince; f.behindSince != 0 && chase < 2*stalledAfter && !t.absent(f) {
 			longest = max(longest, chase)
 		}
 	}
@@ -220,16 +225,16 @@ func (u *unlogged) forget() {
 }
 
 // forgetAbsent stops waiting for the index shards that are out of service.
-func (l *leader) forgetAbsent(now time.Duration) {
-	if l.largeBytes == 0 {
+func (t *throttle) forgetAbsent(now time.Duration) {
+	if t.largeBytes == 0 {
 		return
 	}
-	for _, f := range l.feeds {
+	for _, f := range t.leader.feeds {
 		u := &f.unlogged
 		if len(u.entries) == 0 {
 			continue
 		}
-		if u.stalled = min(u.age(now), now-u.movedAt) > stalledAfter; u.stalled || l.absent(f) {
+		if u.stalled = min(u.age(now), now-u.movedAt) > stalledAfter; u.stalled || t.absent(f) {
 			u.forget()
 		}
 	}

@@ -1,7 +1,6 @@
 package base
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -14,6 +13,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
+// leader is one term's memory. It takes writes and keeps the index shards fed, and gives every other job to a part
+// that has that job's state.
 type leader struct {
 	*machine
 	cachedRecords
@@ -24,55 +25,49 @@ type leader struct {
 
 	locks    locks.Table
 	forecast forecast
-	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
-	largeBytes int
-	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
-	awaitingTurn []*write
 	// The attempts that are still placing intents, oldest first.
 	undecided    []*write
 	lastSequence uint64
 	standing     standingMarks
 	txns         transactions
-	// standstill is nil unless this leader is only for that.
-	standstill *standstill
 	// No change after definedAt was made under an earlier definition.
 	definedAt api.LSN
 
-	feeds      map[api.ShardID]*feed             // by index shard
-	widths     map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
-	epoch      *summaryEpoch                     // nil unless summaries renew some leases
-	lapses     lapses
-	aggregator aggregate.Aggregator
-	wakes      wakes
+	feeds  map[api.ShardID]*feed             // by index shard
+	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
+	epoch  *summaryEpoch                     // nil unless summaries renew some leases
+	lapses lapses
+	wakes  wakes
 	// unacknowledged is in order of LSN. Each of its changes holds a latch.
 	unacknowledged []unacknowledged
 	outgoing       outgoing
-
-	// fullDisk is the fullest of this shard's disks, as of the last tick. After
-	// indexDisksFullUntil, every index shard's report of a full disk has run out.
-	fullDisk            *wire.FullDisk
-	indexDisksFullUntil time.Duration
-
-	purging                   purging
-	expirer                   expiry.Expirer
-	backfills                 *backfills
-	defining, trimming, aging bool
-	putOff                    putOff
-	// fencing says that other shards have the records, by the log or by the view. pulls holds those that wait for the fence.
-	fencing bool
-	pulls   []*shard.Request
-	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
-	filled   func() []api.ReplicaID
-	watchers watchers
-	retainer retainer
 	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
 	lastRevealed api.LSN
 	revealedAt   time.Duration
-	resuming     bool
-	reconciling  *reconciliation // nil unless an index may have changes that this shard has lost
+
+	reads       reads
+	throttle    throttle
+	fullDisks   fullDisks
+	definer     definer
+	parent      parent
+	watchers    watchers
+	retainer    retainer
+	trimmer     trimmer
+	purger      purger
+	expirer     expiry.Expirer
+	aggregator  aggregate.Aggregator
+	backfills   *backfills
+	reconciling *reconciliation // nil unless an index may have changes that this shard has lost
+
+	// fencing says that other shards have the records, by the log or by the view.
+	fencing bool
+	// filled lists the replicas that have all that this leader began with. For a child that is every row of its parents.
+	filled func() []api.ReplicaID
+	// These say that a command is on its way through the log: a new crash vector, or the aging of results.
+	resuming, aging bool
+	agedAt          time.Duration
 	// Requests that came before the table's definition, or that the reconciliation holds. Open requests bound it.
-	early                     []*shard.Request
-	trimmedAt, trimAt, agedAt time.Duration
+	early []*shard.Request
 
 	// command is scratch for encoding a proposal.
 	command []byte
@@ -92,22 +87,30 @@ func newLeader(m *machine, term shard.Term) *leader {
 		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
 		feeds:  map[api.ShardID]*feed{},
 		widths: map[api.BuildID]map[string]uint32{},
-		agedAt: term.Now(), fullDisk: term.FullDisk(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
+		agedAt: term.Now(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
-	l.watchers.leader, l.retainer.leader = l, l
+	l.reads = reads{cachedRecords: &l.cachedRecords, term: term, locks: &l.locks, send: l.replyOnceRevealed}
+	l.throttle = throttle{leader: l}
+	l.fullDisks = fullDisks{leader: l, own: term.FullDisk()}
+	l.wakes = wakes{leader: l, logEnd: m.state.LogEnd}
+	l.definer = definer{leader: l}
+	l.parent = parent{leader: l}
+	l.watchers = watchers{leader: l}
+	l.retainer = retainer{leader: l}
+	l.trimmer = trimmer{leader: l}
+	l.purger = purger{leader: l}
 	l.backfills = newBackfills(l)
 	l.expirer = expiry.New(term, l, m.options.Timers, m.options.CacheBytes)
 	if m.state.Unreconciled {
 		l.beginReconciling()
 	}
 	l.resumeIfRebooted()
-	l.wakes.logEnd = m.state.LogEnd
 	l.inheritLapses()
 	l.hideInherited()
 	l.inheritTransactions()
-	l.scheduleTrim()
-	l.followCatalog()
+	l.trimmer.schedule()
+	l.definer.followCatalog()
 	return l
 }
 
@@ -134,7 +137,7 @@ func (l *leader) Serve(req *shard.Request) {
 	}
 	switch op := req.Op.(type) {
 	case *wire.Request_Pull:
-		l.pull(req, op.Pull)
+		l.parent.pull(req, op.Pull)
 	case *wire.Request_Write:
 		l.write(req, op.Write)
 	case *wire.Request_Transact, *wire.Request_TransactGet:
@@ -155,7 +158,7 @@ func (l *leader) Serve(req *shard.Request) {
 	case *wire.Request_Refreshes:
 		l.term.Barrier(req, func() { l.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
-		l.term.Barrier(req, func() { l.expect(req, op.Expect) })
+		l.term.Barrier(req, func() { l.reads.expect(req, op.Expect) })
 	case *wire.Request_Repair:
 		l.repair(req, op.Repair)
 	case *wire.Request_Sample:
@@ -173,23 +176,25 @@ func (l *leader) Serve(req *shard.Request) {
 
 func (l *leader) Tick() {
 	now := l.term.Now()
-	l.fullDisk = l.term.FullDisk()
+	l.fullDisks.own = l.term.FullDisk()
 	l.sendAllGathered()
 	l.resumeIfRebooted()
-	l.reconcile()
-	l.followCatalog()
+	if l.reconciling != nil {
+		l.reconciling.tick()
+	}
+	l.definer.followCatalog()
 	l.backfills.tick(now)
-	l.trimLog(now)
-	l.forgetAbsent(now)
-	l.giveTurns()
+	l.trimmer.tick(now)
+	l.throttle.forgetAbsent(now)
+	l.throttle.giveTurns()
 	l.sweep()
 	l.logRevealed(now)
 	l.endAbandonedMarks()
 	l.callForOverdue(now)
 	l.logLapses(now)
-	l.wakeIndexShards(now)
+	l.wakes.tick(now)
 	l.expireIdempotencyRecords(now)
-	l.purgeTombstones(now)
+	l.purger.tick(now)
 	l.expirer.Tick()
 	l.watchers.tick(now)
 	l.retainer.tick(now)
@@ -237,34 +242,6 @@ func (l *leader) encodeAndPropose(c *wire.BaseCommand, done func(any)) {
 	l.command = wire.Append(l.command[:0], c)
 	l.term.Propose(l.command, done)
 	l.command = wire.Emptied(l.command)
-}
-
-// followCatalog logs a newer definition of the table, which orders it with the writes.
-func (l *leader) followCatalog() {
-	view := l.term.View()
-	table := view.Table(view.Shard(l.id).GetTable())
-	l.fencing = l.fenced || l.disowned()
-	if l.defining || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) || l.contradicts(table) || l.putsOff(table) {
-		return
-	}
-	if l.awaitsTransactions(table) {
-		return
-	}
-	l.defining, l.putOff = true, putOff{}
-	wasFenced := l.fenced
-	table = table.CloneVT()
-	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
-	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}, func(any) {
-		l.defining, l.definedAt = false, l.state.Lsn
-		if l.fenced && !wasFenced {
-			l.fencing = true
-			l.announceFence()
-		}
-		l.forgetRemovedBuilds()
-		l.expirer.Defined()
-		l.watchers.wakeAll()
-		l.serveEarly()
-	})
 }
 
 // serveEarly offers the waiting requests again. Those that must still wait come back.

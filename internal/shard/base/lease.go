@@ -83,7 +83,7 @@ func (b *build) usesMarks() bool {
 // mayLease reports whether any of a build's shards may get a lease now.
 func (l *leader) mayLease(b *build) bool {
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
-	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.defining {
+	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.definer.proposed {
 		return false
 	}
 	if !l.reconciling.allowsLease(b) {
@@ -105,13 +105,13 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 		l.resumeGranting(f)
 	}
 	if now < f.noGrantUntil || l.hasLapse(f) {
-		l.refuseForNow(f)
+		l.wakes.refuseForNow(f)
 		return false
 	}
 	f.hearOf(to)
 	f.markUntil = now + leaseWait
 	if f.holder.marked != f.removals {
-		l.refuseForNow(f)
+		l.wakes.refuseForNow(f)
 		return false
 	}
 	return true

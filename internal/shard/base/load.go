@@ -62,8 +62,8 @@ func (l *leader) checkLoad(op *api.LoadRequest) (*wire.Load, *api.Error) {
 	case !l.table.Restoring || len(l.builds) > 0:
 		return nil, api.Errorf(api.Error_CONDITION_FAILED,
 			"table %q is not being restored, or has begun to build its indexes", l.table.Name)
-	case l.fullDisk != nil:
-		return nil, l.diskIsFull(l.fullDisk)
+	case l.fullDisks.own != nil:
+		return nil, l.fullDisks.refusal(l.fullDisks.own)
 	}
 	load, rows := &wire.Load{TableVersion: l.table.Version, Timeline: l.timeline}, make([]wire.Row, len(op.Records))
 	for i, doc := range op.Records {

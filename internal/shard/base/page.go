@@ -21,10 +21,10 @@ const maxExaminedRows, maxExaminedBytes = 2048, schema.MaxPageBytes
 // While the lane has other clients, a page of a bulk scan has at most so many rows, and its caller asks again.
 const busyBulkRows = 64
 
-func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
-	byShard := s.Span == nil && l.term.View().Shard(l.id).GetChild() // schema/shardcursor.go tells why.
+func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
+	byShard := s.Span == nil && r.term.View().Shard(r.id).GetChild() // schema/shardcursor.go tells why.
 	if byShard {
-		key, err := schema.ParseShardCursor(l.id, s.Cursor)
+		key, err := schema.ParseShardCursor(r.id, s.Cursor)
 		if err != nil {
 			req.Fail(shard.AsError(err))
 			return
@@ -32,16 +32,16 @@ func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
 		s = s.CloneVT()
 		s.Cursor = key
 	}
-	o, p, err := l.planOf(s, nil)
-	if err == nil && s.Span != nil && !l.ownsSpan(s.Span) {
-		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
+	o, p, err := r.planOf(s, nil)
+	if err == nil && s.Span != nil && !r.ownsSpan(s.Span) {
+		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", r.id)
 	}
 	var pg page
 	if err == nil {
-		if s.Bulk && l.term.Spare() < sched.AllSpare {
+		if s.Bulk && r.term.Spare() < sched.AllSpare {
 			p.Limit = min(p.Limit, busyBulkRows)
 		}
-		pg, err = l.readPage(o, p)
+		pg, err = r.readPage(o, p)
 	}
 	if err != nil {
 		req.Fail(shard.AsError(err))
@@ -49,40 +49,40 @@ func (l *leader) scan(req *shard.Request, s *api.ScanRequest) {
 	}
 	reply := schema.AsScan(pg.QueryReply, pg.keys, pg.end)
 	if byShard {
-		reply.Cursor = schema.ShardCursor(l.id, pg.end)
+		reply.Cursor = schema.ShardCursor(r.id, pg.end)
 	}
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
+	r.send(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
 		return o.local || bytes.Compare(changed, p.Lo) >= 0 && (pg.end == nil || bytes.Compare(changed, pg.end) <= 0)
 	})
 }
 
-func (l *leader) ownsSpan(span *api.HashSpan) bool {
-	owner, whole := schema.SpanShard(l.table, span)
-	return whole && owner == l.id
+func (m *machine) ownsSpan(span *api.HashSpan) bool {
+	owner, whole := schema.SpanShard(m.table, span)
+	return whole && owner == m.id
 }
 
 // query waits for no token, since it reflects every write that was acknowledged before it and has not been lost.
-func (l *leader) query(req *shard.Request) {
-	o, p, err := l.planOf(nil, req.GetQuery())
+func (r *reads) query(req *shard.Request) {
+	o, p, err := r.planOf(nil, req.GetQuery())
 	if err != nil {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	if err := l.owns(p.Value, nil); err != nil {
+	if err := r.owns(p.Value, nil); err != nil {
 		req.Fail(err)
 		return
 	}
-	if err := l.checkTokens(req.GetQuery().Tokens); err != nil {
+	if err := r.checkTokens(req.GetQuery().Tokens); err != nil {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	pg, err := l.readPage(o, p)
+	pg, err := r.readPage(o, p)
 	if err != nil {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	p.Finish(pg.QueryReply, pg.end, l.term.View().Format)
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
+	p.Finish(pg.QueryReply, pg.end, r.term.View().Format)
+	r.send(req, &wire.Reply{Result: &wire.Reply_Query{Query: pg.QueryReply}}, func(changed []byte) bool {
 		return bytes.HasPrefix(changed, p.Value)
 	})
 }
@@ -107,11 +107,11 @@ type page struct {
 	end []byte
 }
 
-func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
+func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
 	pg.QueryReply = &api.QueryReply{LagMs: new(uint32)}
 	var last []byte
 	var size, examined, examinedBytes, hidden int
-	l.visit(o, p, func(key []byte, stored *wire.Stored) bool {
+	r.visit(o, p, func(key []byte, stored *wire.Stored) bool {
 		full := len(pg.keys) == p.Limit || size >= p.MaxBytes
 		searchedEnough := examined >= maxExaminedRows || examinedBytes >= maxExaminedBytes || p.Spent()
 		if full || searchedEnough || hidden*hiddenRowBytes >= maxReplyBytes {
@@ -126,8 +126,8 @@ func (l *leader) readPage(o order, p *schema.Plan) (pg page, err error) {
 		}
 		examinedBytes += len(stored.Record)
 		accepted := p.Spans(key)
-		if accepted && l.reconciling != nil {
-			if refusal := l.locks.Withheld(o.recordKey(key), stored.Record); refusal != nil {
+		if accepted && r.locks.Withholds() {
+			if refusal := r.locks.Withheld(o.recordKey(key), stored.Record); refusal != nil {
 				err = refusal
 				return false
 			}

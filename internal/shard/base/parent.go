@@ -1,17 +1,12 @@
 package base
 
 import (
-	"bytes"
-	"encoding/binary"
 	"slices"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/idtime"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -29,95 +24,50 @@ const (
 	pullCopies = 2
 	// The pulls of a child that stays behind double in size after every few, up to a bound on the bytes from all its parents.
 	pullsPerDoubling, maxPullDoublings = 4, 4
-	// Writes add rows ahead of the scan, results above all. So the scan owes more rows than that for each commit, and always ends.
-	rowsPerCommit = 3
-	// A dirty log may hold so many commits for each record and result. A step that outgrows that begins again, with twice
-	// the room, for under the same load it would only meet the same end.
-	dirtyCommitsPerRow     = 4
-	defaultMinDirtyCommits = 1 << 20
-	maxDirtyDoublings      = 6
 )
 
-func dirtyKey(lsn api.LSN) []byte {
-	return binary.BigEndian.AppendUint64([]byte{dirtyPrefix}, uint64(lsn))
-}
-
-// keepDirtyLog starts or drops the dirty log.
-func (m *machine) keepDirtyLog(keep bool) {
-	switch {
-	case keep && m.state.Dirty == nil:
-		m.storePacks() // Children copy only rows. From here on each result has its own, so the packs stay as they are.
-		room := max(dirtyCommitsPerRow*(m.state.Rows+m.idempotencyRecords()), uint64(m.options.MinDirtyCommits))
-		m.state.Dirty = &wire.DirtyLog{Start: m.state.Lsn, Room: room}
-	case !keep && m.state.Dirty != nil:
-		m.state.Dirty = nil
-		m.space.DeleteRange([]byte{dirtyPrefix}, []byte{dirtyPrefix + 1})
-	}
-}
-
-// touched is a space that notes the keys of the rows that are written, so that a new kind of row cannot be left out.
-type touched struct {
-	kv.Space
-	keys []byte
-}
-
-func (t *touched) Set(key, value []byte) {
-	if key[0] != changePrefix { // The change log stays behind, and each replica cuts its batches in its own way.
-		t.keys = protowire.AppendBytes(t.keys, key)
-	}
-	t.Space.Set(key, value)
-}
-
-func (t *touched) Delete(key []byte) {
-	t.keys = protowire.AppendBytes(t.keys, key)
-	t.Space.Delete(key)
-}
-
-// logDirtyRows is called as a commit begins to write, and its result once that has ended.
-func (m *machine) logDirtyRows() (end func()) {
-	t := &touched{Space: m.space}
-	m.space = t
-	return func() {
-		m.space = t.Space
-		if len(t.keys) > 0 {
-			m.space.Set(dirtyKey(m.state.Lsn), t.keys)
-		}
-		m.state.Dirty.Commits++
-		m.keepDirtyLog(m.state.Dirty.Commits <= m.state.Dirty.Room<<min(m.table.RestartedSteps, maxDirtyDoublings))
-	}
+// parent answers the pulls of the shard's children.
+type parent struct {
+	leader *leader
+	// pulls are those of children that have caught up, and wait for the rows to be final.
+	pulls []*shard.Request
 }
 
 // final reports whether children may serve from the rows as they are. A hidden change must not be shown by them either.
 // Nor is it known whether they owe an era while a new crash vector is on its way through the log.
-func (l *leader) final() bool { return l.fenced && l.locks.OldestHidden() == 0 && !l.resuming }
+func (p *parent) final() bool {
+	l := p.leader
+	return l.fenced && l.locks.OldestHidden() == 0 && !l.resuming
+}
 
-func (l *leader) pull(req *shard.Request, pull *wire.Pull) {
-	if !pull.Wait || l.final() {
-		l.answerPull(req)
+func (p *parent) pull(req *shard.Request, pull *wire.Pull) {
+	if !pull.Wait || p.final() {
+		p.answerPull(req)
 		return
 	}
-	l.pulls = append(l.pulls, req)
-	l.term.After(wire.PullWait, func() {
-		if at := slices.Index(l.pulls, req); at >= 0 {
-			l.pulls = slices.Delete(l.pulls, at, at+1)
-			l.answerPull(req)
+	p.pulls = append(p.pulls, req)
+	p.leader.term.After(wire.PullWait, func() {
+		if at := slices.Index(p.pulls, req); at >= 0 {
+			p.pulls = slices.Delete(p.pulls, at, at+1)
+			p.answerPull(req)
 		}
 	})
 }
 
-func (l *leader) releasePulls() {
-	if len(l.pulls) == 0 || !l.final() {
+func (p *parent) releasePulls() {
+	if len(p.pulls) == 0 || !p.final() {
 		return
 	}
-	pulls := l.pulls
-	l.pulls = nil
+	pulls := p.pulls
+	p.pulls = nil
 	for _, req := range pulls {
-		l.answerPull(req)
+		p.answerPull(req)
 	}
 }
 
 // answerPull has a barrier only so that a leader that is behind makes no child begin again.
-func (l *leader) answerPull(req *shard.Request) {
+func (p *parent) answerPull(req *shard.Request) {
+	l := p.leader
 	l.term.Barrier(req, func() {
 		step, dirty := topology.ParentIn(l.table, l.id), l.state.Dirty
 		child := topology.Position(step.GetChildren(), req.From.Shard)
@@ -148,7 +98,7 @@ func (l *leader) answerPull(req *shard.Request) {
 		if !req.Reserve(l.term.Rand(), pullCopies*e.bytes) {
 			return
 		}
-		final := l.final()
+		final := p.final()
 		l.term.ReadAside(e.read, func() {
 			if l.state.Dirty != dirty {
 				req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has dropped its dirty log", l.id))
@@ -175,116 +125,4 @@ func (m *machine) oldestEpoch() uint64 {
 		return 0
 	}
 	return m.state.Epochs[0].Number
-}
-
-// export is the answer to one pull. It is read off the lane, from one state that is no older than lsn.
-type export struct {
-	table       *api.Table
-	first, last uint64 // the child's hashes
-	rows, bytes int
-	lsn         api.LSN
-	pulled      *wire.Pulled
-}
-
-// read goes through the dirty log first, and leaves the rows from the cursor on to the scan, which will find them no older.
-func (e *export) read(space kv.Reader) {
-	to := e.pulled.To
-	commits := e.readChanged(space)
-	behind := e.pulled.More
-	if !to.Scanned {
-		var rows int
-		to.Cursor, rows = e.readScanned(space, to.Cursor)
-		to.Scanned, to.Owed = to.Cursor == nil, uint64(max(int(to.Owed)+rowsPerCommit*commits-rows, 0))
-		e.pulled.More, behind = behind || !to.Scanned, behind || !to.Scanned && to.Owed > 0
-	}
-	if to.Behind++; !behind {
-		to.Behind = 0
-	}
-}
-
-func (e *export) wants(key []byte) bool {
-	hash := hashOfRow(e.table, key)
-	return e.first <= hash && hash <= e.last
-}
-
-// childsPartOf returns what the child is to store of a row that the scan has met, or nil.
-func (e *export) childsPartOf(key, value []byte) *wire.Row {
-	switch {
-	case key[0] == packPrefix:
-		return packForChild(value, e.first, e.last, e.pulled.To)
-	case e.wants(key):
-		return rowForChild(key, bytes.Clone(value), e.pulled.To)
-	}
-	return nil
-}
-
-// readChanged stops after the commit that fills the pull, since a single one may have touched megabytes.
-func (e *export) readChanged(space kv.Reader) (commits int) {
-	to, size := e.pulled.To, 0
-	sent := map[string]bool{}
-	for batch := readDirtyLog(space, to.Followed); len(batch) > 0; batch = readDirtyLog(space, to.Followed) {
-		for _, commit := range batch {
-			if commits >= e.rows || size > e.bytes {
-				e.pulled.More = true
-				return commits
-			}
-			for keys := commit.keys; len(keys) > 0; {
-				key, n := protowire.ConsumeBytes(keys)
-				keys = keys[n:]
-				if (to.Scanned || bytes.Compare(key, to.Cursor) < 0) && !sent[string(key)] && e.wants(key) {
-					sent[string(key)] = true
-					row := rowForChild(key, space.Get(key), to)
-					e.pulled.Changed, size = append(e.pulled.Changed, row), size+row.SizeVT()
-				}
-			}
-			to.Followed = commit.lsn
-			commits++
-		}
-	}
-	to.Followed = max(to.Followed, e.lsn)
-	return commits
-}
-
-// dirtyCommit is an entry of the dirty log.
-type dirtyCommit struct {
-	lsn  api.LSN
-	keys []byte
-}
-
-// readDirtyLog returns the next few entries after an LSN. They are copied, since no row may be read during a scan.
-func readDirtyLog(space kv.Reader, after api.LSN) (batch []dirtyCommit) {
-	const most = 64
-	space.Scan(dirtyKey(after+1), []byte{dirtyPrefix + 1}, false, func(key, value []byte) bool {
-		batch = append(batch, dirtyCommit{api.LSN(binary.BigEndian.Uint64(key[1:])), bytes.Clone(value)})
-		return len(batch) < most
-	})
-	return batch
-}
-
-// readScanned returns the key of the first row that it has not looked at, or nil, and how many it has.
-func (e *export) readScanned(space kv.Reader, cursor []byte) (next []byte, rows int) {
-	size := 0
-	for _, prefix := range copiedPrefixes {
-		from := []byte{prefix}
-		if len(cursor) > 0 && cursor[0] > prefix {
-			continue
-		} else if len(cursor) > 0 && cursor[0] == prefix {
-			from = cursor
-		}
-		space.Scan(from, []byte{prefix + 1}, false, func(key, value []byte) bool {
-			if rows == e.rows || size > e.bytes {
-				next = bytes.Clone(key)
-				return false
-			}
-			rows++
-			if row := e.childsPartOf(key, value); row != nil {
-				e.pulled.Scanned, size = append(e.pulled.Scanned, row), size+row.SizeVT()
-			}
-			return true
-		})
-		if next != nil {
-			break
-		}
-	}
-	return next, rows
 }

@@ -19,22 +19,33 @@ const (
 	backlogTTL = 700 * time.Millisecond
 )
 
+// throttle slows or refuses writes for the sake of the index shards that must take their entries. large.go has its
+// rules for large entries.
+type throttle struct {
+	leader *leader
+	// largeBytes is the size of the large entries that have been let in, and that some index shard has yet to log.
+	largeBytes int
+	// The attempts whose large entries wait for room at an index shard, oldest first. largeBytes bounds them.
+	awaitingTurn []*write
+}
+
 // pressure returns how long a write should wait for the index shards that it is bound for, or refuses it.
-func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
-	if err := l.noRoom(c); err != nil {
+func (t *throttle) pressure(c *wire.Commit) (time.Duration, *api.Error) {
+	l := t.leader
+	if err := l.fullDisks.noRoom(c); err != nil {
 		return 0, err
 	}
 	var backlog time.Duration
 	for _, e := range c.Mutations {
-		backlog = max(backlog, l.backlogOf(l.feeds[e.Shard]))
-		if f := l.awaited(e); f != nil {
+		backlog = max(backlog, t.backlogOf(l.feeds[e.Shard]))
+		if f := t.awaited(e); f != nil {
 			backlog = max(backlog, f.unlogged.age(l.term.Now()))
 		}
 	}
 	if bytes := largeBytesOf(c); bytes > 0 {
-		backlog = max(backlog, l.longestChase())
+		backlog = max(backlog, t.longestChase())
 		// A write for many indexes needs no more room than a write for one, or it might never find any.
-		if l.largeBytes+min(bytes, max(record.MaxBytes, largestEntryOf(c))) > maxUnloggedBytes {
+		if t.largeBytes+min(bytes, max(record.MaxBytes, largestEntryOf(c))) > maxUnloggedBytes {
 			backlog = refuseAll
 		}
 	}
@@ -42,7 +53,7 @@ func (l *leader) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 		return 0, nil
 	}
 	if backlog > refuseAfter && backlog > refuseAfter+time.Duration(l.term.Rand().Int64N(int64(refuseAll-refuseAfter))) {
-		return 0, l.indexIsSlow()
+		return 0, t.indexIsSlow()
 	}
 	return min(backlog, refuseAll) / 20, nil
 }
@@ -56,13 +67,14 @@ func largestEntryOf(c *wire.Commit) (bytes int) {
 }
 
 // backlogOf returns what an index shard has lately told of its backlog.
-func (l *leader) backlogOf(f *feed) time.Duration {
-	if f == nil || f.backlog == 0 || l.term.Now()-f.heardAt >= backlogTTL {
+func (t *throttle) backlogOf(f *feed) time.Duration {
+	if f == nil || f.backlog == 0 || t.leader.term.Now()-f.heardAt >= backlogTTL {
 		return 0
 	}
 	return f.backlog
 }
 
-func (l *leader) indexIsSlow() *api.Error {
+func (t *throttle) indexIsSlow() *api.Error {
+	l := t.leader
 	return shard.Overloaded(l.term.Rand(), "an index of table %q cannot keep up with writes like this one", l.table.Name)
 }

@@ -23,6 +23,16 @@ func (f follower) Read(req *shard.Request) bool {
 	return req.GetFetch() != nil && f.fetchForToken(req, req.GetFetch())
 }
 
+// reads answers gets, reads of many keys, and pages (page.go). Both a leader and a standstill have one. They differ in
+// what they do with an answer that shows a change which is not yet settled.
+type reads struct {
+	*cachedRecords
+	term  shard.Term
+	locks *locks.Table
+	// send is given each answer as soon as it has been read, with a test of whether it shows a record.
+	send func(req *shard.Request, reply *wire.Reply, shows locks.Shows)
+}
+
 // serveRead may read some time after its barrier. What it then finds was committed, and so was current at some instant of the call.
 func (l *leader) serveRead(req *shard.Request) {
 	l.term.Barrier(req, func() {
@@ -46,15 +56,32 @@ func (l *leader) answerRead(req *shard.Request) {
 		req.Fail(l.gone())
 		return
 	}
+	l.reads.answer(req)
+}
+
+// replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
+// Every answer that shows records leaves through here.
+func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
+	switch {
+	case !l.txns.Quiet() && req.GetChanges() == nil && l.txns.DelaysRead(req, shows, func() { l.answerRead(req) }):
+		// The answer may be out of date, and is read again. A change feed stops short of prepared branches instead.
+	case l.locks.HoldBack(req, reply, shows):
+		req.Reserve(l.term.Rand(), reply.SizeVT()) // If there is no room to keep the answer, this refuses the request.
+	default:
+		req.Reply(reply)
+	}
+}
+
+func (r *reads) answer(req *shard.Request) {
 	switch op := req.Op.(type) {
 	case *wire.Request_Get:
-		l.get(req, op.Get)
+		r.get(req, op.Get)
 	case *wire.Request_Read:
-		l.readMany(req, op.Read)
+		r.readMany(req, op.Read)
 	case *wire.Request_Scan:
-		l.scan(req, op.Scan)
+		r.scan(req, op.Scan)
 	case *wire.Request_Query:
-		l.query(req)
+		r.query(req)
 	}
 }
 
@@ -67,51 +94,36 @@ func (m *machine) gone() *api.Error {
 }
 
 // owns refuses a key that a client has routed wrongly.
-func (l *leader) owns(key []byte, err error) *api.Error {
+func (m *machine) owns(key []byte, err error) *api.Error {
 	if err != nil {
 		return shard.AsError(err)
 	}
-	if hash := schema.RecordHash(l.table, key); l.fenced || hash < l.firstHash || hash > l.lastHash {
-		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", l.id)
+	if hash := schema.RecordHash(m.table, key); m.fenced || hash < m.firstHash || hash > m.lastHash {
+		return api.Errorf(api.Error_INVALID, "the key does not belong to shard %d", m.id)
 	}
 	return nil
 }
 
-func (l *leader) get(req *shard.Request, get *api.GetRequest) {
-	key, err := schema.ExactKey(l.table, get.Key)
-	if err := l.owns(key, err); err != nil {
+func (r *reads) get(req *shard.Request, get *api.GetRequest) {
+	key, err := schema.ExactKey(r.table, get.Key)
+	if err := r.owns(key, err); err != nil {
 		req.Fail(err)
 		return
 	}
-	if err := l.withheldAny(key); err != nil {
+	if err := r.withheldAny(key); err != nil {
 		req.Fail(err)
 		return
 	}
-	l.replyOnceRevealed(req, replyToGet(l.table, l.read(key)), func(changed []byte) bool { return bytes.Equal(changed, key) })
-}
-
-// replyOnceRevealed sends an answer that was just read, as soon as none of the changes that it shows is hidden.
-// Every answer that shows records leaves through here.
-func (l *leader) replyOnceRevealed(req *shard.Request, reply *wire.Reply, shows locks.Shows) {
-	switch {
-	case l.standstill != nil:
-		l.standstill.reply(req, reply, shows)
-	case !l.txns.Quiet() && req.GetChanges() == nil && l.txns.DelaysRead(req, shows, func() { l.answerRead(req) }):
-		// The answer may be out of date, and is read again. A change feed stops short of prepared branches instead.
-	case l.locks.HoldBack(req, reply, shows):
-		req.Reserve(l.term.Rand(), reply.SizeVT()) // If there is no room to keep the answer, this refuses the request.
-	default:
-		req.Reply(reply)
-	}
+	r.send(req, replyToGet(r.table, r.read(key)), func(changed []byte) bool { return bytes.Equal(changed, key) })
 }
 
 // withheldAny says why nobody may see or change one of the records that some keys have now, or is nil.
-func (l *leader) withheldAny(keys ...[]byte) *api.Error {
-	if !l.locks.Withholds() {
+func (r *reads) withheldAny(keys ...[]byte) *api.Error {
+	if !r.locks.Withholds() {
 		return nil
 	}
 	for _, key := range keys {
-		if err := l.locks.Withheld(key, l.read(key).Record); err != nil {
+		if err := r.locks.Withheld(key, r.read(key).Record); err != nil {
 			return err
 		}
 	}
@@ -131,27 +143,27 @@ func notFound(table *api.Table) *api.Error {
 
 // isEnforced reports whether every base shard still enforces a build. None stops
 // until all have logged that it is retiring, so this one's own log is enough to tell.
-func (l *leader) isEnforced(build api.BuildID) bool {
-	b := l.build(build)
+func (m *machine) isEnforced(build api.BuildID) bool {
+	b := m.build(build)
 	return b != nil && b.State != api.Index_RETIRING
 }
 
 // readMany may answer only the first keys. The caller then asks for the rest.
-func (l *leader) readMany(req *shard.Request, read *wire.Read) {
+func (r *reads) readMany(req *shard.Request, read *wire.Read) {
 	// A follower answers lookups by this shard's reply alone, and may never hear that its index was dropped.
-	if read.Build != 0 && !l.isEnforced(read.Build) {
+	if read.Build != 0 && !r.isEnforced(read.Build) {
 		req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the index has been dropped or replaced"))
 		return
 	}
-	if err := l.lostWrite(read); err != nil {
+	if err := r.lostWrite(read); err != nil {
 		req.Fail(err)
 		return
 	}
-	if err := l.withheldAny(read.Keys...); err != nil {
+	if err := r.withheldAny(read.Keys...); err != nil {
 		req.Fail(err)
 		return
 	}
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Read{Read: readKeys(read, l.state.Lsn, l.read, &l.oversize)}}, func(changed []byte) bool {
+	r.send(req, &wire.Reply{Result: &wire.Reply_Read{Read: readKeys(read, r.state.Lsn, r.read, &r.oversize)}}, func(changed []byte) bool {
 		return slices.ContainsFunc(read.Keys, func(key []byte) bool { return bytes.Equal(changed, key) })
 	})
 }

@@ -31,6 +31,7 @@ const (
 
 // reconciliation is a leader's progress with that. It is logged only when complete, so the next leader may ask all again.
 type reconciliation struct {
+	leader *leader
 	// asking is also set during the pause that follows a question.
 	asking, agreed map[api.ShardID]bool
 	// holding is set while a shard that has not agreed may have a lease. Requests then wait, instead of failing, for a unique one too.
@@ -40,24 +41,23 @@ type reconciliation struct {
 }
 
 func (l *leader) beginReconciling() {
-	l.reconciling = &reconciliation{asking: map[api.ShardID]bool{}, agreed: map[api.ShardID]bool{}}
-	l.locks.Withhold(l.withheld)
-	l.reconcile()
+	l.reconciling = &reconciliation{leader: l, asking: map[api.ShardID]bool{}, agreed: map[api.ShardID]bool{}}
+	l.locks.Withhold(l.reconciling.withheld)
+	l.reconciling.tick()
 }
 
-func (l *leader) endReconciling() {
+func (r *reconciliation) end() {
+	l := r.leader
 	l.reconciling = nil
 	l.locks.Withhold(nil)
 }
 
-// reconcile goes by the view, since a build may be newer than the backup, or be replaced and still answer.
-func (l *leader) reconcile() {
-	r, view := l.reconciling, l.term.View()
-	if r == nil {
-		return
-	}
+// tick goes by the view, since a build may be newer than the backup, or be replaced and still answer.
+func (r *reconciliation) tick() {
+	l := r.leader
+	view := l.term.View()
 	if l.fenced { // It answers no client again, and its children reconcile in its place.
-		l.endReconciling()
+		r.end()
 		l.serveEarly()
 		return
 	}
@@ -76,7 +76,7 @@ func (l *leader) reconcile() {
 			if !r.agreed[at.Shard] {
 				awaited = true
 				if worthAsking {
-					l.askToAgree(r, at.Shard)
+					r.askToAgree(at.Shard)
 				}
 			}
 		}
@@ -86,7 +86,7 @@ func (l *leader) reconcile() {
 		}
 	}
 	if !r.holding && len(r.unique) == 0 {
-		l.endReconciling()
+		r.end()
 		l.propose(&wire.BaseCommand{Reconciled: true}, nil)
 	}
 	l.serveEarly()
@@ -99,20 +99,22 @@ func givenUp(s *api.Shard) bool {
 }
 
 // askToAgree is called at every tick until the shard has agreed. One that has a lost change finds out by its own fetch.
-func (l *leader) askToAgree(r *reconciliation, to api.ShardID) {
+func (r *reconciliation) askToAgree(to api.ShardID) {
+	l := r.leader
 	if r.asking[to] {
 		return
 	}
 	r.asking[to] = true
 	l.term.Call(to, &wire.Request{Op: &wire.Request_Reconcile{Reconcile: true}}, reconcileTimeout, func(reply *wire.Reply) {
 		l.term.After(min((l.term.Now()-l.electedAt)/8, maxReconcilePause), func() { r.asking[to] = false })
-		r.agreed[to] = reply.Error == nil && l.agrees(reply.GetReconcile())
+		r.agreed[to] = reply.Error == nil && r.agrees(reply.GetReconcile())
 	})
 }
 
 // agrees asks more of a unique index: it must have logged the era. A backup may hold a commit
 // that the lost history abandoned, and the index has then ended its claim without any lost change.
-func (l *leader) agrees(index *wire.ReconcileReply) bool {
+func (r *reconciliation) agrees(index *wire.ReconcileReply) bool {
+	l := r.leader
 	eras := l.timelines.Eras
 	return l.hasAllOf(index.Has) && (!index.Denies || !l.resuming && index.Has.Checkpoint > eras[len(eras)-1].After)
 }
@@ -133,15 +135,14 @@ func (r *reconciliation) allowsLease(b *build) bool {
 }
 
 // withheld is the locks.Rule of a leader that is reconciling.
-func (l *leader) withheld(key, doc []byte) *api.Error {
-	r := l.reconciling
+func (r *reconciliation) withheld(key, doc []byte) *api.Error {
 	for _, b := range r.unique {
 		entries, _ := b.schema.Entries(doc, key)
 		for _, e := range entries {
 			if at := b.shardFor(e, 1); !r.agreed[at] {
 				const text = "the machines of shard %d have rebooted, and it waits for shard %d of unique index %q " +
 					"to confirm that the two still agree: see `ledgerline status`"
-				return api.Errorf(api.Error_UNAVAILABLE, text, l.id, at, b.Name)
+				return api.Errorf(api.Error_UNAVAILABLE, text, r.leader.id, at, b.Name)
 			}
 		}
 	}

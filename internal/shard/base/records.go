@@ -97,7 +97,7 @@ func (l *leader) chooseRows(w *write, old *wire.Stored, unpatched []byte) (patch
 	case c.Op == wire.Commit_CREATE && l.hasTombstone(c.Key, l.load):
 		l.replaceTombstone(c)
 		return nil
-	case c.Op == wire.Commit_DELETE && needsUndo && l.fullDisk != nil:
+	case c.Op == wire.Commit_DELETE && needsUndo && l.fullDisks.own != nil:
 		c.Tombstone, c.HadPatch = &wire.Tombstone{UndoBeforeEpoch: old.UndoBeforeEpoch, HasPatch: c.HadPatch}, false
 		if c.ReturnedOld != 0 { // The delete's own result needs the record, and may land in the next epoch.
 			c.Tombstone.UndoBeforeEpoch = l.oldestEpoch() + epochsKept + 1

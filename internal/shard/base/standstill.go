@@ -11,10 +11,10 @@ import (
 )
 
 // A leader that cannot commit still reads the records that no undecided command changes, and no hidden change (invalidate.go).
-// It does so with a leader's code, but logs nothing, grants no lease and tells no index shard anything else.
+// It logs nothing, grants no lease and tells no index shard anything else.
 
 type standstill struct {
-	*leader
+	reads
 	// through is an LSN that no undecided command can pass, and so one at which the other records are as they are now.
 	through api.LSN
 }
@@ -28,7 +28,7 @@ func (m *machine) ReadBeside(term shard.Term, undecided [][]byte) shard.Standsti
 		return nil
 	}
 	s := &standstill{through: m.state.Lsn + termLSNs*api.LSN(term.Number()-m.state.WrittenIn) + api.LSN(len(undecided))}
-	s.leader = &leader{machine: m, term: term, standstill: s}
+	s.reads = reads{cachedRecords: &cachedRecords{machine: m}, term: term, locks: &locks.Table{}, send: s.reply}
 	for _, command := range undecided {
 		var c wire.BaseCommand
 		switch wire.MustDecode(&c, command); {
@@ -68,14 +68,17 @@ func (s *standstill) Takes(req *shard.Request) bool {
 }
 
 func (s *standstill) Answer(req *shard.Request) {
-	if req.GetRead().GetTokenLsn() > s.state.Lsn {
+	switch {
+	case req.GetRead().GetTokenLsn() > s.state.Lsn:
 		req.Fail(s.refusal())
-		return
+	case req.Answered():
+	case s.table.Dropping || s.disowned(s.term.View()):
+		req.Fail(s.gone())
+	default:
+		// Commands may be applied between two answers, and no cache would hear of it.
+		*s.cachedRecords = newCachedRecords(s.machine, nil)
+		s.answer(req)
 	}
-	s.fencing = s.disowned()
-	// Commands may be applied between two answers, and no cache would hear of it.
-	s.cachedRecords = newCachedRecords(s.machine, nil)
-	s.answerRead(req)
 }
 
 // reply sends an answer that was just read, unless it shows an undecided record.

@@ -23,8 +23,9 @@ const (
 	hiddenRowBytes = 1 << 10
 )
 
-// purging is a leader's way through the tombstones.
-type purging struct {
+// purger is a leader's way through the tombstones.
+type purger struct {
+	leader   *leader
 	from     []byte
 	dueAt    time.Duration
 	proposed bool
@@ -47,9 +48,9 @@ func (l *leader) replaceTombstone(c *wire.Commit) {
 	}
 }
 
-// purgeTombstones holds each key's latch until its purge is applied, as a write does, so the two never cross.
-func (l *leader) purgeTombstones(now time.Duration) {
-	p := &l.purging
+// tick holds each key's latch until its purge is applied, as a write does, so the two never cross.
+func (p *purger) tick(now time.Duration) {
+	l := p.leader
 	// A purge has no LSN, so a parent could not note it in its dirty log. The children purge instead.
 	if l.state.Tombstones == 0 || l.state.Dirty != nil || p.proposed || now < p.dueAt {
 		return

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
@@ -84,8 +83,6 @@ type transactions struct {
 	*txn.Participant
 	home   *txn.Home
 	leader *leader
-	// draining says that a definition waits for the prepared branches to end.
-	draining bool
 }
 
 // inheritTransactions must be called at the election, once the hidden changes have their latches again.
@@ -112,7 +109,7 @@ func (t *transactions) Serves() bool {
 }
 
 func (t *transactions) Forget(ids []*wire.TxnID) {
-	t.leader.proposeTxn(&wire.TxnCommand{Forget: ids}, func(any) { t.leader.followCatalog() })
+	t.leader.proposeTxn(&wire.TxnCommand{Forget: ids}, func(any) { t.leader.definer.followCatalog() })
 }
 
 // proposeTxn leaves it to its caller to tell the forecast whether the command takes an LSN.
@@ -160,23 +157,6 @@ func (l *leader) keysOfTransaction(req *shard.Request, found func(key []byte, _ 
 			ifOwned(schema.ExactKey(l.table, get.Key))
 		}
 	}
-}
-
-// awaitsTransactions reports whether a definition cannot be logged yet. A prepared branch would lack the mutations
-// of a new build. Neither it nor a decision would outlast a fence, since only records go to the children.
-func (l *leader) awaitsTransactions(table *api.Table) bool {
-	t := &l.txns
-	if t.Quiet() {
-		return !t.home.Idle() && (table.Dropping || !topology.Has(table.Ranges, l.id))
-	}
-	if !t.draining {
-		t.draining = true
-		t.WhenQuiet(nil, func() {
-			t.draining = false
-			l.followCatalog()
-		})
-	}
-	return true
 }
 
 func (l *leader) delaysFetch(req *shard.Request, fetch *wire.Fetch) bool {

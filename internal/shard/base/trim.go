@@ -16,20 +16,29 @@ const (
 	busyTrimInterval = 2 * time.Second
 )
 
-func (l *leader) scheduleTrim() {
-	l.trimmedAt = l.term.Now()
-	l.trimAt = l.trimmedAt + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
+// trimmer decides when the change log is trimmed, and how far.
+type trimmer struct {
+	leader        *leader
+	lastAt, dueAt time.Duration
+	proposed      bool
 }
 
-// trimLog drops the changes that every index shard has made durable. If the log
+func (t *trimmer) schedule() {
+	l := t.leader
+	t.lastAt = l.term.Now()
+	t.dueAt = t.lastAt + trimInterval + time.Duration(l.term.Rand().Int64N(int64(trimInterval)))
+}
+
+// tick drops the changes that every index shard has made durable. If the log
 // is over its bound even so, the shards that hold it back lose their coverage.
-func (l *leader) trimLog(now time.Duration) {
+func (t *trimmer) tick(now time.Duration) {
+	l := t.leader
 	size, limit := l.logBytes(), uint64(l.options.MaxLogBytes)
-	due := now >= l.trimAt || size > limit || size >= busyLogBytes && now >= l.trimmedAt+busyTrimInterval
-	if l.trimming || size == 0 || !due {
+	due := now >= t.dueAt || size > limit || size >= busyLogBytes && now >= t.lastAt+busyTrimInterval
+	if t.proposed || size == 0 || !due {
 		return
 	}
-	l.scheduleTrim()
+	t.schedule()
 	through := l.state.Lsn
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
@@ -40,8 +49,8 @@ func (l *leader) trimLog(now time.Duration) {
 		through = max(through, l.lsnAtByte(l.state.LogStart+(size+7)/8))
 	}
 	if through = min(through, l.revealed()); through > l.state.Trimmed {
-		l.trimming = true
-		l.propose(&wire.BaseCommand{Trim: through}, func(any) { l.trimming = false })
+		t.proposed = true
+		l.propose(&wire.BaseCommand{Trim: through}, func(any) { t.proposed = false })
 	}
 }
 

@@ -13,13 +13,13 @@ import (
 const expectRows = 512
 
 // expect says which entries some records should have.
-func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
-	b, err := l.readyBuild(ask.Build)
+func (r *reads) expect(req *shard.Request, ask *wire.Expect) {
+	b, err := r.readyBuild(ask.Build)
 	if err != nil {
 		req.Fail(err)
 		return
 	}
-	reply, rows, size := &wire.ExpectReply{Lsn: l.state.Lsn}, 0, 0
+	reply, rows, size := &wire.ExpectReply{Lsn: r.state.Lsn}, 0, 0
 	add := func(key []byte, stored *wire.Stored) {
 		puts, unindexable := b.putsFor(key, stored)
 		expected := &wire.Expected{Key: bytes.Clone(key), Version: stored.Version, Unindexable: unindexable.GetMessage()}
@@ -36,10 +36,10 @@ func (l *leader) expect(req *shard.Request, ask *wire.Expect) {
 		rows += max(len(puts), 1)
 	}
 	for _, key := range ask.Keys {
-		add(key, l.read(key))
+		add(key, r.read(key))
 	}
 	if len(ask.Keys) == 0 {
-		l.scanRecords(ask.From, func(key []byte, stored *wire.Stored) bool {
+		r.scanRecords(ask.From, func(key []byte, stored *wire.Stored) bool {
 			if rows >= expectRows || size > maxReplyBytes {
 				reply.Next = bytes.Clone(key)
 				return false
@@ -90,8 +90,8 @@ func (l *leader) addRepair(w *write, now *wire.Stored) *api.Error {
 
 // readyBuild needs only this shard's scan to be done. The index shards know if the others are.
 // A leader may have failed between delivering the scan's end and logging it, and a ready build is not scanned again.
-func (l *leader) readyBuild(id api.BuildID) (*build, *api.Error) {
-	if b := l.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
+func (m *machine) readyBuild(id api.BuildID) (*build, *api.Error) {
+	if b := m.build(id); b != nil && (b.scan.Done || b.State == api.Index_READY) {
 		return b, nil
 	}
 	return nil, api.Errorf(api.Error_INDEX_NOT_READY, "the index is being built, or has been dropped")

@@ -18,7 +18,9 @@ import (
 // wakeInterval is how long an index shard must have been silent, and how often the call is repeated.
 const wakeInterval = subscriptionTime
 
+// wakes makes those calls for one leader.
 type wakes struct {
+	leader *leader
 	// logEnd is the bytes ever logged, as of the last look for silent index shards. The next is not before dueAt.
 	logEnd uint64
 	dueAt  time.Duration
@@ -28,12 +30,12 @@ type wakes struct {
 	refused []*feed
 }
 
-func (l *leader) wakeIndexShards(now time.Duration) {
-	s := &l.wakes
+func (s *wakes) tick(now time.Duration) {
+	l := s.leader
 	s.refused = slices.DeleteFunc(s.refused, func(f *feed) bool {
 		mayGrant := now >= f.noGrantUntil && l.lapses.proposed == nil
 		if mayGrant {
-			l.wakeIndexShard(f)
+			s.wake(f)
 		}
 		return mayGrant
 	})
@@ -49,20 +51,21 @@ func (l *leader) wakeIndexShards(now time.Duration) {
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
 			if f := l.feedOf(b, r.Shard); f.heardAt == 0 || now-max(f.heardAt, f.summarizedAt()) >= wakeInterval {
-				l.wakeIndexShard(f)
+				s.wake(f)
 			}
 		}
 	}
 }
 
 // refuseForNow has an index shard ask again as soon as it may get a lease. Until then its pages check this shard's rows.
-func (l *leader) refuseForNow(f *feed) {
-	if !slices.Contains(l.wakes.refused, f) {
-		l.wakes.refused = append(l.wakes.refused, f)
+func (s *wakes) refuseForNow(f *feed) {
+	if !slices.Contains(s.refused, f) {
+		s.refused = append(s.refused, f)
 	}
 }
 
-func (l *leader) wakeIndexShard(f *feed) {
+func (s *wakes) wake(f *feed) {
+	l := s.leader
 	if !version.Behind(l.term.View().Format) {
 		l.term.Call(f.shard, &wire.Request{Op: &wire.Request_Wake{Wake: true}}, wakeInterval, func(*wire.Reply) {})
 	}

@@ -115,7 +115,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 	case ask.UntilUs < 0 || ask.UntilUs > lastCutUs:
 		return api.Errorf(api.Error_INVALID, "until_us must be a commit time, in microseconds since 1970")
 	case absent != nil && (view.Version < req.CatalogVersion ||
-		view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.putOff.version)):
+		view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.definer.putOff.version)):
 		return api.Errorf(api.Error_UNAVAILABLE, "shard %d has yet to log the latest definition of its table", l.id)
 	case absent != nil, from.TimeUs == 0:
 		return absent

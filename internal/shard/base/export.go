@@ -1,0 +1,110 @@
+package base
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// Writes add rows ahead of the scan, results above all. So the scan owes more rows than that for each commit, and always ends.
+const rowsPerCommit = 3
+
+// export is the answer to one pull. It is read off the lane, from one state that is no older than lsn.
+type export struct {
+	table       *api.Table
+	first, last uint64 // the child's hashes
+	rows, bytes int
+	lsn         api.LSN
+	pulled      *wire.Pulled
+}
+
+// read goes through the dirty log first, and leaves the rows from the cursor on to the scan, which will find them no older.
+func (e *export) read(space kv.Reader) {
+	to := e.pulled.To
+	commits := e.readChanged(space)
+	behind := e.pulled.More
+	if !to.Scanned {
+		var rows int
+		to.Cursor, rows = e.readScanned(space, to.Cursor)
+		to.Scanned, to.Owed = to.Cursor == nil, uint64(max(int(to.Owed)+rowsPerCommit*commits-rows, 0))
+		e.pulled.More, behind = behind || !to.Scanned, behind || !to.Scanned && to.Owed > 0
+	}
+	if to.Behind++; !behind {
+		to.Behind = 0
+	}
+}
+
+func (e *export) wants(key []byte) bool {
+	hash := hashOfRow(e.table, key)
+	return e.first <= hash && hash <= e.last
+}
+
+// childsPartOf returns what the child is to store of a row that the scan has met, or nil.
+func (e *export) childsPartOf(key, value []byte) *wire.Row {
+	switch {
+	case key[0] == packPrefix:
+		return packForChild(value, e.first, e.last, e.pulled.To)
+	case e.wants(key):
+		return rowForChild(key, bytes.Clone(value), e.pulled.To)
+	}
+	return nil
+}
+
+// readChanged stops after the commit that fills the pull, since a single one may have touched megabytes.
+func (e *export) readChanged(space kv.Reader) (commits int) {
+	to, size := e.pulled.To, 0
+	sent := map[string]bool{}
+	for batch := readDirtyLog(space, to.Followed); len(batch) > 0; batch = readDirtyLog(space, to.Followed) {
+		for _, commit := range batch {
+			if commits >= e.rows || size > e.bytes {
+				e.pulled.More = true
+				return commits
+			}
+			for keys := commit.keys; len(keys) > 0; {
+				key, n := protowire.ConsumeBytes(keys)
+				keys = keys[n:]
+				if (to.Scanned || bytes.Compare(key, to.Cursor) < 0) && !sent[string(key)] && e.wants(key) {
+					sent[string(key)] = true
+					row := rowForChild(key, space.Get(key), to)
+					e.pulled.Changed, size = append(e.pulled.Changed, row), size+row.SizeVT()
+				}
+			}
+			to.Followed = commit.lsn
+			commits++
+		}
+	}
+	to.Followed = max(to.Followed, e.lsn)
+	return commits
+}
+
+// readScanned returns the key of the first row that it has not looked at, or nil, and how many it has.
+func (e *export) readScanned(space kv.Reader, cursor []byte) (next []byte, rows int) {
+	size := 0
+	for _, prefix := range copiedPrefixes {
+		from := []byte{prefix}
+		if len(cursor) > 0 && cursor[0] > prefix {
+			continue
+		} else if len(cursor) > 0 && cursor[0] == prefix {
+			from = cursor
+		}
+		space.Scan(from, []byte{prefix + 1}, false, func(key, value []byte) bool {
+			if rows == e.rows || size > e.bytes {
+				next = bytes.Clone(key)
+				return false
+			}
+			rows++
+			if row := e.childsPartOf(key, value); row != nil {
+				e.pulled.Scanned, size = append(e.pulled.Scanned, row), size+row.SizeVT()
+			}
+			return true
+		})
+		if next != nil {
+			break
+		}
+	}
+	return next, rows
+}

@@ -24,7 +24,7 @@ func (d *definer) followCatalog() {
 	l := d.leader
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
-	l.fencing = l.fenced || l.disowned(l.term.View())
+	l.fencing = l.fenced || l.disowned(view)
 	if d.proposed || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) ||
 		l.contradicts(table) || d.putsOff(table) {
 		return
@@ -35,7 +35,8 @@ func (d *definer) followCatalog() {
 	d.proposed, d.putOff = true, putOff{}
 	wasFenced := l.fenced
 	table = table.CloneVT()
-	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) }) // A failed one lists records.
+	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
 	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn
 		if l.fenced && !wasFenced {
@@ -71,7 +72,8 @@ func (d *definer) awaitsTransactions(table *api.Table) bool {
 // lanes would be busy at the same moment, and every write under way would begin again. So a shard puts off
 // a definition that tells only of other shards' steps. That is safe, since any shard may be slow to hear of one.
 
-// Shards put a definition off for up to this long, each for its own part. It bounds the wait of whoever needs all to have logged it.
+// Each shard waits for a fraction of maxPutOff that follows from its id, so they log a definition at different moments.
+// Whoever needs all of them to have logged it waits no longer than that.
 const (
 	maxPutOff    = 8 * time.Second
 	putOffPhases = 32
@@ -99,7 +101,8 @@ func (d *definer) putsOff(table *api.Table) bool {
 }
 
 // concerns reports whether a definition differs from the logged one in more than other shards' steps.
-// While anything is built or dropped every definition does, since the catalog may be waiting for the very latest to be logged.
+// While anything is built or dropped every definition does, since the catalog may be waiting for the very latest to be
+// logged.
 func (d *definer) concerns(table *api.Table) bool {
 	l := d.leader
 	unsettled := func(x *api.Index) bool { return x.State != api.Index_READY && len(x.Ranges) > 0 }

@@ -91,6 +91,7 @@
 //	fence.go         giving the records up to those children for good
 //	child.go         filling a new shard from its parents, until it can serve
 //	earlyreads.go    answering reads while a merge waits for some other parent
+//	heirs.go         telling whether other shards have all of a replica's writes
 //	ancestors.go     judging the tokens of the shards that this one came from
 //
 // Change feeds and backups:
@@ -106,4 +107,6 @@
 //	timelines.go     telling this shard's changes from any that it has lost
 //	eras.go          keeping the versions and tokens of lost changes from passing for others
 //	reconcile.go     holding answers back while an index may still have lost changes
+//	testimony.go     what a stalled shard tells an unconfirmed unique index
+//	remains.go       reading the records of a replica that was set aside
 package base

@@ -10,7 +10,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// Writes add rows ahead of the scan, results above all. So the scan owes more rows than that for each commit, and always ends.
+// A write adds up to two rows ahead of the scan: its record and its result. A scan that went no faster would never end
+// on a busy parent, so it owes so many rows for each commit.
 const rowsPerCommit = 3
 
 // export is the answer to one pull. It is read off the lane, from one state that is no older than lsn.

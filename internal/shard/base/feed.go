@@ -13,7 +13,7 @@ import (
 
 // Index shards pull, but a fetch is also a subscription: until the next one, the
 // leader pushes each change as it commits. So a change costs one message and no
-// wait, and an idle pair a few bytes in each refresh (aggregate.go). The index shard
+// wait, and an idle pair a few bytes in each refresh (package aggregate). The index shard
 // sees any gap, and stays in charge of its checkpoint and its pace.
 
 const (

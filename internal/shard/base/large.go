@@ -136,7 +136,9 @@ func (t *throttle) offerTurn(w *write) {
 	}
 }
 
-// giveTurns must not be called between a commit's apply and its hiding, or it would log that change as revealed.
+// giveTurns offers the waiting attempts their turns again. Each commit that it proposes says that all changes are
+// revealed but those hidden now. So it must not be called between a commit's apply and its hiding: the next leader
+// would take that change for revealed, though its index shard has not acknowledged it.
 func (t *throttle) giveTurns() {
 	waiting := t.awaitingTurn
 	t.awaitingTurn = nil

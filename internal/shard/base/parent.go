@@ -33,8 +33,9 @@ type parent struct {
 	pulls []*shard.Request
 }
 
-// final reports whether children may serve from the rows as they are. A hidden change must not be shown by them either.
-// Nor is it known whether they owe an era while a new crash vector is on its way through the log.
+// final reports whether children may serve from the rows as they are. The fence is not enough in two cases. A child
+// would show a change that is still hidden here, while an index shard shows the record as it was. And a new crash
+// vector that is on its way through the log may make an era due, of which the children must be told with the last rows.
 func (p *parent) final() bool {
 	l := p.leader
 	return l.fenced && l.locks.OldestHidden() == 0 && !l.resuming
@@ -65,7 +66,8 @@ func (p *parent) releasePulls() {
 	}
 }
 
-// answerPull has a barrier only so that a leader that is behind makes no child begin again.
+// answerPull needs no barrier to be right. But a deposed leader may lack commits that the child has copied from the new
+// one. It would take the child's position for one of a lost history, and have it begin again with nothing.
 func (p *parent) answerPull(req *shard.Request) {
 	l := p.leader
 	l.term.Barrier(req, func() {

@@ -48,6 +48,7 @@ func (l *leader) serveRead(req *shard.Request) {
 	})
 }
 
+// answerRead looks again whether the shard is closed, since a fence may have been logged while the read was queued.
 func (l *leader) answerRead(req *shard.Request) {
 	if req.Answered() {
 		return

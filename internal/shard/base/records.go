@@ -2,7 +2,6 @@ package base
 
 import (
 	"bytes"
-	"iter"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -12,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 // A record is one row. A small change to a large one leaves that row as it is, and is logged and stored as
@@ -250,25 +248,5 @@ func (l *leader) remember(c *wire.Commit) {
 	// A record that was just stored whole has no patch. Unless the cache says so, its next use looks in every level.
 	if op := c.GetOp(); c.GetPatchable() && (op == wire.Commit_CREATE || op == wire.Commit_REPLACE) {
 		l.records.Set(l.rowKey(patchPrefix, c.Key), nil)
-	}
-}
-
-// Records returns the table that a base shard's machine has logged, or nil, and its records, which are valid only
-// during their turn. It leaves out those that have passed to one of some other machines, by splits or merges.
-func Records(of shard.Machine, others ...shard.Machine) (*api.Table, iter.Seq[record.Doc]) {
-	m := of.(*machine)
-	return m.table, func(yield func(record.Doc) bool) {
-		passedOn := m.passedTo(others)
-		// Damage may have taken the counts of patches and tombstones.
-		layout.ReaderOf(m.space).Scan(nil, nil, func(key []byte, stored *wire.Stored) bool {
-			return stored.Version == 0 || passedOn(key) || yield(stored.Record)
-		})
-	}
-}
-
-// DefineIfLost gives what is left of a damaged state its table, so that Records can name it.
-func DefineIfLost(space kv.Space, table *api.Table) {
-	if key := []byte{tablePrefix}; space.Get(key) == nil {
-		space.Set(key, wire.Encode(table))
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 // A shard keeps nothing about those who read its changes. Each request brings a position, and its answer the next.
@@ -195,7 +194,7 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 		done()
 	case ask.From.Snapshot == nil && ws.readFromTail(r):
 		done()
-	case req.Reserve(l.term.Rand(), min(r.bytes, maxWatchedBytes+2*record.MaxSerializedBytes)):
+	case req.Reserve(l.term.Rand(), r.MostBytes()):
 		l.term.ReadAside(read, done)
 	default:
 		finish()
@@ -231,5 +230,5 @@ func (ws *watchers) withheldChanges(changes []*api.Change) *api.Error {
 func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChangesReply) {
 	l := ws.leader
 	reply.NowUs = max(l.term.ClusterTime().UnixMicro(), l.state.Captured.TimeUs)
-	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, func([]byte) bool { return true })
+	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

@@ -17,7 +17,7 @@ const Prefix = 'f'
 
 const timeBytes, hashBytes = 8, 8
 
-// AppendKey returns the key of a change's row. The record's key is in it so that several records of one partition can
+// AppendKey appends the key of a change's row. The record's key is in it so that several records of one partition can
 // change at one time.
 func AppendKey(dst []byte, timeUs int64, key []byte, hash uint64) []byte {
 	dst = binary.BigEndian.AppendUint64(append(dst, Prefix), uint64(timeUs))

@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 	"github.com/ledgerline/ledgerline/internal/wire"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // One answer goes through at most so many rows, or bytes of them, wanted or not. More would hold up lookups.
@@ -38,6 +39,9 @@ func NewReader(table *api.Table, ask *api.ShardChangesRequest, throughUs int64, 
 		rows: max(int(ask.Limit), 1), bytes: roomFor(ask), reply: reply,
 	}
 }
+
+// MostBytes bounds the size of the answer, before it is read.
+func (r *Reader) MostBytes() int { return min(r.bytes, maxWatchedBytes+2*record.MaxSerializedBytes) }
 
 func roomFor(ask *api.ShardChangesRequest) (bytes int) {
 	return int(cmp.Or(ask.MaxBytes, math.MaxInt32))

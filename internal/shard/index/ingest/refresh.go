@@ -14,7 +14,7 @@ import (
 
 // A refresh is a fetch that expects no changes. It renews a source's subscription, its lease and the proof of
 // being current with it. The sources are divided into spans, and a span's refreshes go in one call to its
-// aggregator (base/aggregate/aggregate.go). A source that this fails to refresh is asked directly, so nothing depends on an aggregator.
+// aggregator (base/aggregate). A source that this fails to refresh is asked directly, so nothing depends on an aggregator.
 
 const (
 	// Each source is refreshed this often. Changes do not wait for that, as they are pushed, but the reported lag does.

@@ -257,7 +257,9 @@ func (r *Router) schedule(c *Call) {
 	for i := range c.tries {
 		c.dueAt = min(c.dueAt, c.tries[i].resendAt)
 	}
-	invariant.Check(c.dueAt > r.now, "a call that has been advanced has nothing due")
+	if invariant.On { // The call would only be looked at again at once, which is no reason to stop an application.
+		invariant.Check(c.dueAt > r.now, "a call that has been advanced has nothing due")
+	}
 	heap.Fix(&r.open, c.heapAt)
 }
 

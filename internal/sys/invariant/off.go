@@ -2,7 +2,7 @@
 
 package invariant
 
-// The checks stop a process at the broken rule, instead of at a later wrong answer. Neither that gain nor their cost was measured. They
-// are off since they take time, and a false alarm would stop a serving node. Tests turn them on, and so do -race and -tags failpoints: use
-// those for fault runs. No journal entry treats it.
+// The costly checks stop a process at a broken rule that the cheap ones miss. They are off since some read the disk or
+// go through every row of an answer; that cost was not measured. Tests turn them on, and so do -race and
+// -tags failpoints: use those for fault runs. See journal/reshape.md.
 const built = false

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // writeWhole replaces the file that a path leads to. To a stream it writes as it is.
@@ -86,10 +88,7 @@ func directoryOf(path string) string {
 
 // syncDirectoryOf makes a file's name durable, unless the directory may not be read, or its file system has no way to.
 func syncDirectoryOf(path string) error {
-	dir, err := os.Open(directoryOf(path))
-	if err == nil {
-		err = errors.Join(dir.Sync(), dir.Close())
-	}
+	err := durable.SyncDir(directoryOf(path))
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 const lockRetry = 10 * time.Millisecond
@@ -57,7 +59,7 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncDir(dir)
+	return durable.SyncDir(dir)
 }
 
 // Swap holds a lock, which ends with the process.
@@ -110,13 +112,5 @@ func makeDir(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(filepath.Dir(dir))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(filepath.Dir(dir))
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,15 +22,15 @@ func CheckAlter(req *api.AlterRequest) (err error) {
 	case *api.AlterRequest_CreateTable:
 		return CheckTable(c.CreateTable)
 	case *api.AlterRequest_CreateIndex:
-		return first(checkLengths(c.CreateIndex.GetName().GetTable()), CheckIndex(nil, c.CreateIndex))
+		return cmp.Or(checkLengths(c.CreateIndex.GetName().GetTable()), CheckIndex(nil, c.CreateIndex))
 	case *api.AlterRequest_SetExpiry:
-		return first(checkLengths(c.SetExpiry.GetTable()), CheckExpiry(nil, c.SetExpiry.GetField()))
+		return cmp.Or(checkLengths(c.SetExpiry.GetTable()), CheckExpiry(nil, c.SetExpiry.GetField()))
 	case *api.AlterRequest_SetLabels:
 		return checkSetLabels(c.SetLabels)
 	case *api.AlterRequest_SetChanges:
-		return first(checkLengths(c.SetChanges.GetTable()), CheckRetention(c.SetChanges.GetRetention()))
+		return cmp.Or(checkLengths(c.SetChanges.GetTable()), CheckRetention(c.SetChanges.GetRetention()))
 	case *api.AlterRequest_Reshard:
-		return first(checkLengths(c.Reshard.GetTable(), c.Reshard.GetIndex()), CheckReshard(c.Reshard))
+		return cmp.Or(checkLengths(c.Reshard.GetTable(), c.Reshard.GetIndex()), CheckReshard(c.Reshard))
 	}
 	for _, x := range []*api.IndexName{req.GetDropIndex(), req.GetPauseBuild(), req.GetResumeBuild(), req.GetSpread().GetName()} {
 		if err := checkLengths(x.GetTable(), x.GetIndex()); err != nil {
@@ -45,7 +46,7 @@ func checkSetLabels(change *api.SetLabels) error {
 	if names := change.GetRemove(); len(names) > maxLabels || slices.ContainsFunc(names, tooLong) {
 		return invalid("remove: a table has at most %d labels, of %d bytes each", maxLabels, maxLabelBytes)
 	}
-	return first(checkLengths(change.GetTable()), CheckLabels(change.GetSet()))
+	return cmp.Or(checkLengths(change.GetTable()), CheckLabels(change.GetSet()))
 }
 
 func checkLengths(names ...string) error {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -76,7 +77,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 			return nil, within("the range's upper end", err)
 		}
 	}
-	if err := first(p.setPrefix(q.Prefix), p.setAfter(q.After), p.setRows(q, q.Where()), p.resume(q.Cursor)); err != nil {
+	if err := cmp.Or(p.setPrefix(q.Prefix), p.setAfter(q.After), p.setRows(q, q.Where()), p.resume(q.Cursor)); err != nil {
 		return nil, err
 	}
 	if bytes.Compare(p.Lo, p.Hi) > 0 {

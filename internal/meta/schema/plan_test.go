@@ -194,7 +194,7 @@ func FuzzWrite(f *testing.F) {
 		}
 		_, _, _ = byEmail.Entry(after, key)
 		entry, _, _ := openOrders.Entry(after, key)
-		if err := first(record.Check(after), record.Check(entry.Fields)); err != nil {
+		if err := cmp.Or(record.Check(after), record.Check(entry.Fields)); err != nil {
 			t.Fatal(err)
 		}
 	})

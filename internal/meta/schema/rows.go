@@ -32,7 +32,7 @@ func (p *Plan) setRows(r rowsRequest, filter *api.Condition) error {
 	if p.count && len(p.project) > 0 {
 		return invalid("a count has no rows to project")
 	}
-	return first(checkFieldList("project", p.project, 0, maxProjectedPaths), within("filter", expr.CheckCondition(p.filter)))
+	return cmp.Or(checkFieldList("project", p.project, 0, maxProjectedPaths), within("filter", expr.CheckCondition(p.filter)))
 }
 
 // ScanPlan checks one shard's part of a scan, whose cursor is an entry's key.
@@ -66,9 +66,6 @@ func (p *Plan) inSpan(key []byte) bool {
 	hash := p.index.PartitionHash(key)
 	return p.span.First <= hash && hash <= p.span.Last
 }
-
-// Selective reports whether a page may have to examine far more rows than it returns.
-func (p *Plan) Selective() bool { return p.span != nil || p.Filtered() }
 
 // Spent reports whether the filter has done as much work as one page may take. The page should then end short.
 func (p *Plan) Spent() bool { return p.work >= expr.MaxWork/4 }

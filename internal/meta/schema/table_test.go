@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -10,7 +11,7 @@ func TestATypeHoldsForANestedField(t *testing.T) {
 	types := []*api.FieldType{{Field: "to.zip", Kind: api.FieldType_NUMBER}}
 	x, wrong := NewIndex(orders, &api.IndexDefinition{Partition: []string{"to.zip"}, Types: types}), doc(`{"to":{"zip":"1"}}`)
 	wantInvalid(t, x.CheckTypes(nil, wrong), "must be a number")
-	if err := first(x.CheckTypes(wrong, wrong), x.CheckTypes(wrong, doc(`{"to":{"zip":1}}`))); err != nil {
+	if err := cmp.Or(x.CheckTypes(wrong, wrong), x.CheckTypes(wrong, doc(`{"to":{"zip":1}}`))); err != nil {
 		t.Errorf("a value from before the index, or one of the right kind: %v", err)
 	}
 	if _, has, err := x.Entry(wrong, []byte("k")); has || err != nil {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // A store that is set aside may hold the only copy of acknowledged writes. So it is moved whole or not at all, under a name
@@ -100,7 +102,7 @@ func (f *Dir) Retire() (string, error) {
 	if err := os.Mkdir(f.path(retiringDir), 0o700); err != nil {
 		return "", err
 	}
-	if err := syncDir(f.dir); err != nil {
+	if err := durable.SyncDir(f.dir); err != nil {
 		return "", err
 	}
 	return f.finishRetiring()
@@ -122,7 +124,7 @@ func (f *Dir) finishRetiring() (string, error) {
 			return "", err
 		}
 	}
-	if err := errors.Join(syncDir(gathered), syncDir(f.dir)); err != nil {
+	if err := errors.Join(durable.SyncDir(gathered), durable.SyncDir(f.dir)); err != nil {
 		return "", err
 	}
 	var aside string
@@ -132,7 +134,7 @@ func (f *Dir) finishRetiring() (string, error) {
 	if err := os.Rename(gathered, aside); err != nil {
 		return "", err
 	}
-	return aside, syncDir(f.dir)
+	return aside, durable.SyncDir(f.dir)
 }
 
 // KeepDamaged gives the DamagedDir a name under which nothing deletes it, and returns that, or "" if there is none. It is safe for concurrent use.
@@ -143,7 +145,7 @@ func (f *Dir) KeepDamaged() (kept string, err error) {
 	} else if err != nil {
 		return "", err
 	}
-	return kept, syncDir(f.dir) // Another caller may be about to.
+	return kept, durable.SyncDir(f.dir) // Another caller may be about to.
 }
 
 // SetAside returns the full paths of the stores that Retire has left in the directory.

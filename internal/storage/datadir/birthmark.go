@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // IsCopy reports whether a directory is taken for a copy that has neither been adopted nor caught up.
@@ -38,7 +39,7 @@ func (f *Dir) OpenBirthmark() (*birthmark.File, error) {
 		if err := os.MkdirAll(f.LogDir(), 0o750); err != nil {
 			return nil, err
 		}
-		if err := errors.Join(mark.Renew(), syncDir(f.dir)); err != nil {
+		if err := errors.Join(mark.Renew(), durable.SyncDir(f.dir)); err != nil {
 			return nil, err
 		}
 	}

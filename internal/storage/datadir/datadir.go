@@ -32,6 +32,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 const (
@@ -214,7 +215,7 @@ func (f *Dir) create(name string) error {
 	if err := f.saveIdentity(); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(filepath.Clean(f.dir)))
+	return durable.SyncDir(filepath.Dir(filepath.Clean(f.dir)))
 }
 
 // RandomID draws an id for a store, a run or a cluster. It is never 0.
@@ -252,15 +253,7 @@ func (f *Dir) replace(name string, data []byte) error {
 	if err := os.Rename(temp.Name(), f.path(name)); err != nil {
 		return err
 	}
-	return syncDir(f.dir)
+	return durable.SyncDir(f.dir)
 }
 
 func (f *Dir) path(name string) string { return filepath.Join(f.dir, name) }
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // The log and the data may be volumes of their own, and be mounted or restored in the wrong place.
@@ -25,7 +27,7 @@ func (f *Dir) LabelParts() error {
 		} else if err != nil {
 			return err
 		}
-		if err := syncDir(part); err != nil {
+		if err := durable.SyncDir(part); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
 // initFile holds a Permission.
@@ -38,7 +40,7 @@ func Init(dir string, p Permission) error {
 	if err := os.WriteFile(filepath.Join(dir, initFile), []byte(p), 0o600); err != nil {
 		return err
 	}
-	return syncDir(dir)
+	return durable.SyncDir(dir)
 }
 
 // Permission returns what Init has permitted, or "" if that is used up or was never given.
@@ -60,5 +62,5 @@ func (f *Dir) UseUpInit() error {
 	} else if err != nil {
 		return err
 	}
-	return syncDir(f.dir)
+	return durable.SyncDir(f.dir)
 }

@@ -13,7 +13,7 @@ import (
 
 // Index shards pull, but a fetch is also a subscription: until the next one, the
 // leader pushes each change as it commits. So a change costs one message and no
-// wait, and an idle pair a few bytes in each refresh (aggregate.go). The index shard
+// wait, and an idle pair a few bytes in each refresh (package aggregate). The index shard
 // sees any gap, and stays in charge of its checkpoint and its pace.
 
 const (
@@ -87,7 +87,7 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 		l.hearSpreads(b, fetch.Spreads)
 		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
 	}
-	l.hearOfDisks(f, fetch.FullDisk)
+	l.fullDisks.hear(f, fetch.FullDisk)
 	if fetch.Checkpoint > f.checkpoint {
 		f.checkpoint = fetch.Checkpoint
 		f.unlogged.logged(f.checkpoint, l.term.Now())
@@ -122,7 +122,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
 		}
 		if f.unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
-			l.giveTurns()
+			l.throttle.giveTurns()
 		}
 	}
 }

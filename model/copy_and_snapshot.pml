@@ -10,6 +10,7 @@
  */
 bool has[3], copy[3];
 bool current[3] = true;
+bool doubted[3];  /* it has gone on from doubt; only NO_WAITING_AFTER_CUTS asks */
 bool acknowledged, lastFaultWasACut;
 byte faults;
 
@@ -17,7 +18,7 @@ byte faults;
 #ifdef NO_LEAVING_OUT_COPIES
 #define mayGoOn(j, k) (!current[j] || !current[k])
 #elif defined(NO_WAITING_AFTER_CUTS)
-#define mayGoOn(j, k) (rebooted(j) || rebooted(k))
+#define mayGoOn(j, k) (rebooted(j) || rebooted(k) || doubted[j] || doubted[k])
 #else
 #define mayGoOn(j, k) ((current[j] || !copy[j]) && (current[k] || !copy[k]))
 #endif
@@ -30,7 +31,7 @@ proctype node(byte i) {
        has[i] = true; has[j] = true; acknowledged = true }
   :: d_step { !current[i] && current[j] && current[k] -> has[i] = has[j] || has[k]; current[i] = true }
   :: d_step { current[i] && copy[i] -> copy[i] = false }
-  :: d_step { rebooted(i) && mayGoOn(j, k) -> has[i] = has[0] || has[1] || has[2]; current[i] = true }
+  :: d_step { rebooted(i) && mayGoOn(j, k) -> has[i] = has[0] || has[1] || has[2]; current[i] = true; doubted[i] = true }
   od
 }
 

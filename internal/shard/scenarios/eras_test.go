@@ -86,7 +86,7 @@ func TestTokensOutlastPowerCutsAndElections(t *testing.T) {
 	}
 	x.list(tokens...).shows(ids...)
 	x = x.rebuild().finish()
-	s.Hold(changes) // A good token needs no word from its source.
+	s.Hold(changes) // A good token needs nothing from its source.
 	x.list(tokens...).succeedsAtOnce().shows(ids...)
 }
 
@@ -110,7 +110,7 @@ func TestTheVersionOfALostWriteIsNotGivenOutAgain(t *testing.T) {
 }
 
 // Two boots of one backup differ only in what they draw, so their versions are equal only if their draws are.
-// journal/bug-versions-after-a-restore.md has the chance of that.
+// journal/bugs/bug-versions-after-a-restore.md has the chance of that.
 func TestRestoresOfOneBackupGiveOutDifferentVersions(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":1`).succeeds()

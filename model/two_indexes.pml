@@ -1,7 +1,7 @@
 /*
  * The orders in which a write may remove an entry from each of two index shards (docs/design.md, section 6).
  * Both always have a lease. Once either shows the change, the other may not trust its entry.
- * As it stands this is the design, which marks both first. Each -DNO_* commits sooner, and must fail.
+ * As it stands it marks both first. Each -DNO_* commits sooner, and must fail without the rules of primary.pml.
  * With -DHELD a change is kept from each shard until the other has its mark. That is safe, but with -DONE_DOWN
  * it fails too: changes arrive in order, so the shard that is up gets nothing more from this source.
  */

@@ -173,6 +173,8 @@ func decodeMutation(m *Mutation, attempt *Attempt, data []byte) {
 			m.Carries = f.value != 0
 		case 13:
 			m.Claimed = f.value != 0
+		case 14:
+			m.Hidden = f.value != 0
 		case 260:
 			m.MarkStands = f.value != 0
 		default:

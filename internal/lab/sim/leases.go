@@ -131,7 +131,8 @@ func (w *watched) noteCommit(c *wire.Commit) {
 		if t == nil || !e.ChangesEntry() {
 			continue
 		}
-		if slices.ContainsFunc(c.Mutations, func(other *wire.Mutation) bool { return other.Invalidates && other.Shard != e.Shard }) {
+		invalidatesElsewhere := func(other *wire.Mutation) bool { return other.Invalidates && other.Shard != e.Shard }
+		if !e.Hidden && slices.ContainsFunc(c.Mutations, invalidatesElsewhere) {
 			if t.alsoHas == nil {
 				t.alsoHas = map[api.ShardID][]api.LSN{}
 			}

@@ -2,6 +2,7 @@ package base
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -51,6 +52,7 @@ type feed struct {
 	epoch, listedIn *summaryEpoch
 	lease
 	gathering
+	hiddenEntries
 }
 
 // fetchForToken lets a follower serve a token holder. It holds only committed changes,
@@ -62,6 +64,9 @@ func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 	}
 	feed := m.feed(b, req.From.Shard, fetch.Received, usualBytesRead)
 	m.nameTimeline(feed)
+	if slices.ContainsFunc(feed.Mutations, (*wire.Mutation).GetHidden) {
+		feed.Revealed = m.state.Revealed
+	}
 	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: feed}})
 	return true
 }
@@ -95,7 +100,7 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	if b.State == api.Index_READY {
 		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
 	}
-	f.heardAt = l.term.Now()
+	f.heardAt, f.readRate = l.term.Now(), fetch.ReadRate
 }
 
 func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
@@ -183,6 +188,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 		f.sent = reply.Through
 	}
 	l.nameTimeline(reply)
+	l.listHidden(f, reply)
 	reply.HeardWidths = f.heardWidths
 	reply.Scanned = b.State == api.Index_READY || b.scan.Done && len(b.scan.Unindexable) == 0
 	f.subscriber = shard.Address{}

@@ -17,7 +17,7 @@ import (
 //
 // Until that is acknowledged, or the lease has run out, the index shard may still trust the old entry. So the change is
 // hidden: it keeps its key's latch, and no answer that shows it is sent. It takes effect, for all who can tell, when that
-// index shard first has it. A write that changes two cannot do this, for one might show it while the other did not.
+// index shard first has it. A write that changes several can do this for only one of them (primary.go).
 //
 // A shadow that is being built does not count. It gets no clients until it has a lease from this shard, and
 // no lease until the changes that were hidden meanwhile have been revealed (see mayLeaseShadow).
@@ -29,6 +29,8 @@ type hidden struct {
 	// guard holds the latch of the change's key.
 	guard        *locks.Guard
 	invalidation leaving
+	// elsewhere has its mutations at other index shards, which must not show it yet.
+	elsewhere []leaving
 	// revealed is called once the change may be seen. Nothing here may be used after that.
 	revealed func()
 }
@@ -138,6 +140,7 @@ func (l *leader) invalidated(h *hidden) {
 
 func (l *leader) reveal(h *hidden) {
 	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
+	l.revealElsewhere(h.elsewhere)
 	l.locks.Reveal(h.guard)
 	h.revealed()
 	l.releasePulls()
@@ -166,19 +169,37 @@ func (l *leader) logRevealed(now time.Duration) {
 // They are all in the change log, which is never trimmed beyond a hidden one.
 func (l *leader) hideInherited() {
 	var inherited []*wire.Mutation
+	elsewhere := map[api.LSN][]*wire.Mutation{}
 	l.scanChanges(max(l.state.Revealed, l.state.Trimmed), func(e *wire.Mutation) {
 		if e.Invalidates {
 			inherited = append(inherited, e.CloneVT())
+		} else if e.Hidden {
+			elsewhere[e.Version] = append(elsewhere[e.Version], e.CloneVT())
 		}
 	})
 	for _, e := range inherited {
-		key := e.Key[e.RecordAt:]
-		for _, b := range l.builds { // The leases of a build that is gone were waited out.
-			if slices.ContainsFunc(b.Ranges, func(r *api.Range) bool { return r.Shard == e.Shard }) {
-				g := &locks.Guard{Key: key}
-				l.locks.Restore(g)
-				l.hide(&hidden{guard: g, invalidation: leaving{e, l.feedOf(b, e.Shard)}, revealed: func() { l.locks.Release(g) }})
+		primary := l.feedTo(e.Shard)
+		if primary == nil { // The leases of a build that is gone were waited out.
+			continue
+		}
+		g := &locks.Guard{Key: e.Key[e.RecordAt:]}
+		h := &hidden{guard: g, invalidation: leaving{e, primary}, revealed: func() { l.locks.Release(g) }}
+		for _, other := range elsewhere[e.Version] {
+			if f := l.feedTo(other.Shard); f != nil {
+				h.elsewhere = append(h.elsewhere, hideAt(f, other))
 			}
 		}
+		l.locks.Restore(g)
+		l.hide(h)
 	}
+}
+
+// feedTo returns the feed of an index shard, or nil if its build is gone.
+func (l *leader) feedTo(id api.ShardID) *feed {
+	for _, b := range l.builds {
+		if topology.Has(b.Ranges, id) {
+			return l.feedOf(b, id)
+		}
+	}
+	return nil
 }

@@ -117,7 +117,7 @@ type Options struct {
 	ChunkRows int
 	// ChunkMemory is what the chunks of all of a node's backfills may hold. Tables share it.
 	ChunkMemory *quota.Pool
-	// MarkFirst treats every write like one that changes several index shards, so that tests with one index meet those rules.
+	// MarkFirst has every write place all its marks before it commits, so that tests with one index meet those rules.
 	// It gains only that coverage, which was not measured. It is off since pages then read base shards more: 0.056 to 0.098 reads for a
 	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/invalidation.md.
 	MarkFirst bool

@@ -59,15 +59,18 @@ func (l *leader) push(mutations []*wire.Mutation, marked bool) {
 		f.changes++
 		feed := &out.feed
 		*feed = wire.Feed{Mutations: out.mutations, Prompt: now < f.promptUntil}
+		hidden, large := false, false
 		for _, e := range mutations[i:] {
 			if e.Shard == first.Shard {
-				feed.Prompt = feed.Prompt || e.Large() || marked && mayEndMark(e)
+				hidden, large = hidden || e.Hidden, large || e.Large()
+				feed.Prompt = feed.Prompt || large || marked && mayEndMark(e)
 				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
 				carry(e, l.read)
 			}
 		}
 		own := feed.Mutations
-		if f.gathers && !feed.Prompt && !feed.Invalidates && len(f.gathered) < maxGatheredBytes {
+		mayWait := f.gathers && !feed.Prompt && !feed.Invalidates || hidden && !large // See revealElsewhere.
+		if mayWait && len(f.gathered) < maxGatheredBytes {
 			l.gather(f, feed)
 		} else {
 			l.send(f, feed, now)
@@ -103,6 +106,9 @@ func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
 		feed.Leader, feed.Prompt, f.invalidating = l.timeline, true, l.state.Lsn
 	}
 	l.nameTimeline(feed)
+	if f.hasHadHidden {
+		l.listHidden(f, feed)
+	}
 	f.sent = l.state.Lsn
 	f.pushed += feed.SizeVT()
 	if f.pushed > wire.SubscriptionBytes || now-max(f.fetchedAt, f.summarizedAt()) > subscriptionTime {

@@ -59,8 +59,11 @@ func (w *write) recycle() {
 // resetAttempt forgets the last attempt, but keeps the memory of its lists.
 func (w *write) resetAttempt() {
 	clear(w.leaves[:cap(w.leaves)]) // These point into a leader, which a spare write must not keep alive.
+	clear(w.elsewhere[:cap(w.elsewhere)])
 	clear(w.removals)
-	w.attempt = attempt{intended: w.intended[:0], leaves: w.leaves[:0], removals: w.removals[:0]}
+	w.attempt = attempt{
+		intended: w.intended[:0], leaves: w.leaves[:0], removals: w.removals[:0], elsewhere: w.elsewhere[:0],
+	}
 }
 
 // arena holds a write's short strings of bytes, one after another. If it grows, the earlier ones stay where they were.

@@ -149,6 +149,9 @@ func (in *Ingester) cutOver(step *api.ReshardStep) {
 		s.position = position
 	}
 	in.marks.CutOver(at, step)
+	for _, p := range parents {
+		in.passOnHidden(p)
+	}
 	in.divide()
 	in.cutovers.writes += writes - in.SourceWrites()
 	in.cutovers.version, in.overallOutdated = 0, true

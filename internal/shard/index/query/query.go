@@ -47,6 +47,8 @@ type Entries interface {
 	Confirm(req *shard.Request, reply func())
 	// Scan visits the entries in [lo, hi), in the plan's direction. A trusted entry is known to match its record now.
 	Scan(p *schema.Plan, lo, hi []byte, visit func(e state.Entry, trusted bool) bool)
+	// Hidden returns the entries in [lo, hi) whose coming or going no page may show without a check of their records.
+	Hidden(lo, hi []byte) []state.Entry
 	// Trusts reports whether an entry that was just read is known to match its record now.
 	Trusts(state.Entry) bool
 	// Successor returns a later form of an entry that is not trusted, if that is known to match its record now.

@@ -105,3 +105,6 @@ func (*storedEntries) LacksLeases() bool       { return false }
 func (*storedEntries) Expensive() bool         { return false }
 
 func (*storedEntries) Successor(e state.Entry) (state.Entry, bool) { return e, false }
+
+// Hidden has nothing to add to a page that checks every row and reports no lag.
+func (*storedEntries) Hidden(_, _ []byte) []state.Entry { return nil }

@@ -6,7 +6,7 @@
 //
 // A transfer may break off, say by an election. The receiver keeps what it has, and the next sender begins by
 // sending only digests of small blocks of its own state, and then the blocks that differ. So the result is exactly the
-// last sender's state, whoever sent the rest and however old that was. journal/rebuild.md compares this with other ways to resume.
+// last sender's state, whoever sent the rest and however old that was. journal/storage/rebuild.md compares this with other ways to resume.
 //
 // It promises that a space which was not received whole never passes for a state, and that the entries
 // after a snapshot are kept for its follower even if the node's log drops them meanwhile.
@@ -31,7 +31,7 @@ const (
 	// A lane's transfers together have so many chunks on their way at most, and fewer once one has queued for maxQueueing.
 	window      = 4
 	maxQueueing = 25 * time.Millisecond
-	// Either side ends a transfer after this long without a word.
+	// Either side ends a transfer after this long a silence.
 	chunkTimeout = 10 * time.Second
 	// A shard that lacks a replica is more urgent than a build. So its disk work rests only once the lane's standing delay passes
 	// this, which is still below where writes are refused. It rests maxRest times as long as it works at most, for it must outrun the shard's writes.

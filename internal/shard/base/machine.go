@@ -119,7 +119,7 @@ type Options struct {
 	ChunkMemory *quota.Pool
 	// MarkFirst has every write place all its marks before it commits, so that tests with one index meet those rules.
 	// It gains only that coverage, which was not measured. It is off since pages then read base shards more: 0.056 to 0.098 reads for a
-	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/invalidation.md.
+	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/indexes/invalidation.md.
 	MarkFirst bool
 	// CacheBytes bounds what a leader keeps in memory of the records that it last used.
 	CacheBytes cache.Size
@@ -253,7 +253,7 @@ func (m *machine) applyOther(data []byte) any {
 		return m.applyTxn(c.Txn)
 	case c.Define != nil:
 		m.define(c.Define.CloneVT())
-		if v := c.Vouch; v != nil {
+		if v := c.Resumption; v != nil {
 			m.beginEra(v.Era, v.Timeline, v.Skipped)
 		}
 	case c.Scanned != nil:
@@ -265,8 +265,8 @@ func (m *machine) applyOther(data []byte) any {
 			b.scan.Done = scanned.Done
 			b.scan.Unindexable = scanned.Unindexable
 		}
-	case c.Vouch != nil:
-		m.vouch(c.Vouch.CloneVT())
+	case c.Resumption != nil:
+		m.resume(c.Resumption.CloneVT())
 	case c.Reconciled:
 		m.state.Unreconciled = false
 	case c.Trim != 0:

@@ -21,7 +21,7 @@ import (
 // As a rule the lists are empty, because a change is pushed to the other shards only once it is revealed. But no other
 // change waits for that, so a primary that is down stops nobody else's feed.
 //
-// model/primary.pml checks this, and the journal's primary-index-shard.md has the measurements.
+// model/primary.pml checks this, and journal/indexes/primary-index-shard.md has the measurements.
 
 const (
 	// maxHiddenEntries bounds those lists. A write marks first if it has more entries, or finds a list of this length.

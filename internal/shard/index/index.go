@@ -9,7 +9,7 @@
 //	state      what is replicated; the other parts can only read it, and propose commands
 //	query      pages and lookups; a follower only relays, and finds owners
 //	ingest     the leader's: fetching changes, tokens, lag, source leases and leave marks
-//	unique     the leader's: claims, validating a unique build, and vouching for it after reboots
+//	unique     the leader's: claims, validating a unique build, and confirming it after reboots
 //	hotspot    the leader's: finding the values that need spreading, or relays
 //	topn       the ends of often-read values, in memory
 //	freshness  lag, without synchronized clocks
@@ -32,7 +32,7 @@ import (
 // Options may be left zero.
 type Options struct {
 	// MaxChangesPerSecond limits what each shard takes in, to stand in for a slow machine.
-	// It is off by default. See --index-rate-limit in internal/cli/node.go, and journal/hot-values.md.
+	// It is off by default. See --index-rate-limit in internal/cli/node.go, and journal/indexes/hot-values.md.
 	MaxChangesPerSecond int
 	// HotRate is how many changes a second make a shard spread the value that causes them.
 	HotRate int

@@ -143,7 +143,7 @@ func (l *leader) reveal(h *hidden) {
 	l.revealElsewhere(h.elsewhere)
 	l.locks.Reveal(h.guard)
 	h.revealed()
-	l.releasePulls()
+	l.parent.releasePulls()
 }
 
 // revealed returns the LSN up to which no change is hidden.

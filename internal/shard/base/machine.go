@@ -1,76 +1,3 @@
-// Package base is a base shard: records by key, an idempotency record for
-// each recent write, and the change log that indexes are kept from, which holds what each write does to them.
-//
-// It promises that each key is linearizable and each request id takes effect
-// once (P1), and that its log alone decides every attempt, which is what the
-// intents at the index shards rest on.
-//
-// An attempt is one go at a write, numbered by term and sequence. An intent is what an attempt announces
-// at an index shard before it commits: a claim on a unique value, or a leave mark on an entry. The resolved
-// watermark is the lowest attempt that may still commit, so the intents of all below it can be dropped.
-//
-// The leader works out everything that a write does, and the replicas apply that
-// without reading. This is sound because a key's latch is held until its commit is proposed,
-// commits apply in that order and only in the term that made them, and a leader starts
-// only after all earlier terms. So a commit meets just the record that it was worked out on.
-//
-//	machine.go, changelog.go, idempotency.go   the replicated state
-//	packs.go     storing many results in one row
-//	recent.go    telling that a request is new, without a read
-//	timelines.go  telling this shard's changes from any that it has lost
-//	eras.go      keeping the versions and tokens of lost changes from passing for others
-//	reconcile.go  holding answers back while an index may still have lost changes
-//	checksum.go  the form in which replicas compare it
-//	reader.go    reads by key
-//	page.go      scans, and queries of a partition
-//	local.go     the entries of local indexes
-//	standstill.go  reads while nothing can commit
-//	leader.go    requests, and upkeep
-//	records.go   how records are stored, and which the leader keeps in memory
-//	undo.go      the earlier versions that retries are answered with
-//	tombstones.go  deleting on a full disk, which has no room for those
-//	locks/       who may change a record, and when an answer may show it
-//	write.go     a write, from latch to answer
-//	evaluate.go  its conditions, and its new record
-//	intents.go   its claims and marks
-//	pipeline.go  working a write out on the proposed ones before it
-//	standing.go  sharing leave marks among those
-//	slots.go     using a write's memory again
-//	mutations.go  what a write does to each index
-//	bounds.go    how much that may be, and what its caller is charged
-//	spreads.go   choosing among the buckets of a hot value
-//	feed.go      answering the fetches of index shards
-//	push.go      sending them changes unasked
-//	aggregate.go  carrying the refreshes between many index shards and many base shards in few calls
-//	summary.go   one answer for all the refreshes that bring no news
-//	lease.go     leave marks, and the source leases that promise them
-//	wake.go      having index shards fetch that have stopped refreshing
-//	lapse.go     telling the next leader how soon those leases run out
-//	invalidate.go  marks that follow their commit, and hiding the change until then
-//	diskfull.go  refusing writes that a disk has no room for
-//	pressure.go  slowing writes for an index shard that is behind
-//	large.go     telling that, and taking turns, where its entries are large
-//	expiry.go    deleting the records whose time has passed
-//	trim.go      dropping the changes that every index has
-//	batchstarts.go  doing so without a read
-//	backfill.go  scanning the records for new indexes
-//	chunk.go     one step of such a scan: reading it, and delivering it
-//	rescan.go    scanning again once unindexable records are mended
-//	sample.go    finding the values that a new index should spread
-//	verify.go    what an index should hold, and repairing it
-//	parent.go    being split or merged: the dirty log, and answering children's pulls
-//	fence.go     giving the records up to those children for good
-//	rows.go      which rows go to a child, and in what form
-//	child.go     filling a new shard from its parents, until it can serve
-//	earlyreads.go  answering reads while a merge waits for some other parent
-//	capture.go   keeping whole changes, with commit times, for a change feed or a backup
-//	retention.go  dropping the oldest of those
-//	positions.go  telling whether a reader's position is from this shard's past
-//	watch.go     reading the changes, and the snapshot that may come first
-//	tail.go      keeping the latest of them in memory
-//	transactions.go  the commands of transactions, and what waits for them
-//	branch.go    what a transaction does to this shard's records
-//	load.go      filling a table that is being restored
 package base
 
 import (
@@ -84,6 +11,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
+	"github.com/ledgerline/ledgerline/internal/shard/base/layout"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
@@ -94,19 +23,19 @@ import (
 
 // The first byte of each key in the space.
 const (
-	changePrefix      = 'c' // + the last LSN of a batch → its changes
-	tablePrefix       = 'd' // → api.Table
-	capturedPrefix    = 'f' // + commit time + the record's key and hash → wire.StoredChange
-	dirtyPrefix       = 'h' // + LSN → the keys of the rows that the commit touched
-	idempotencyPrefix = 'i' // + epoch + request → wire.IdempotencyRecord
-	packPrefix        = 'j' // + epoch + request → the results of that request and of some lesser ones
-	timelinesPrefix   = 'l' // → wire.Timelines
-	patchPrefix       = 'p' // + key → wire.Stored
-	recordPrefix      = 'r' // + key → wire.Stored
-	tombstonePrefix   = 't' // + key → wire.Tombstone
-	undoPrefix        = 'u' // + epoch + key + version → wire.Undo
-	localPrefix       = 'x' // + a local index's position (1 byte) + entry key → 1
-	ledgerPrefix      = 'z' // + what package txn adds → prepared branches and decisions
+	changePrefix      = 'c'                    // + the last LSN of a batch → its changes
+	tablePrefix       = 'd'                    // → api.Table
+	capturedPrefix    = captured.Prefix        // + commit time + the record's key and hash → wire.StoredChange
+	dirtyPrefix       = 'h'                    // + LSN → the keys of the rows that the commit touched
+	idempotencyPrefix = 'i'                    // + epoch + request → wire.IdempotencyRecord
+	packPrefix        = 'j'                    // + epoch + request → the results of that request and of some lesser ones
+	timelinesPrefix   = 'l'                    // → wire.Timelines
+	patchPrefix       = layout.PatchPrefix     // + key → wire.Stored
+	recordPrefix      = layout.RecordPrefix    // + key → wire.Stored
+	tombstonePrefix   = layout.TombstonePrefix // + key → wire.Tombstone
+	undoPrefix        = 'u'                    // + epoch + key + version → wire.Undo
+	localPrefix       = 'x'                    // + a local index's position (1 byte) + entry key → 1
+	ledgerPrefix      = 'z'                    // + what package txn adds → prepared branches and decisions
 )
 
 // Options may be left zero.
@@ -117,7 +46,7 @@ type Options struct {
 	ChunkRows int
 	// ChunkMemory is what the chunks of all of a node's backfills may hold. Tables share it.
 	ChunkMemory *quota.Pool
-	// MarkFirst treats every write like one that changes several index shards, so that tests with one index meet those rules.
+	// MarkFirst has every write place all its marks before it commits, so that tests with one index meet those rules.
 	// It gains only that coverage, which was not measured. It is off since pages then read base shards more: 0.056 to 0.098 reads for a
 	// lookup, against 0.003 to 0.004. Turn it on only in tests. See journal/indexes/invalidation.md.
 	MarkFirst bool
@@ -161,7 +90,7 @@ type machine struct {
 	openedAt     api.LSN
 
 	// tail is nil unless somebody follows the change feed here.
-	tail *tail
+	tail *captured.Tail
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
@@ -222,6 +151,9 @@ func (m *machine) dropScratch() {
 
 // Rows makes a base shard a shard.Counted.
 func (m *machine) Rows() uint64 { return m.state.Rows }
+
+// Table returns the definition that the shard has logged, or nil.
+func (m *machine) Table() *api.Table { return m.table }
 
 // Begin raises the resolved watermark past every attempt of an earlier leader.
 // After a give-up it also skips the LSNs that lost entries may have used, unless a fence has fixed its last LSN.

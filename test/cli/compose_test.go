@@ -8,6 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 )
 
@@ -23,10 +24,7 @@ func TestTheComposeFilesInitSucceedsOnADirectoryInUse(t *testing.T) {
 	if err := yaml.Unmarshal(text, &compose); err != nil {
 		t.Fatal(err)
 	}
-	fresh, used := t.TempDir(), t.TempDir()
-	if err := os.Mkdir(filepath.Join(used, "log"), 0o700); err != nil {
-		t.Fatal(err)
-	}
+	fresh, used := t.TempDir(), localtest.Start(t, local.Config{Nodes: 1}).Nodes()[0].Dir
 	args := compose.Services["init"].Command
 	for _, dir := range []string{fresh, used} {
 		args[len(args)-1] = dir

@@ -1,4 +1,4 @@
-# See "Containers" in docs/operating.md. Set the image, which needs only the ledgerline binary on its path.
+# See "Kubernetes" in docs/installing.md. Set the image, which needs only the ledgerline binary on its path.
 apiVersion: v1
 kind: Service
 metadata: {name: ledgerline}
@@ -98,3 +98,9 @@ spec:
                     - {key: ca.crt, path: db-2/ca.crt}
                     - {key: node.crt, path: db-2/node.crt}
                     - {key: node.key, path: db-2/node.key}
+  # Choose a storage class with local SSDs that honour fsync.
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 100Gi}}

@@ -109,7 +109,9 @@ func TestACallOnALoopIsAnsweredWhereverItMustWait(t *testing.T) {
 		"ExpressionAttributeValues": {":v": {"N": "1"}}}`
 	small := document.Doc{}.With("id", document.Int(1))
 	large := small.With("text", document.Text(strings.Repeat("x", 300_000)))
-	got := func(doc []byte) *wire.Reply { return &wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: doc}}} }
+	got := func(doc []byte) *wire.Reply {
+		return &wire.Reply{Result: &wire.Reply_Get{Get: &api.GetReply{Record: doc}}}
+	}
 	page := func(cursor string) *wire.Reply {
 		return &wire.Reply{Result: &wire.Reply_Query{Query: &api.QueryReply{Records: [][]byte{small}, Cursor: cursor}}}
 	}

@@ -30,7 +30,7 @@ func TestManyCallsShareABoundedPool(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	secure := server.Client().Transport.(*http.Transport).TLSClientConfig
-	c := &Cluster{urls: []string{server.URL}}
+	c := &Cluster{Runner: &Runner{}, urls: []string{server.URL}}
 	c.Timeout = time.Minute
 	pools := httpPools{shared: c.newHTTPPools(secure, nil)}
 	defer pools.shared[0].close()

@@ -473,5 +473,5 @@ func (t *term) Spare() float64 { return 1 }
 
 func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	read(t.leader.space)
-	t.After(0, done)
+	t.After(0, func() { t.queueIfLeading(&Step{Kind: Aside, take: done}) })
 }

@@ -2,6 +2,7 @@ package base
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -13,7 +14,7 @@ import (
 
 // Index shards pull, but a fetch is also a subscription: until the next one, the
 // leader pushes each change as it commits. So a change costs one message and no
-// wait, and an idle pair a few bytes in each refresh (aggregate.go). The index shard
+// wait, and an idle pair a few bytes in each refresh (package aggregate). The index shard
 // sees any gap, and stays in charge of its checkpoint and its pace.
 
 const (
@@ -51,6 +52,7 @@ type feed struct {
 	epoch, listedIn *summaryEpoch
 	lease
 	gathering
+	hiddenEntries
 }
 
 // fetchForToken lets a follower serve a token holder. It holds only committed changes,
@@ -62,6 +64,9 @@ func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 	}
 	feed := m.feed(b, req.From.Shard, fetch.Received, usualBytesRead)
 	m.nameTimeline(feed)
+	if slices.ContainsFunc(feed.Mutations, (*wire.Mutation).GetHidden) {
+		feed.Revealed = m.state.Revealed
+	}
 	req.Reply(&wire.Reply{Follower: true, Result: &wire.Reply_Feed{Feed: feed}})
 	return true
 }
@@ -87,7 +92,7 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 		l.hearSpreads(b, fetch.Spreads)
 		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
 	}
-	l.hearOfDisks(f, fetch.FullDisk)
+	l.fullDisks.hear(f, fetch.FullDisk)
 	if fetch.Checkpoint > f.checkpoint {
 		f.checkpoint = fetch.Checkpoint
 		f.unlogged.logged(f.checkpoint, l.term.Now())
@@ -95,7 +100,7 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	if b.State == api.Index_READY {
 		f.backlog = time.Duration(fetch.BacklogMs) * time.Millisecond
 	}
-	f.heardAt = l.term.Now()
+	f.heardAt, f.readRate = l.term.Now(), fetch.ReadRate
 }
 
 func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
@@ -122,7 +127,7 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
 		}
 		if f.unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
-			l.giveTurns()
+			l.throttle.giveTurns()
 		}
 	}
 }
@@ -183,6 +188,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 		f.sent = reply.Through
 	}
 	l.nameTimeline(reply)
+	l.listHidden(f, reply)
 	reply.HeardWidths = f.heardWidths
 	reply.Scanned = b.State == api.Index_READY || b.scan.Done && len(b.scan.Unindexable) == 0
 	f.subscriber = shard.Address{}

@@ -297,3 +297,14 @@ func TestTheNetworksRoundTripLeavesOutMostOfAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
+	w := newWard(3)
+	w.run(time.Second)
+	p := w.nodes[1]
+	p.stolen = margins[stolenTime] * 5 / 4
+	w.expect(t, 2*time.Second, p.id)
+	p.stolen = margins[stolenTime] * 3 / 4
+	w.run(time.Minute)
+	w.expect(t, Interval, p.id)
+}

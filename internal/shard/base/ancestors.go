@@ -34,7 +34,7 @@ func (m *machine) inheritedAncestors(step *api.ReshardStep, finals []*wire.Final
 // hasWrite reports whether the records reflect a write of this shard, or of an ancestor.
 func (m *machine) hasWrite(shard api.ShardID, era uint64, lsn api.LSN) bool {
 	if shard == m.id {
-		return lsn <= m.state.Lsn && wire.EraOf(m.timelines.Eras, lsn) == era
+		return lsn <= m.state.Lsn && wire.ShardEraOf(m.timelines.Eras, lsn) == era
 	}
 	return wire.FindAncestor(m.timelines.Ancestors, shard).Has(era, lsn)
 }
@@ -54,14 +54,14 @@ func (m *machine) lostWrite(read *wire.Read) *api.Error {
 
 // checkTokens refuses a query of this shard's own records if a token is bad, or is of a write that the shard or an ancestor has lost.
 // It must follow a barrier. A loss always begins an era, so a write of the present one is not lost, even if it is undecided.
-func (l *leader) checkTokens(tokens []string) error {
-	demand, err := token.DemandOf(tokens, l.term.View(), l.table)
+func (r *reads) checkTokens(tokens []string) error {
+	demand, err := token.DemandOf(tokens, r.term.View(), r.table)
 	if demand.LaterTable {
-		return token.LostTable(l.table.Name)
+		return token.LostTable(r.table.Name)
 	}
 	for _, at := range demand.Positions {
-		ancestor := wire.FindAncestor(l.timelines.Ancestors, at.Shard)
-		if at.Shard == l.id && wire.EraOf(l.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
+		ancestor := wire.FindAncestor(r.timelines.Ancestors, at.Shard)
+		if at.Shard == r.id && wire.ShardEraOf(r.timelines.Eras, at.LSN) != at.Era || ancestor != nil && !ancestor.Has(at.Era, at.LSN) {
 			return token.NoSuchWrite(at.Shard)
 		}
 	}
@@ -74,5 +74,5 @@ func (l *leader) tokenOf(result *wire.IdempotencyRecord) string {
 	if result.Shard != 0 {
 		shard, eras = result.Shard, wire.FindAncestor(l.timelines.Ancestors, result.Shard).GetEras()
 	}
-	return token.OfWrite(l.term.View(), l.table, shard, wire.EraOf(eras, result.Version), result.Version)
+	return token.OfWrite(l.term.View(), l.table, shard, wire.ShardEraOf(eras, result.Version), result.Version)
 }

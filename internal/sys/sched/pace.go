@@ -8,9 +8,12 @@ import "time"
 
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
-	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
+	// lightLoad of the time, by the second at heavyLoad, and in proportion in between.
 	shortCycle, longCycle = 100 * time.Microsecond, 500 * time.Microsecond
 	lightLoad, heavyLoad  = 0.55, 0.85
+	// A loop that is fuller still is about to fall behind, as it does during a collection or on a slow CPU. Its cycles
+	// then grow further, since a millisecond more for its lookups is far less than a queue would cost them.
+	longestCycle, fullLoad = 1500 * time.Microsecond, 0.95
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond
 	// The kernel makes a nap longer by about this much.
@@ -31,8 +34,9 @@ type pace struct {
 
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
 func (p *pace) cycle() time.Duration {
-	full := min(max((p.load-lightLoad)/(heavyLoad-lightLoad), 0), 1)
-	return shortCycle + time.Duration(full*float64(longCycle-shortCycle))
+	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
+	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
+		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
 }
 
 // count takes a cycle that has ended, and reports whether the loop is busy.

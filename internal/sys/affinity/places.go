@@ -11,7 +11,7 @@ import (
 // another busy CPU, and anywhere it may have interrupts or another program to serve. A loop that stayed there would
 // fall behind and refuse writes, while the node's other loops had a third of their time to spare. So the busiest loop
 // moves to a vacant part of the CPUs when it is nearly full. If the cause was its own work, that has cost it one cold
-// cache. journal/slow-cpus.md has the measurements.
+// cache. journal/speed/slow-cpus.md has the measurements.
 
 const (
 	nearlyFull = 0.85

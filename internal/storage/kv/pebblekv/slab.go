@@ -2,7 +2,8 @@ package pebblekv
 
 // A commit's values take a few kilobytes. If each commit had an allocation of its own, full write buffers would be
 // over a hundred thousand objects, scattered over the heap, and the collector would wait for memory at each of them.
-// So a space's commits put their values one after another in slabs. journal/collections.md has the measurements.
+// So a space's commits put their values one after another in slabs.
+// journal/speed/collections.md has the measurements.
 
 const (
 	// A new slab has this part of what its space has buffered, so that little lies unused however many spaces there are.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // A loop is one thread with its own sockets. It runs one lane of replicas, and the first loop also runs the node's
@@ -136,6 +138,9 @@ func (p *Loop) drive(ctx context.Context) {
 
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
+		if pace.load > 0.85 && trial.On(1) {
+			cycle += time.Duration(min((pace.load-0.85)/0.1, 1) * float64(time.Millisecond))
+		}
 		p.slice.Store(int64(cycle + napSlack))
 		p.takePlace(&d, pace.load, now)
 		if busy {
@@ -151,7 +156,7 @@ func (p *Loop) drive(ctx context.Context) {
 // takePlace confines a loop that has become busy, and moves one that must.
 func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
 	if d.release != nil && p.MustMove != nil && now-d.reportedAt >= loadWindow/5 {
-		if d.reportedAt = now; p.MustMove(load) {
+		if d.reportedAt = now; trial.On(0) && p.MustMove(load) {
 			d.roam()
 		}
 	}

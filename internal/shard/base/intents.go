@@ -24,7 +24,7 @@ const awaitIntentsPause = 5 * time.Millisecond
 // The attempt is decided only when all have ended, since a mark is counted until then (see removal).
 func (l *leader) placeIntents(w *write) {
 	if len(w.claims)+len(w.leaves) == 0 && !w.req.Answered() {
-		l.commitInTurn(w)
+		l.throttle.commitInTurn(w)
 		return
 	}
 	var refusal *api.Error
@@ -38,7 +38,7 @@ func (l *leader) placeIntents(w *write) {
 		case w.req.Answered():
 			l.abort(w, deadlinePassed())
 		default:
-			l.commitInTurn(w)
+			l.throttle.commitInTurn(w)
 		}
 	}
 	for _, leave := range w.leaves {
@@ -127,7 +127,7 @@ func (l *leader) intentRequest(e *wire.Mutation, attempt *wire.Attempt) *wire.Re
 	return &all.request
 }
 
-// awaitIntents answers an index shard that may have forgotten its intents (index/unique/vouch.go), once the attempts
+// awaitIntents answers an index shard that may have forgotten its intents (index/unique/witness.go), once the attempts
 // that have sent it any have been applied. Those of earlier terms were before this leader began, unless they are
 // prepared.
 func (l *leader) awaitIntents(req *shard.Request) {

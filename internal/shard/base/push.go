@@ -12,7 +12,7 @@ import (
 // As a rule each change is pushed to its subscribers as soon as it is applied. But a push costs both sides several
 // times what a further change in it does. So the changes for an index shard that gets many are gathered until the next
 // tick, if nobody waits for them: they end no mark, and that shard has said that its queries bring no tokens.
-// A change that cannot wait takes the gathered ones with it. journal/index-path.md has the measurements.
+// A change that cannot wait takes the gathered ones with it. journal/indexes/index-path.md has the measurements.
 
 const (
 	// Changes are gathered if the last subscription had at least so many, and at least one in each tick.
@@ -59,15 +59,18 @@ func (l *leader) push(mutations []*wire.Mutation, marked bool) {
 		f.changes++
 		feed := &out.feed
 		*feed = wire.Feed{Mutations: out.mutations, Prompt: now < f.promptUntil}
+		hidden, large := false, false
 		for _, e := range mutations[i:] {
 			if e.Shard == first.Shard {
-				feed.Prompt = feed.Prompt || e.Large() || marked && mayEndMark(e)
+				hidden, large = hidden || e.Hidden, large || e.Large()
+				feed.Prompt = feed.Prompt || large || marked && mayEndMark(e)
 				feed.Mutations, feed.Invalidates = append(feed.Mutations, e), feed.Invalidates || e.Invalidates
 				carry(e, l.read)
 			}
 		}
 		own := feed.Mutations
-		if f.gathers && !feed.Prompt && !feed.Invalidates && len(f.gathered) < maxGatheredBytes {
+		mayWait := f.gathers && !feed.Prompt && !feed.Invalidates || hidden && !large // See revealElsewhere.
+		if mayWait && len(f.gathered) < maxGatheredBytes {
 			l.gather(f, feed)
 		} else {
 			l.send(f, feed, now)
@@ -103,6 +106,9 @@ func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
 		feed.Leader, feed.Prompt, f.invalidating = l.timeline, true, l.state.Lsn
 	}
 	l.nameTimeline(feed)
+	if f.hasHadHidden {
+		l.listHidden(f, feed)
+	}
 	f.sent = l.state.Lsn
 	f.pushed += feed.SizeVT()
 	if f.pushed > wire.SubscriptionBytes || now-max(f.fetchedAt, f.summarizedAt()) > subscriptionTime {

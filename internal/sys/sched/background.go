@@ -1,11 +1,15 @@
 package sched
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
+)
 
 // Background work gets what clients leave over, and the measure of that is how many of their requests are open.
 // By Little's law this is their rate times their wait. So it is below one under a trickle, whatever the machine, and it
 // grows with the load and with anything that makes requests slower: the lane, a disk, a follower, or the background work itself.
-// What a lane spares is in inverse proportion to that number. journal/backfill.md has the measurements.
+// What a lane spares is in inverse proportion to that number. journal/indexes/backfill.md has the measurements.
 
 const (
 	// idleJobs run at once on a lane that has fewer requests open than noClients. Any
@@ -131,8 +135,7 @@ type jobs struct {
 // so that the place is in use for only a share of the time.
 func (l *Lane) start(q *jobs, atOnce func(*Lane) int, share func(*Lane) float64) {
 	for !q.held && len(q.waiting) > 0 && q.running < atOnce(l) {
-		job, began := q.waiting[0], l.Now()
-		q.waiting = q.waiting[1:]
+		job, began := fifo.Pop(&q.waiting), l.Now()
 		q.running++
 		job(func() {
 			rest := time.Duration(float64(l.Now()-began) * max(1/share(l)-1, 0))

@@ -6,11 +6,12 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
 // A page whose sources' leases have run out makes a call for nearly every row, which is fifty times its usual work.
 // If every page did, the node would be too busy to renew the leases, and would stay so. Hence such pages take turns.
-// One that waits loses little, for once the leases are back it has nothing to check. journal/bug-index-node-without-leases.md has the story.
+// One that waits loses little, for once the leases are back it has nothing to check. journal/bugs/bug-index-node-without-leases.md has the story.
 
 const (
 	// A page needs a turn if it would check more rows than this.
@@ -59,8 +60,7 @@ func (s *Server) needsTurn(p plan) bool {
 
 func (s *Server) startUnleased() {
 	for u := &s.unleased; len(u.waiting) > 0 && u.turns < unleasedTurns; {
-		next := u.waiting[0]
-		u.waiting[0], u.waiting = unleasedScan{}, u.waiting[1:]
+		next := fifo.Pop(&u.waiting)
 		switch {
 		case next.req.Abandoned():
 			next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/beat"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // The runtime begins a collection so late that whoever allocates must help to mark, or the heap would pass its goal.
@@ -43,7 +44,7 @@ func CollectEarly(ctx context.Context) {
 		case <-beat.Next(lookInterval):
 		}
 		now := lookAtHeap()
-		if now.collectionDue(before) {
+		if now.collectionDue(before) || trial.Collect && time.Now().UnixMilli()%2000/500 == 1 {
 			runtime.GC()
 		}
 		before = now

@@ -156,7 +156,8 @@ func (p *Loop) drive(ctx context.Context) {
 // takePlace confines a loop that has become busy, and moves one that must.
 func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
 	if d.release != nil && p.MustMove != nil && now-d.reportedAt >= loadWindow/5 {
-		if d.reportedAt = now; trial.On(0) && p.MustMove(load) {
+		trial.Nice(&d.nice, trial.On(0))
+		if d.reportedAt = now; p.MustMove(load) {
 			d.roam()
 		}
 	}

@@ -158,7 +158,8 @@ func (fd *feeder) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 		if b != nil {
 			l.pusher.sendGathered(fd.feedOf(b, from.Shard)) // That may end the subscription.
 		}
-		if b == nil || l.inLimbo() || !fetch.InStep || fd.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) ||
+		if b == nil || l.inLimbo() || !fetch.InStep || fd.feedOf(b, from.Shard).subscriber != from ||
+			!l.hasAllOf(&fetch) ||
 			l.txns.Unsettled(from.Shard) {
 			feeds.Add((*wire.Feed)(nil))
 			continue
@@ -179,7 +180,9 @@ func (fd *feeder) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
 
 // subscribe returns the answer to a fetch, and has later changes pushed if that leaves none out.
 // An answer that only renews a subscription is made in the given memory, and has the watermark itself and no copy.
-func (fd *feeder) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed) *wire.Feed {
+func (fd *feeder) subscribe(
+	b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed,
+) *wire.Feed {
 	l := fd.leader
 	f, now := fd.feedOf(b, from.Shard), l.term.Now()
 	l.pusher.sendGathered(f)
@@ -252,7 +255,7 @@ func (fd *feeder) forgetRemovedBuilds() {
 		}
 		return removed
 	})
-	maps.DeleteFunc(l.spreader.widths, func(build api.BuildID, _ map[string]uint32) bool { return l.build(build) == nil })
+	maps.DeleteFunc(l.spreader.widths, func(id api.BuildID, _ map[string]uint32) bool { return l.build(id) == nil })
 }
 
 // feedTo returns the feed of an index shard, or nil if its build is gone.

@@ -67,7 +67,8 @@ func (ls *lessor) resumeGranting(f *feed) {
 
 // hasLapse reports whether a later leader may find a lapse of an index shard in the log.
 func (ls *lessor) hasLapse(f *feed) bool {
-	return slices.Contains(ls.leader.state.Lapses.GetShards(), f.shard) || slices.Contains(ls.lapses.proposed.GetShards(), f.shard)
+	return slices.Contains(ls.leader.state.Lapses.GetShards(), f.shard) ||
+		slices.Contains(ls.lapses.proposed.GetShards(), f.shard)
 }
 
 // logLapses brings the log up to date. One command has all the lapses, and follows the last by as long as a mark

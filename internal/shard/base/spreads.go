@@ -33,7 +33,8 @@ func (sp *spreader) chooseWidth(c *wire.Commit, b *build, e schema.Entry) uint32
 	if width <= frozen {
 		return frozen
 	}
-	if first := schema.BucketShard(b.Ranges, value, 0); sp.leader.feeder.feedOf(b, first).spreads[string(value)] < width {
+	first := schema.BucketShard(b.Ranges, value, 0)
+	if sp.leader.feeder.feedOf(b, first).spreads[string(value)] < width {
 		spread := b.mutation(wire.Mutation_SPREAD, e, 1)
 		spread.Width = width
 		c.Mutations = append(c.Mutations, spread)

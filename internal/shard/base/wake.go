@@ -43,7 +43,8 @@ func (s *wakes) tick(now time.Duration) {
 		return
 	}
 	// After a rest, every source of a large table would call every index shard at once. One call wakes a shard for all.
-	if s.staggered = l.summarizer.epoch != nil && now-l.summarizer.epoch.renewedAt >= wakeInterval && !s.staggered; s.staggered {
+	epoch := l.summarizer.epoch
+	if s.staggered = epoch != nil && now-epoch.renewedAt >= wakeInterval && !s.staggered; s.staggered {
 		s.dueAt = now + wakeInterval/4 + time.Duration(l.term.Rand().Int64N(int64(wakeInterval)))
 		return
 	}

@@ -57,7 +57,7 @@ as `tending` or `waking`. A standstill made up half a leader in order to read.
 
 **Packages or types.** A job got a package if it needs little of the leader: `aggregate` and `bulkwrite` need only the
 term and at most one function, `expiry` four methods and `backfill` six. `layout` and `captured` read rows, and need
-none. We drafted a package for watching changes too, and counted ten methods in its interface, so it stayed a type.
+none. A package for watching changes would have needed about ten, so it stayed a type.
 So did feeds, pushes, leases, summaries, invalidations and the throttle, which all share `feed`.
 
 **What that leaves.** Each such type has its own fields, but most also point to the leader, so the compiler does not
@@ -78,7 +78,7 @@ to 60 had the same digests before and after the renames, and before and after ea
 **Assertions** were all off in releases, which we had not expected. `invariant.Check` now always panics, and
 `invariant.On` guards only checks that read the disk or go through a whole message. Their cost was not measured. The
 risk is a false alarm in `Apply`, which would stop every replica of a shard. The checks have been on in every simulated
-schedule and fault run. One in the router stays off, since it runs in applications and guards no answer.
+schedule, and in builds with failpoints. One in the router stays off, since it runs in applications and guards no answer.
 
 **Logic written twice.** A search for runs of five or more equal lines found mostly declarations and `switch`
 statements. Three copies of syncing a directory became `durable.SyncDir`, and two of taking a background job off its

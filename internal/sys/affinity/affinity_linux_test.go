@@ -39,7 +39,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 		var together []int
 		for part := range parts {
 			crowdedParts.Clear()
-			release := Confine(part, parts)
+			release := confine(part, parts)
 			together = append(together, Usable()...)
 			release()
 		}
@@ -47,7 +47,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 			t.Errorf("%d parts have %v together, want %v", parts, together, all)
 		}
 	}
-	defer Confine(0, len(all)+1)()
+	defer confine(0, len(all)+1)()
 	if got := Usable(); !slices.Equal(got, all) {
 		t.Errorf("with more parts than CPUs a goroutine may run on %v, want %v", got, all)
 	}
@@ -55,7 +55,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 
 func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
 	all := Usable()
-	defer Confine(0, 2)()
+	defer confine(0, 2)()
 	if BeforeExec(); !slices.Equal(Usable(), all) {
 		t.Errorf("it would inherit %v, want %v", Usable(), all)
 	}
@@ -71,7 +71,7 @@ func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
 	var rivals sync.WaitGroup
 	for range 4 {
 		rivals.Go(func() {
-			defer Confine(0, len(all))()
+			defer confine(0, len(all))()
 			for start := time.Now(); !free.Load() && time.Since(start) < time.Minute; {
 				if len(Usable()) == len(all) {
 					free.Store(true)

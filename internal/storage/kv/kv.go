@@ -9,6 +9,10 @@
 // does not return.
 package kv
 
+// ByValue is the first byte of keys that go on with a value, as package keys encodes it, and that are mostly scanned
+// one value at a time. An engine may make such scans cheaper. That changes no result.
+const ByValue = 'e'
+
 // Engine holds all of a node's spaces. It is safe for concurrent use.
 type Engine interface {
 	// Space opens a space, which is empty if nothing was ever committed to it.

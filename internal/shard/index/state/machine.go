@@ -16,11 +16,11 @@ import (
 
 // The first byte of each key in the space.
 const (
-	ancestorPrefix  = 'a' // + shard → wire.Ancestor
-	tablePrefix     = 'd' // → api.Table
-	eraPrefix       = 'b' // + source + the LSN before the era → wire.Era
-	entryPrefix     = 'e' // + entry key → see Entry
-	tombstonePrefix = 't' // + source + entry key → version
+	ancestorPrefix  = 'a'        // + shard → wire.Ancestor
+	tablePrefix     = 'd'        // → api.Table
+	eraPrefix       = 'b'        // + source + the LSN before the era → wire.Era
+	entryPrefix     = kv.ByValue // + entry key → see Entry
+	tombstonePrefix = 't'        // + source + entry key → version
 )
 
 // Machine is a State, and the only means of changing it.

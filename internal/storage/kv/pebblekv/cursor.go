@@ -24,6 +24,12 @@ type cursor struct {
 
 // first moves to the first key of what is left of the range, and reports whether there is one.
 func (c *cursor) first() bool {
+	if c.it.engine == nil {
+		c.it = iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse, filters: filtersFor(c.rest)}
+		if c.addHole != nil {
+			c.it.pass = c.pass
+		}
+	}
 	for !c.rest.empty() {
 		if c.nextStretch(); c.stretch.empty() {
 			continue
@@ -59,11 +65,6 @@ func (c *cursor) nextStretch() {
 func (c *cursor) begin() bool {
 	if c.from = append(c.from[:0], c.stretch.lower...); c.reverse {
 		c.from = append(c.from[:0], c.stretch.upper...)
-	}
-	if c.it.engine == nil {
-		if c.it = (iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse}); c.addHole != nil {
-			c.it.pass = c.pass
-		}
 	}
 	return c.it.begin(c.base, c.stretch)
 }

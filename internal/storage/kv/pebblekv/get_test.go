@@ -8,15 +8,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestLookingForNewKeysReadsHardlyAnyBlocks(t *testing.T) {
-	t.Parallel()
+// countingReads returns a file system in memory, and the count of its reads.
+func countingReads() (vfs.FS, *atomic.Int64) {
 	var reads atomic.Int64
-	counted := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
 			reads.Add(1)
 		}
 		return nil
-	}))
+	})), &reads
+}
+
+func TestLookingForNewKeysReadsHardlyAnyBlocks(t *testing.T) {
+	t.Parallel()
+	counted, reads := countingReads()
 	e, err := Open(Config{FS: counted, Dir: "data"})
 	must(t, err)
 	defer e.Close()

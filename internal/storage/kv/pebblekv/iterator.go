@@ -133,6 +133,8 @@ type iterator struct {
 	reverse bool
 	// pass, unless nil, is shown the deleted keys that the iterator steps over, and perhaps others. It returns false.
 	pass func(key []byte) bool
+	// filters must pass every block that has a key in any of the ranges at which the iterator begins.
+	filters []pebble.BlockPropertyFilter
 
 	buffered runIterator
 	stored   *pebble.Iterator
@@ -148,7 +150,9 @@ type iterator struct {
 func (it *iterator) begin(from pebble.Reader, r keyRange) bool {
 	if it.stored == nil {
 		var err error
-		it.stored, err = from.NewIter(&pebble.IterOptions{LowerBound: r.lower, UpperBound: r.upper, SkipPoint: it.pass})
+		it.stored, err = from.NewIter(&pebble.IterOptions{
+			LowerBound: r.lower, UpperBound: r.upper, SkipPoint: it.pass, PointKeyFilters: it.filters,
+		})
 		it.engine.must(err)
 	} else {
 		it.stored.SetBounds(r.lower, r.upper)

@@ -75,6 +75,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 		offload(s.Lane, func() { read(reads) }, func() {
 			q.running--
 			if !req.Answered() {
+				req.Prefetched = reads
 				reads.Use(func() { r.serve(req) })
 			}
 			q.start()

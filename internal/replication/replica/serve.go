@@ -340,13 +340,18 @@ func (e env) Share(req *shard.Request, work func()) {
 	if req.Writes() {
 		share = &e.r.set.Lane.Writes
 	}
-	if !share.Try(link, func() { e.resumeWith(work) }) {
-		share.Queue(sched.Job{Account: req.Account, Link: link, Request: req, Run: func() { e.resumeWith(work) }})
+	if !share.Try(link, func() { e.resumeWith(req, work) }) {
+		share.Queue(sched.Job{Account: req.Account, Link: link, Request: req, Run: func() { e.resumeWith(req, work) }})
 	}
 }
 
-func (e env) resumeWith(work func()) {
-	if e.resume() {
+// resumeWith gives the work what was prefetched for its request, which may have waited for its turn or its tokens.
+func (e env) resumeWith(req *shard.Request, work func()) {
+	switch {
+	case !e.resume():
+	case req.Prefetched != nil:
+		req.Prefetched.Use(work)
+	default:
 		work()
 	}
 }

@@ -7,6 +7,8 @@ type cursor struct {
 	*view
 	it      iterator
 	reverse bool
+	// known are rows that a prefetch has read. They come before all that the iterator has to find.
+	known []row
 	// The iterator is bounded to `stretch`, which ends at a hole or at the range's end. `rest` is what follows that hole.
 	stretch, rest keyRange
 
@@ -24,7 +26,10 @@ type cursor struct {
 
 // first moves to the first key of what is left of the range, and reports whether there is one.
 func (c *cursor) first() bool {
-	if c.it.engine == nil {
+	if len(c.known) > 0 {
+		return true
+	}
+	if c.it.engine == nil && !c.rest.empty() {
 		c.it = iterator{engine: c.engine, runs: c.buffer.runs(), reverse: c.reverse, filters: filtersFor(c.rest)}
 		if c.addHole != nil {
 			c.it.pass = c.pass
@@ -41,8 +46,29 @@ func (c *cursor) first() bool {
 	return false
 }
 
-func (c *cursor) next() bool { return c.arrive(c.it.next()) || c.first() }
-func (c *cursor) close()     { c.it.close() }
+func (c *cursor) next() bool {
+	if len(c.known) > 0 {
+		c.known = c.known[1:]
+		return c.first()
+	}
+	return c.arrive(c.it.next()) || c.first()
+}
+
+func (c *cursor) key() []byte {
+	if len(c.known) > 0 {
+		return c.known[0].key
+	}
+	return c.it.key()
+}
+
+func (c *cursor) value() []byte {
+	if len(c.known) > 0 {
+		return c.known[0].value
+	}
+	return c.it.value()
+}
+
+func (c *cursor) close() { c.it.close() }
 
 func (c *cursor) nextStretch() {
 	r := c.rest

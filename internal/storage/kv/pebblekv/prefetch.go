@@ -8,8 +8,8 @@ import (
 )
 
 // A read waits for memory dozens of times even if all its blocks are cached, so a prefetch keeps what it has read.
-// The space takes that for its own answer if no write can have come between: it has not committed since the prefetch
-// was made, and none of its pending writes touches the keys.
+// The space takes that for its own answer if it has not committed since the prefetch was made, and lays its pending
+// writes over it as over any other.
 
 // A prefetch keeps so many reads at most, and rows of about so many bytes. The rest is made again.
 const maxPrefetchedReads, maxPrefetchedBytes = 64, 256 << 10
@@ -21,17 +21,18 @@ type prefetch struct {
 	gets    []row
 	scans   []prefetchedScan
 	bytes   int
+	// free is the unused end of the buffer that the last row was copied to.
+	free []byte
 }
 
+// A row has a stored key.
 type row struct{ key, value []byte }
 
 type prefetchedScan struct {
 	keyRange
 	reverse bool
-	// rows are the first that it visited, each as its key and then its value. They end at `ends`.
-	rows  []byte
-	ends  []int32
-	whole bool // the range has no others
+	rows    []row // the first that it visited
+	whole   bool  // the range has no others
 }
 
 func (s *space) Prefetch() kv.Prefetch { return &prefetch{space: s, commits: s.commits} }
@@ -55,23 +56,35 @@ func (p *prefetch) Scan(lo, hi []byte, reverse bool, visit func(key, value []byt
 		return
 	}
 	scan := prefetchedScan{keyRange: r, reverse: reverse, whole: true}
-	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse}, &pending{}, func(key, value []byte) bool {
+	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse}, r, &pending{}, func(key, value []byte) bool {
 		if scan.whole = scan.whole && p.hasRoom(); scan.whole {
-			scan.rows, p.bytes = append(append(scan.rows, key...), value...), p.bytes+len(key)+len(value)
-			scan.ends = append(scan.ends, int32(len(scan.rows)-len(value)), int32(len(scan.rows)))
+			scan.rows = append(scan.rows, p.keep(key, value))
 		}
 		more := visit(key, value)
 		scan.whole = scan.whole && more
 		return more
 	})
-	if scan.whole || len(scan.ends) > 0 {
+	if scan.whole || len(scan.rows) > 0 {
 		p.scans = append(p.scans, scan)
 	}
 }
 
+// keep copies a row. Each buffer is as large as all before it, so that a page's rows take few allocations.
+func (p *prefetch) keep(key, value []byte) row {
+	keyBytes := prefixBytes + len(key)
+	size := keyBytes + len(value)
+	if len(p.free) < size {
+		p.free = make([]byte, max(size, p.bytes))
+	}
+	both := append(storedKey(p.free[:0:size], p.space.id, key), value...)
+	p.free, p.bytes = p.free[size:], p.bytes+size
+	return row{both[:keyBytes:keyBytes], both[keyBytes:]}
+}
+
 func (p *prefetch) Use(f func()) {
+	outer := p.space.prefetched
 	p.space.prefetched = p
-	defer func() { p.space.prefetched = nil }()
+	defer func() { p.space.prefetched = outer }()
 	f()
 }
 
@@ -86,26 +99,23 @@ func (p *prefetch) get(key []byte) (value []byte, ok bool) {
 	return nil, false
 }
 
-// scan visits what it has of a range, and returns the part that is still to be visited.
-func (p *prefetch) scan(r keyRange, reverse bool, visit func(key, value []byte) bool) (rest keyRange) {
+// scan returns the first rows that it has of a range, and the part that lies beyond them.
+func (p *prefetch) scan(r keyRange, reverse bool) (first []row, rest keyRange) {
+	if !p.current() {
+		return nil, r
+	}
 	at := slices.IndexFunc(p.scans, func(s prefetchedScan) bool {
 		return s.reverse == reverse && bytes.Equal(s.lower, r.lower) && bytes.Equal(s.upper, r.upper)
 	})
-	if at < 0 || !p.current() {
-		return r
+	if at < 0 {
+		return nil, r
 	}
-	scan := p.scans[at]
-	var key []byte
-	for start, ends := int32(0), scan.ends; len(ends) > 0; start, ends = ends[1], ends[2:] {
-		if key = scan.rows[start:ends[0]:ends[0]]; !visit(key, scan.rows[ends[0]:ends[1]:ends[1]]) {
-			return keyRange{}
-		}
-	}
+	first = p.scans[at].rows
 	switch {
-	case scan.whole:
-		return keyRange{}
+	case p.scans[at].whole:
+		return first, keyRange{}
 	case reverse:
-		return keyRange{r.lower, storedKey(nil, p.space.id, key)}
+		return first, keyRange{r.lower, first[len(first)-1].key}
 	}
-	return keyRange{append(storedKey(nil, p.space.id, key), 0), r.upper}
+	return first, keyRange{append(first[len(first)-1].key, 0), r.upper}
 }

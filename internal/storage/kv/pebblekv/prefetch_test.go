@@ -69,3 +69,25 @@ func TestAPrefetchChangesNoRead(t *testing.T) {
 		t.Errorf("only %d prefetches were of use", spared)
 	}
 }
+
+// A page that follows a write to its value finds that write pending.
+func TestAPendingWriteDoesNotMakeAPrefetchedScanAgain(t *testing.T) {
+	t.Parallel()
+	e := uncompacted(t)
+	s := e.Space(1)
+	for n := range 4 {
+		s.Set(rowKey(n), []byte{1})
+	}
+	s.Commit()
+	e.Flush()
+	p := s.Prefetch()
+	readRows(p, 0, 10, true, 10)
+	s.Set(rowKey(4), []byte{1})
+	s.Delete(rowKey(2))
+	s.(*space).base = nil // Any read of Pebble now panics.
+	p.Use(func() {
+		if rows := readRows(s, 0, 10, true, 10); !slices.Equal(rows, []int{4, 3, 1, 0}) {
+			t.Errorf("the scan found %v", rows)
+		}
+	})
+}

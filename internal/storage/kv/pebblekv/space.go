@@ -43,13 +43,13 @@ func (v *view) Get(key []byte) []byte { return v.get(storedKey(nil, v.id, key)) 
 
 func (v *view) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) bool) {
 	if r, ok := storedRange(v.id, lo, hi); ok {
-		merge(&cursor{view: v, rest: r, reverse: reverse}, &pending{}, visit)
+		merge(&cursor{view: v, rest: r, reverse: reverse}, r, &pending{}, visit)
 	}
 }
 
-// merge visits a new cursor's keys, as later writes have left them.
-func merge(c *cursor, p *pending, visit func(key, value []byte) bool) {
-	i, end := p.span(c.rest)
+// merge visits the keys of a new cursor over a range, as later writes have left them.
+func merge(c *cursor, r keyRange, p *pending, visit func(key, value []byte) bool) {
+	i, end := p.span(r)
 	step := 1
 	if c.reverse {
 		step, i, end = -1, end-1, i-1
@@ -59,14 +59,14 @@ func merge(c *cursor, p *pending, visit func(key, value []byte) bool) {
 		if !stored {
 			order = -1
 		} else if i != end {
-			order = step * bytes.Compare(p.key(p.writes[i]), c.it.key())
+			order = step * bytes.Compare(p.key(p.writes[i]), c.key())
 		}
 		if order <= 0 {
 			value := p.value(p.writes[i])
 			more = len(value) == 0 || visit(p.key(p.writes[i])[prefixBytes:], value)
 			i += step
-		} else if !p.isCleared(c.it.key()) {
-			more = visit(c.it.key()[prefixBytes:], c.it.value())
+		} else if !p.isCleared(c.key()) {
+			more = visit(c.key()[prefixBytes:], c.value())
 		}
 		if more && order >= 0 {
 			stored = c.next()
@@ -124,12 +124,9 @@ func (s *space) Scan(lo, hi []byte, reverse bool, visit func(key, value []byte) 
 		return
 	}
 	s.buffer.noteRead()
-	if s.prefetched != nil && !s.pending.touches(r) {
-		if r = s.prefetched.scan(r, reverse, visit); r.empty() {
-			return
-		}
-	}
-	merge(&cursor{view: &s.view, rest: r, reverse: reverse, addHole: s.holes.add}, s.pending, visit)
+	c := cursor{view: &s.view, reverse: reverse, addHole: s.holes.add}
+	c.known, c.rest = s.prefetched.scan(r, reverse)
+	merge(&c, r, s.pending, visit)
 }
 
 func (s *space) Commit() {

@@ -98,14 +98,21 @@ func (t *top) apply(change *wire.Mutation) {
 	}
 }
 
-func (t *top) hasRoomFor(e state.Entry) bool {
-	return len(t.rows) < MaxRows && t.live+len(e.Key)+len(e.Fields) <= MaxBytes
+func (t *top) hasRoomFor(rows, size int) bool {
+	return len(t.rows)+rows <= MaxRows && t.live+size <= MaxBytes
 }
 
-// extend moves the boundary past the first entry beyond it.
-func (t *top) extend(e state.Entry) {
-	t.insert(0, e)
-	if t.descending {
+// extend moves the boundary past the next entries beyond it, which have so many bytes. Most of the values that have to
+// be read are quiet ones, so it leaves little room to grow.
+func (t *top) extend(entries []state.Entry, size int) {
+	if len(t.data)+size > cap(t.data) {
+		t.compact((t.live + size) * 9 / 8)
+	}
+	t.rows = slices.Insert(t.rows, 0, make([]row, len(entries), MaxRows)...)
+	for i, e := range entries {
+		t.rows[len(entries)-1-i] = t.store(e)
+	}
+	if e := entries[len(entries)-1]; t.descending {
 		t.hi = append(t.hi[:0], e.Key...)
 	} else {
 		t.lo = append(append(t.lo[:0], e.Key...), 0)
@@ -142,10 +149,16 @@ func (t *top) insert(at int, e state.Entry) {
 	if len(t.data)+size > cap(t.data) {
 		t.compact(2 * (t.live + size))
 	}
+	t.rows = slices.Insert(t.rows, at, t.store(e))
+}
+
+// store appends an entry to the data, which must have room for it.
+func (t *top) store(e state.Entry) row {
+	size := len(e.Key) + len(e.Fields)
 	r := row{at: uint32(len(t.data)), end: uint32(len(t.data) + size), keyLen: uint16(len(e.Key)), recordAt: uint16(e.RecordAt)}
 	t.data = append(append(t.data, e.Key...), e.Fields...)
 	t.live += size
-	t.rows = slices.Insert(t.rows, at, r)
+	return r
 }
 
 // compact copies the live bytes to a new buffer.

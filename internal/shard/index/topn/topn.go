@@ -38,6 +38,8 @@ type Cache struct {
 	young, old map[string]*ends
 	youngBytes int
 	limit      cache.Size
+	// scratch is the list in which a scan gathers the entries that it will keep.
+	scratch []state.Entry
 }
 
 // ends are the two ends of one value, ascending and descending. Either may be nil.
@@ -169,17 +171,22 @@ func (c *Cache) scanBeyond(t *top, lo, hi []byte, visit func(state.Entry) bool) 
 		return
 	}
 	before, growing, stopped := cap(t.data), adjoins, false
-	spare := spareRows
+	spare, kept, keptBytes := spareRows, c.scratch[:0], 0
 	c.uncached(lo, hi, t.descending, func(e state.Entry) bool {
-		growing = growing && t.hasRoomFor(e)
-		if growing {
-			t.extend(e)
+		size := keptBytes + len(e.Key) + len(e.Fields)
+		if growing = growing && t.hasRoomFor(len(kept)+1, size); growing {
+			kept, keptBytes = append(kept, e), size
 		}
 		if stopped = stopped || !visit(e); stopped {
 			spare--
 		}
 		return !stopped || growing && spare > 0
 	})
+	if len(kept) > 0 {
+		t.extend(kept, keptBytes)
+		clear(kept)
+		c.scratch = kept
+	}
 	if growing && spare > 0 && toTheEnd {
 		t.markComplete()
 	}

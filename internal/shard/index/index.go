@@ -68,7 +68,7 @@ func Open(id api.ShardID, space kv.Space, saved []byte, options Options) shard.M
 	return &machine{replicated: state.Open(id, space, saved, options.CacheBytes), options: options}
 }
 
-func (m *machine) Begin(api.Term) {}
+func (m *machine) Begin(api.Term) { m.replicated.SetLeading(false) }
 
 func (m *machine) Apply(command []byte) any { return m.replicated.Apply(command) }
 

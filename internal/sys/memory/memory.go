@@ -50,11 +50,13 @@ func DefaultMemory() int64 {
 // Engine is the storage engine's share, for its cache and its write buffers.
 func Engine(memory int64) int64 { return memory * 2 / 5 }
 
-// Cache is what a replica may keep of its latest reads, on a node with so many of its kind. Index shards are fewer than
-// base shards and take the lookups, so each kind has its own part. Mostly only leaders keep any, and so use a third.
-func Cache(memory, replicasOfKind int64) int {
-	return int(min(memory/6/max(replicasOfKind, 1), memory/32))
-}
+// RecordCache is what a base shard's leader may keep of its latest records, on a node with so many base replicas.
+// As a rule a node leads a third of them.
+func RecordCache(memory, replicas int64) int { return int(min(memory/6/max(replicas, 1), memory/32)) }
+
+// LookupCache is what an index shard's leader may keep of its latest answers, on a node that leads so many.
+// These caches get more in all, since each miss makes a lookup wait for the engine.
+func LookupCache(memory, leaders int64) int { return int(min(memory/6/max(leaders, 1), memory/16)) }
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.
 func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }

@@ -147,6 +147,21 @@ func (s *State) appendEntriesOf(dst []Entry, value []byte) []Entry {
 	return entries
 }
 
+// SetLeading must be called at the start of a term, and again if this replica comes to lead it.
+func (s *State) SetLeading(leads bool) {
+	s.leads = leads
+	s.presence.walking = false // A step that an earlier term began will never end.
+}
+
+// ownersBytes leaves most of the memory to leaders, since followers are seldom asked.
+func (s *State) ownersBytes() int {
+	const followerShare = 4
+	if s.leads {
+		return s.cacheBytes.Bytes()
+	}
+	return s.cacheBytes.Bytes() / followerShare
+}
+
 // knownOwner tells from memory, if it can, the only entry of a value. The entry has no key if the value has none.
 func (s *State) knownOwner(value []byte) (_ Entry, known bool) {
 	owner, cached := s.owners.Get(value)

@@ -41,9 +41,10 @@ type Machine struct {
 // Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
 func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
 	m := &Machine{
-		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes), cacheBytes: cacheBytes},
+		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, cacheBytes: cacheBytes},
 		recent: map[int]*recentWrites{},
 	}
+	m.owners = cache.New(m.ownersBytes)
 	wire.MustDecode(m.saved, saved)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}

@@ -21,8 +21,8 @@ const (
 	// A walk over so many entries costs about as much as one seek.
 	entriesPerMiss = 128
 	maxWalkStep    = 16 << 10
-	// The filter takes this part of what the cache of owners may. Beyond that it lets more absent values through.
-	filterShare = 2
+	// The filter takes this part of what a leader's cache of owners may. Beyond that it lets more absent values through.
+	filterShare = 4
 )
 
 // presence is the filter, and the walk that fills it.
@@ -69,9 +69,6 @@ func (s *State) FillFilter(term shard.Term) {
 		})
 	})
 }
-
-// ResumeFilling must be called at the start of a term, since a step that an earlier one began will never end.
-func (s *State) ResumeFilling() { s.presence.walking = false }
 
 // hashValues hashes the values of some entries. It also returns the key of the one after them, or nil at the end.
 func hashValues(r kv.Reader, from []byte, count int) (hashes []uint64, next []byte) {

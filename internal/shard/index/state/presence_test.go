@@ -80,7 +80,7 @@ func TestWhatMemoryTellsOfAValueAgreesWithTheEngine(t *testing.T) {
 			}
 			if rng.IntN(10) == 0 { // A new term begins.
 				s.endRead = nil
-				s.ResumeFilling()
+				s.SetLeading(true)
 			} else if rng.IntN(2) == 0 {
 				s.tick()
 			}

@@ -47,6 +47,8 @@ type State struct {
 	cacheBytes cache.Size
 	presence   presence
 	scratch    []byte
+	// leads says that this replica has led the latest term of which it has applied anything.
+	leads bool
 }
 
 // Defined reports whether the shard has logged what it is an index of. Nothing else may be asked before.

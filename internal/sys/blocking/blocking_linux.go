@@ -15,10 +15,13 @@ func Sleep(d time.Duration) { nanosleep(new(syscall.NsecToTimespec(int64(d)))) }
 
 // ReadAt reports whether it has filled a buffer from a file. It keeps its processor if the page cache has the bytes.
 // It returns false for a failure, for the end of the file, and on a file system that cannot say what is cached.
-// The caller should then make an ordinary read.
-func ReadAt(fd uintptr, into []byte, offset int64) bool {
+// The caller should then make an ordinary read. If it has to go to the disk, it has so many bytes fetched beyond these.
+func ReadAt(fd uintptr, into []byte, offset, ahead int64) bool {
 	n, err := unix.Preadv2(int(fd), [][]byte{into}, offset, unix.RWF_NOWAIT)
 	if err == unix.EAGAIN || err == nil && n < len(into) {
+		if ahead > 0 {
+			_ = unix.Fadvise(int(fd), offset+int64(len(into)), ahead, unix.FADV_WILLNEED) // It is only a hint.
+		}
 		n = pread(fd, into, offset)
 	}
 	return n == len(into)

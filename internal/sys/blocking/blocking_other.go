@@ -8,4 +8,4 @@ import "time"
 func Sleep(d time.Duration) { time.Sleep(d) }
 
 // ReadAt leaves every read to its caller here.
-func ReadAt(uintptr, []byte, int64) bool { return false }
+func ReadAt(uintptr, []byte, int64, int64) bool { return false }

@@ -11,7 +11,7 @@ Six workers resolved it in one tree, each in folders of their own. That took 27 
 |---|---|
 | Its fix of forks, with the catalog's timelines, and the schedules and planted bugs for that | Main's rule passes scripts that this one fails. |
 | Stubs in unique indexes | They misread every stored entry. |
-| Its speed work in storage, memory and replication, with its figures in `bench/results` and `journal/bulk-work.md` | Each part needs a measurement of its own. `git show 40ab17a:PATH` has them, and the run on 900 machines in `journal/scale.md`. |
+| Its speed work in storage, memory and replication, with its figures in `bench/results` and `journal/bulk-work.md` | Each part needs a measurement of its own. `git show 40ab17a:PATH` has them, and the run on 900 machines in `journal/cluster/scale.md`. |
 | `settleAmidWrites` | It loosened a check. |
 | Sessions that forget former shards | Such a position may be the only evidence of a lost write. |
 

@@ -20,7 +20,7 @@ import (
 // lack it. The list depends on keys alone, so a block that only deletes an entry is read like any other.
 //
 // The lists are one of Pebble's block properties. A table without them is read in full, and a version of Ledgerline
-// that does not know them ignores them, so they need no new data format. journal/cold-reads.md has the measurements.
+// that does not know them ignores them, so they need no new data format. journal/storage/cold-reads.md has the measurements.
 
 const (
 	// prefixProperty is stored in the tables. It must change if prefixOf or fingerprintOf ever does.

@@ -3,6 +3,7 @@
 package blocking
 
 import (
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -27,7 +28,36 @@ func ReadAt(fd uintptr, into []byte, offset, ahead int64) bool {
 	return n == len(into)
 }
 
-// The stack must not grow while a goroutine is without a processor, which is why the next two may not split it.
+// A Signal wakes one goroutine, which waits on a thread of its own. It remembers one Send.
+type Signal struct{ sent atomic.Uint32 }
+
+const futexWait, futexWake = 128, 129 // the private kinds
+
+// NewSignal returns one that has not been sent.
+func NewSignal() *Signal { return &Signal{} }
+
+// Send never blocks.
+func (s *Signal) Send() {
+	s.sent.Store(1)
+	_, _, _ = syscall.RawSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(&s.sent)), futexWake, 1)
+}
+
+// Wait returns once the signal has been sent since Wait last returned.
+func (s *Signal) Wait() {
+	for s.sent.Swap(0) == 0 {
+		waitWhileZero(unsafe.Pointer(&s.sent))
+	}
+}
+
+// The stack must not grow while a goroutine is without a processor, which is why the next three may not split it.
+
+//go:nosplit
+//go:norace
+func waitWhileZero(word unsafe.Pointer) {
+	entersyscallblock()
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(word), futexWait, 0, 0, 0, 0)
+	exitsyscall()
+}
 
 //go:nosplit
 //go:norace

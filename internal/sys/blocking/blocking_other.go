@@ -9,3 +9,20 @@ func Sleep(d time.Duration) { time.Sleep(d) }
 
 // ReadAt leaves every read to its caller here.
 func ReadAt(uintptr, []byte, int64, int64) bool { return false }
+
+// A Signal is a channel here.
+type Signal struct{ sent chan struct{} }
+
+// NewSignal returns one that has not been sent.
+func NewSignal() *Signal { return &Signal{make(chan struct{}, 1)} }
+
+// Send never blocks.
+func (s *Signal) Send() {
+	select {
+	case s.sent <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns once the signal has been sent since Wait last returned.
+func (s *Signal) Wait() { <-s.sent }

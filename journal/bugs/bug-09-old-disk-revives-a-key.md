@@ -9,6 +9,6 @@ That was long enough for an admin key to create a successor (`old_disk_revives_r
 Without it, every key gets `unavailable` and the node is not ready. The agent (`agent/keys.go`) reads from the catalog's confirmed leader, and asks the nodes in turn.
 A node answers only if its own keys are confirmed, so two old disks cannot vouch for each other. The note is set once a view as new as the answer is saved. No timeout stands in for an answer.
 
-**Tests.** `TestAnOldDiskDoesNotReviveARevokedKey`, `TestRebootedNodesDoNotVouchForEachOthersKeys`.
+**Tests.** `TestAnOldDiskDoesNotReviveARevokedKey`, `TestRebootedNodesDoNotConfirmEachOthersKeys`.
 
 **Cost.** After a reboot, keys wait for one read of the catalog and one save. If every reachable node has rebooted and the catalog is down, only certificates work. Two new messages between agents, and a field in the node's log.

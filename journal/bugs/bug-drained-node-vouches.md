@@ -20,7 +20,7 @@ So until they hear one, the key has at those nodes what needs no majority: the s
 We considered letting only a node with a working shard vouch. That leaves the key valid at the node itself, and takes valid keys from the rebooted half of a cluster that is down.
 
 **Tests.** `TestARevocationWaitsForANodeThatWasDrainedWhileItWasOff`, `TestANodeThatKnowsOfItsDrainIsPassedOverAndAcceptsNoRevokedKey`, `TestANodeThatWasAMemberAgainMustLearnOfItsNextDrainToo`,
-`TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestAReplicaJudgesCredentialsAgain`, `TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp`. `TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey` is expected to fail, and so is the last check of the fourth.
+`TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials`, `TestAReplicaJudgesCredentialsAgain`, `TestAnOldDiskTakesNoKeysFromANodeThatItKnowsToBeGivenUp`. `TestANodeThatWasGivenUpAndReturnsConfirmsNoRevokedKey` is expected to fail, and so is the last check of the fourth.
 
 **Cost.** A dead node that is drained must also be given up, or revocations fail and name it, though all other nodes refuse the key. For `certs revoke` that holds of every drained node that is off. A given-up node that returns vouches for nobody until the catalog has heard it. A drained node takes no key while the catalog is down.
 A revocation may wait 3.5 s for one after the catalog's election, and `drain` a second longer. A field of a node, in format 3.

@@ -12,7 +12,7 @@ A node's word that it has nothing else counts only after its replica's answer, w
 
 At first a node was also awaited for a replica that the group knew to be removed or given up, which failed 2 schedules of 3,500.
 
-**The tests.** `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAGroupOnDrainedMachinesIsWaitedFor`, `TestShardsWhoseReplicasAreAllEmpty`, `TestADrainedNodeKnowsThatItsOldGapTookNothing`, `TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing`, `TestANodesWordThatItHasNothingElseFollowsItsReplicas`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
+**The tests.** `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAGroupOnDrainedMachinesIsWaitedFor`, `TestShardsWhoseReplicasAreAllEmpty`, `TestADrainedNodeKnowsThatItsOldGapTookNothing`, `TestAFormerHolderThatHasLostItsLogDoesNotSayThatItHadNothing`, `TestANodesReportThatItHasNothingElseFollowsItsReplicas`, and the scenario `replica-that-has-come-and-gone-is-asked-after`.
 
 **The cost.** After a restore across a move, a shard waits for a drained node that held it meanwhile, until that starts or is given up. It no longer waits for nodes that never held it. A power cut waits for nobody new.
 A plan grows by about 15 bytes for each node that the shard has left, in format 3. A removed replica is deleted a round trip later.

@@ -6,6 +6,6 @@
 
 **Fix.** A process that has replaced itself ignores the flag, and stops as any other would.
 
-**Test.** `TestTheOperatorsWordDoesNotOutlastARestartForDamage`.
+**Test.** `TestTheOperatorsConsentDoesNotOutlastARestartForDamage`.
 
 **Cost.** A second start with the flag, if the first finds more damage.

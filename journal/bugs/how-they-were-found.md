@@ -26,7 +26,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A table or an index was `not_found` as soon as its drop began, while shards that had not heard still served it. | As above. | It is `unavailable` until the drop has ended. | Planted `dropping-table-not-found`, `dropping-index-not-found` |
 | A follower that had heard of no fence went on answering lookups in a dropped unique index, and so in place of its successor. Found by reading. | The checker took any answer of a dropped index, if the record had the value. | The base shard refuses reads for a build that it no longer keeps. | `TestAReplicaThatNeverHearsOfTheDropFindsNoRecord`; planted `lookup-outlives-its-index` |
 | A unique rebuild that failed, or was dropped, let records gain values while a shard of the build before it could still deny them. A drop forgot that build altogether. Found by reading. | Only the way to `ready` had been thought through. | The builds of one name go oldest first. | `TestAUniqueRebuildNeverFails`, `TestAUniqueRebuildThatIsDroppedBeforeItIsReadyGrantsNothing`, `TestADropWaitsForTheBuildThatARebuildReplaced` |
-| While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardVouchesForNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `lookup-outlives-uniqueness` |
+| While a unique index was being dropped, one base shard took a duplicate, and a stranded replica of the index went on answering lookups with the other owner alone, on the word of a base shard that had not heard (P2). | It takes two stranded shards at once. One schedule in about 10,000 met it, and the seeds had shifted before anybody followed it up. | Base shards stop vouching when they log that the build is retiring, and none stops claiming until all have. | `TestABaseShardConfirmsNoHitInARetiringIndex`, `TestAnIndexKeepsItsNameUntilEveryShardIsFenced`; planted `lookup-outlives-uniqueness` |
 | A write that a table had taken was made again in the next table of its name, if a try was repeated or held up across the drop (P1). | We knew, called it inherent, and had the checker allow it. | A table inherits a digest of the request ids of those that had its name ([dropping](../features/dropping.md#request-ids-outlive-their-table)). | `TestAWriteIsNotMadeAgainInTheNextTableOfItsName`; the simulation holds tries up across drops; planted `retry-outlives-its-table`, `first-try-outlives-its-table` |
 | The Python client sent a drop again as a new request. It could fail with `not_found` though it had succeeded, or drop a table that had since been given the name. Found by reading. | Only the Go client's changes had ids, and only those were tested for late tries. | Changes by HTTP take a `request_id`, and the client sends one. | `TestHTTP`, `test_a_drop_whose_reply_is_lost_is_not_a_second_drop` |
 | `api-key revoke` said "Revoked" though a node that was cut off still accepted the key. | Its help admitted that, so no test asked for more. | It fails, and names the nodes that have not saved the news. | `TestARevocationNamesTheNodesThatMayStillAcceptTheKey` |
@@ -69,7 +69,7 @@ Every check of ours had passed `b829bca`. Half an hour of attack on real process
 | A node took another node's `log/`, `data/` or segment for its own. Another's `identity.json`, or an older `view`, overwrote the good copy. | Files were changed, but never exchanged. | Both parts are labelled, the log's checksums start from the store's id, and the copy is consulted. | `TestAPartOfAnotherNodesDirectoryIsRefused`, `TestASoundFileInTheWrongPlaceDoesNotOverwriteTheCopy` |
 | A salvage needed room for all the data twice, so one bad block stopped a node whose disk was half full. Found by reading. | No test damaged a disk that was short of room, or crashed a salvage. | Old tables go as they are copied, and a crash resumes. | `TestASalvageNeedsLittleRoomAndSurvivesACrashAtEveryStep` |
 | Three seconds in which some reads failed on two nodes made both discard intact data, and the cluster needed `give-up`. `status` said that shards served whose leader had no majority. | Our disks failed only to write. | A read is tried again, and a start waits for the disk. | `TestReadsOutlastAnySpellOfErrorsUntilTheyStopWaiting` |
-| Any loss on a lone node stopped it for good. | The test expected that. | `node --accept-data-loss` | `TestALoneNodeGoesOnByTheOperatorsWord` |
+| Any loss on a lone node stopped it for good. | The test expected that. | `node --accept-data-loss` | `TestALoneNodeGoesOnWithTheOperatorsConsent` |
 | While the catalog was down, `status` told the operator to start a node that was running on an empty disk. | One test caught it. | It says that the disk is empty, and waits for the others. | `TestAMajorityThatForgotDeniesNothing` |
 | A gateway that forwards through its own node resends every 0.7 s, and the node answers each withdrawn try in the end, on a lane. After 14 of them and a hang-up the call's inbox was full, and that lane would have stopped for good. Found by reading. | No test held a call for ten seconds on that way and then hung up. Connections forget a withdrawn try, and the local way was new. | The answer to a withdrawn local try is dropped too. | `TestAnswersToWithdrawnTriesDoNotBlockTheNode` |
 | `status` waited for its whole deadline at a node that hung just after it had answered the client's probe. | Tests froze a node before the call. One froze it at the same moment, and failed once. | The client probes the node while it waits, and then asks another. | `TestANodeThatHangsOnceItIsAskedIsPassedOver` |

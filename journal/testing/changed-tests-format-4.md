@@ -12,7 +12,7 @@ A test that no longer exists is named without its prefix.
 | `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved`, and `...BesideOneThatStands` | After seed 836 failed, an operator chose between two disks that were each stale to the other. | The operator is gone. With a failure in its place, both tests passed seeds 1 to 100. The likely reason, which was not traced, is that a torn copy is now shelved at its start. |
 | The simulation's `settle` | A slow copy with pulls of two rows doubled the 45 s for *every* problem. | Only a table's resharding gets more time, once, and only while no shard is amiss. Seed 801307 needs that. None of the 165 resharding schedules among seeds 1 to 500 does. |
 | The simulation's disasters | One for resharding displaced even the disaster that a seed names (`forgettingOf`). | The named one comes first. The same 165 schedules pass. |
-| `TestAnOldDiskDoesNotReviveARevokedKey`, `TestANodeThatWasGivenUpAndReturnsVouchesForNoRevokedKey`, `TestABackupFindsAnOriginalThatHasMovedOrHasItsAddress` | Nobody had listed these. They restored copies without adopting them, so the rule for copies could stand in for the rule under test. | They adopt, and pass. |
+| `TestAnOldDiskDoesNotReviveARevokedKey`, `TestANodeThatWasGivenUpAndReturnsConfirmsNoRevokedKey`, `TestABackupFindsAnOriginalThatHasMovedOrHasItsAddress` | Nobody had listed these. They restored copies without adopting them, so the rule for copies could stand in for the rule under test. | They adopt, and pass. |
 | `extractsAllBut` | It counted the lines of several files, so a record that came twice could hide a missing one. | It counts accounts. |
 | `TestAllRemainsAreReadWhateverHasBecomeOfTheirReplica` | Its predecessor's case "never lost" was dropped. | The case is back. |
 | The upgrade tests' `try` | For the sake of slow changes to the catalog, it repeated any call after a 504. | A write of a record is not repeated after one. |

@@ -262,7 +262,7 @@ A reader who had made none of the changes went through the whole diff. A verdict
 | The other scenarios of `rejoin`, and their harness | As strict. One waits for more replicas, and one for just the former holder, as the rule now does. A bare `sealed` now takes effect. |
 | `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Stricter: it demands the wait before the give-up. It still catches `dropped-replica-is-harmless`. |
 | `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` | It demands the wait too, but is **looser**: it passes without its fix. Its old history cannot be staged now that the shard waits. A unit test of `replica` fails without that fix. |
-| `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk` | As strict. It stages the emptying in the catalog, and demands that a table's replica waits. It still fails if an emptied replica keeps an old disk's restarts. |
+| `TestAnEmptiedReplicaRefusesNobodyBecauseOfAnOldDisk` | As strict. It stages the emptying in the catalog, and demands that a table's replica waits. It still fails if an emptied replica keeps an old disk's restarts. |
 | `putBack`, and `acceptLoss` in two tests | Stricter: logs and machines that are down count, and digests are compared. It no longer counts what a running replica has applied and not synced. That demanded less in none of 97 restores. `acceptLoss` waives only what the machine that is given up alone had. |
 | The simulation's `excuse`, `mostMayBeOld` | As strict in schedules, but that a catalog of which no running node has a group now counts as old. The needless wait of a joint group is only counted apart. |
 | `serves`, the check for stale reads, `rebootBesideLost` | Stricter: every shard must commit, each record's version is judged, and only a slow leader lengthens the wait. |
@@ -552,9 +552,9 @@ of the saved list unsaid, and one open refusal had no test or known issue (4,096
 | `TestADiskIsLostWhileAnotherNodeIsDown` | As strict. A failpoint holds the demotion off, so it never stages again, and a write that needs the demotion fails it. It fails if a restart counts as a reboot, and passes with 13 s added. It cannot see an early demotion, which fails `TestAConnectedMajorityDoesNotWait`. Chaos draws from one more failpoint. |
 | `TestADeposedLeaderLetsADrainedNodeAcceptNoRevokedKey` | It was **looser**: its new case took the place of the old, and it passed with no barrier for an empty node. It now has both, and fails for either fault. |
 | `TestWhichEmptyReplicasForgetTheirVectors`, and the plant `give-up-is-not-contested` | **Looser,** since the simulation and the model no longer need that rule. The test passed if the replica never said that a word is disputed, and now fails. No test was seen to hold the other side, where the replica that was given up contests the word. |
-| `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAnOldDiskTakesNoWordOnKeysFromANodeThatItKnowsToBeGivenUp` | Stricter. The first fails without either of its rules, and the second without the receiver's check. |
+| `TestANodeIsNotAwaitedForAReplicaThatIsKnownToHaveGone`, `TestAnOldDiskTakesNoKeysFromANodeThatItKnowsToBeGivenUp` | Stricter. The first fails without either of its rules, and the second without the receiver's check. |
 | `TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` | Stricter: no error is dropped, and every holder must have the live writes. Its former order, with the live disks 12 s late, is not among those that it draws. |
-| `TestAnEmptiedReplicaRefusesNobodyOnTheWordOfAnOldDisk`, `TestAnEmptiedReplicaHoldsUpNoRestore`, `relayAbandonedVector` | As strict. Their **staging** changed, since a stale replica now waits for its view, and each fails without its fix. The last had passed without it for a while. |
+| `TestAnEmptiedReplicaRefusesNobodyBecauseOfAnOldDisk`, `TestAnEmptiedReplicaHoldsUpNoRestore`, `relayAbandonedVector` | As strict. Their **staging** changed, since a stale replica now waits for its view, and each fails without its fix. The last had passed without it for a while. |
 | `TestAnIntactReplicaOfAnAbandonedHistoryIsNotHeeded` | Two more seeds, and it catches its plant. |
 | `setAllBack` | Its **timing** changed after seed 7013098 failed. The test was wrong to restore in no time, before answers that had been sent arrived. No check changed. |
 | The simulation's operator | **Looser,** as the rule is: a stale replica of the catalog may wait for a dark node, on the same terms as one in doubt. |

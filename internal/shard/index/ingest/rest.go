@@ -46,6 +46,9 @@ func (in *Ingester) Resting() bool { return in.rest.resting }
 func (in *Ingester) Use(forClient bool) {
 	r := &in.rest
 	r.usedAt = in.queue.tickedAt // That is near enough, and saves reading the clock.
+	if forClient {
+		in.traffic.queries++
+	}
 	if !r.resting {
 		return
 	}
@@ -115,8 +118,8 @@ func (in *Ingester) tickRest(now time.Duration) {
 func (in *Ingester) hasDuties() bool {
 	s, view := in.state, in.term.View()
 	building := s.Refusal(view) != nil || s.Listed(view).GetReplaces() != 0
-	inDoubt := s.Unique() && (s.InDoubt(in.term) || s.Suspicions() > 0)
-	return building || inDoubt || in.fullDisk != nil || len(in.queue.batches)+in.marks.Count()+s.Claims() > 0 ||
+	unconfirmed := s.Unique() && (s.Unconfirmed(in.term) || s.Suspicions() > 0)
+	return building || unconfirmed || in.fullDisk != nil || len(in.queue.batches)+in.marks.Count()+s.Claims() > 0 ||
 		len(in.cutovers.waiting)+len(in.cutovers.former) > 0
 }
 

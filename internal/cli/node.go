@@ -72,6 +72,7 @@ A --config file is YAML with the flags' names as keys. Flags take precedence.`,
 				cores = min(cores, len(cpus))
 			}
 			cfg.Cores, cfg.Lanes = cores, cmp.Or(cfg.Lanes, defaultLanes(cores))
+			cfg.ColdChanged = func(cold bool) { setProcessors(cores, cfg.Lanes, cold) }
 			tuneRuntime(cmd.Context(), cores, cfg)
 			err := node.Run(cmd.Context(), cfg)
 			restartToRepair(cmd.Context(), cfg.Log, err, began)
@@ -165,9 +166,20 @@ func defaultLanes(cores int) int {
 	return min((4*cores+2)/5, most)
 }
 
+// setProcessors gives the runtime more processors while the data is cold. A third of the node's work is then done off
+// the lanes, and with only a few to spare a read would wait longer for a processor than for the disk. At other times
+// they would only bring more of the collector's workers. journal/storage/cold-reads.md has the measurements.
+func setProcessors(cores, lanes int, cold bool) {
+	processors := futex.Threads(cores, lanes)
+	if cold {
+		processors += cores
+	}
+	runtime.GOMAXPROCS(processors)
+}
+
 // tuneRuntime fits the Go runtime to a node that has the process to itself.
 func tuneRuntime(ctx context.Context, cores int, cfg node.Config) {
-	runtime.GOMAXPROCS(futex.Threads(cores, cfg.Lanes))
+	setProcessors(cores, cfg.Lanes, false)
 	touchPages := memory.UseHugePages(cfg.MemoryBytes)
 	memory.PaceCollector(cfg.MemoryBytes)
 	// These end with the process.

@@ -21,6 +21,9 @@ const (
 
 // Disk tells whether the node's data has outgrown its memory. The zero Disk says no.
 type Disk struct {
+	// Changed, unless nil, is told whenever Cold changes.
+	Changed func(cold bool)
+
 	cold  atomic.Bool
 	until time.Time
 	last  reads
@@ -52,7 +55,9 @@ func (d *Disk) note(now time.Time, total reads) {
 		d.until = now.Add(coldFor)
 	}
 	d.last = total
-	d.cold.Store(now.Before(d.until))
+	if cold := now.Before(d.until); d.cold.Swap(cold) != cold && d.Changed != nil {
+		d.Changed(cold)
+	}
 }
 
 func blocksRead() int64 {

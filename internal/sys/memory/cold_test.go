@@ -1,12 +1,14 @@
 package memory
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
 func TestTheDataIsColdOnlyWhileReadsWaitLongForTheDiskItself(t *testing.T) {
-	var disk Disk
+	var changes []bool
+	disk := Disk{Changed: func(cold bool) { changes = append(changes, cold) }}
 	var total reads
 	now := time.Now()
 	for _, step := range []struct {
@@ -25,5 +27,8 @@ func TestTheDataIsColdOnlyWhileReadsWaitLongForTheDiskItself(t *testing.T) {
 		if disk.note(now, total); disk.Cold() != step.cold {
 			t.Errorf("after %s, cold is %v", step.what, disk.Cold())
 		}
+	}
+	if !slices.Equal(changes, []bool{true, false}) {
+		t.Errorf("it told of the changes %v", changes)
 	}
 }

@@ -14,6 +14,8 @@ import (
 // A prefetch keeps so many reads at most, and rows of about so many bytes. The rest is made again.
 const maxPrefetchedReads, maxPrefetchedBytes = 64, 256 << 10
 
+const usualPageRows = 84
+
 type prefetch struct {
 	space *space
 	// commits is how many the space had made before any read began.
@@ -58,6 +60,9 @@ func (p *prefetch) Scan(lo, hi []byte, reverse bool, visit func(key, value []byt
 	scan := prefetchedScan{keyRange: r, reverse: reverse, whole: true}
 	merge(&cursor{view: &p.space.view, rest: r, reverse: reverse}, r, &pending{}, func(key, value []byte) bool {
 		if scan.whole = scan.whole && p.hasRoom(); scan.whole {
+			if len(scan.rows) == 1 { // It is no lookup of a unique value, and so probably a page.
+				scan.rows = slices.Grow(scan.rows, usualPageRows)
+			}
 			scan.rows = append(scan.rows, p.keep(key, value))
 		}
 		more := visit(key, value)

@@ -72,6 +72,7 @@ func TestFormats(t *testing.T) {
 		"an open quote":     {CSV, "id,a\n1,\"x\n" + strings.Repeat("2,y\n", maxLineBytes/3), nil, []string{"may lack a closing quote"}},
 
 		"an array":          {Unnamed, "\ufeff [\n{\"id\": 8, \"a\": [\n{\"id\": 1}\n]}, 5, {\"id\": 9}]\n", nil, []string{`1 {"id":8,`, "2 invalid", `3 {"id":9}`}},
+		"a field twice":     {JSON, `[{"id": 8, "a": 1, "a": 2}]`, nil, []string{"1 invalid"}},
 		"an empty array":    {JSON, "[]", nil, nil},
 		"a cut array":       {JSON, `[{"id": 8}, {"id": 9, "a": [{"id": 1}`, nil, []string{`{"id":8}`, "stop: record 2 of the array is malformed"}},
 		"an unclosed array": {JSON, `[{"id": 8}`, nil, []string{`{"id":8}`, "stop: record 2"}},

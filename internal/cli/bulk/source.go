@@ -69,6 +69,9 @@ func (it item) parsed() item {
 	if it.parse != nil {
 		it.doc, it.refusal = it.parse()
 	}
+	if it.refusal != nil {
+		it.doc = nil // A decoder may return the document that it has found fault with.
+	}
 	return it
 }
 

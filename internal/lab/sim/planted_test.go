@@ -20,6 +20,11 @@ import (
 // See journal/testing/planted-bugs.md.
 var planted = flag.Bool("planted", false, "build each planted bug, and see that the simulation catches it")
 
+// -by-schedules shows that the schedules alone are still sharp. It is off since the bugs that it concerns take up to
+// thousands of seeds each. Turn it on, with -planted, after changing the faults or the load of the simulation.
+// See journal/testing/planted-bugs.md.
+var bySchedules = flag.Bool("by-schedules", false, "hunt with schedules even where a test is quicker")
+
 // A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.
 const huntSchedules, huntTime = 20_000, 20 * time.Minute
 
@@ -28,12 +33,13 @@ const huntSchedules, huntTime = 20_000, 20 * time.Minute
 //	text              what the bug is
 //	caught: REGEXP    what the simulation must say, so that a mere slip in the patch does not count
 //	by: TEST [PATH]   the test that is aimed at it, if schedules seldom meet it, and its package unless it is this one
+//	says: REGEXP      what that test must say, where schedules catch the bug too and say something else
 //	kind: KINDS       if given, the hunt plays only such seeds (see -kind), which saves time and changes no schedule
 //	in: PATH          starts an edit to that file
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	name, caught, kind string
+	name, caught, says, kind string
 	// test is empty unless one is aimed at the bug. It is in the folder testDir.
 	test, testDir string
 	edits         []*edit
@@ -93,6 +99,8 @@ func parseBug(text string) (b bug) {
 		case "by:":
 			test, path, _ := strings.Cut(rest, " ")
 			b.test, b.testDir = test, "../../../"+cmp.Or(path, "internal/lab/sim")
+		case "says:":
+			b.says = rest
 		case "kind:":
 			b.kind = rest
 		case "in:":
@@ -136,6 +144,11 @@ func (b bug) plant() (sources, error) {
 
 // hunt runs the test that is aimed at the bug, or else schedules, in a build that has it.
 func (b bug) hunt(t *testing.T, in *overlay) {
+	if b.says != "" && *bySchedules {
+		b.test, b.testDir = "", ""
+	} else if b.says != "" {
+		b.caught = b.says
+	}
 	dir := cmp.Or(b.testDir, ".")
 	binary, err := in.testBinary(dir)
 	if err != nil {

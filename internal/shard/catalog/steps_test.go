@@ -158,3 +158,42 @@ func TestATableThatHasLostOnlyAnInheritedParentCanBeCreatedAgain(t *testing.T) {
 	m.release()
 	m.do(m.createTable("orders", 1))
 }
+
+func TestParentsStayUntilEveryIndexShardHasFollowedTheCutover(t *testing.T) {
+	m := beginMerging(t, 3)
+	baseShards, unfollowed := m.tamper, []api.ShardID{m.first}
+	m.tamper = func(s *api.Shard, r *wire.Report) {
+		if baseShards(s, r); r.Index != nil {
+			r.Index.TableVersion, r.Index.FormerSources = m.orders().Version, unfollowed
+		} else if m.filled[s.Id] {
+			r.Base.Filled = []api.ReplicaID{member(s, 1).Replica, member(s, 2).Replica, member(s, 3).Replica}
+		}
+	}
+	m.do(m.createIndex(false))
+	m.settlesAt("READY")
+	m.cutsOver()
+	m.filled[m.child] = true
+	if m.run(10 * time.Second); m.step() == nil {
+		t.Fatal("the parents have gone before the index has their last changes")
+	}
+	unfollowed = nil
+	m.until("the parents to go", func() bool { return m.step() == nil })
+}
+
+func TestAStepIsNotCutOverWhileAnIndexIsBeingBuilt(t *testing.T) {
+	m := beginMerging(t, 3)
+	baseShards, covered := m.tamper, false
+	m.tamper = func(s *api.Shard, r *wire.Report) {
+		if baseShards(s, r); r.Index != nil {
+			r.Index.Covered = covered
+		}
+	}
+	m.do(m.createIndex(false))
+	m.settlesAt("BUILDING")
+	m.caughtUp = true
+	if m.run(10 * time.Second); m.step().GetCutover() != 0 {
+		t.Fatal("the catalog has cut over during the build")
+	}
+	covered = true
+	m.cutsOver()
+}

@@ -319,3 +319,18 @@ func TestALoadIsChargedAndMayBeRepeatedButNotAfterTheRestore(t *testing.T) {
 	load().gets(api.Error_CONDITION_FAILED)
 	s.get("ann").gets(api.Error_NOT_FOUND)
 }
+
+// The record that lets the value go is written by a clock that is ahead, and the one that takes it by a right one.
+func TestAClaimCommitsAtALaterTimeThanTheReleaseOfItsValue(t *testing.T) {
+	s := begin(t)
+	s.ready(unique("email"))
+	s.signUp("ann", "a@x").succeeds()
+	s.keepChanges(true, false)
+	giver, taker := s.consume("ann", api.ChangesRequest_NOW), s.consume("bob", api.ChangesRequest_NOW)
+	s.ClockError = 5 * time.Second
+	s.signUp("ann", "b@x").succeeds()
+	s.ClockError = 0
+	s.signUp("bob", "a@x").succeeds()
+	released, taken := giver.reads("ann")[0].TimeUs, taker.reads("bob")[0].TimeUs
+	s.expect(taken > released, "the value has two owners at commit time %d", taken)
+}

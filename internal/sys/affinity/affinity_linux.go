@@ -75,7 +75,8 @@ func confine(part, parts int) (release func()) {
 	runtime.LockOSThread() // From now on the runtime makes no new thread from this one, so none inherits its part.
 	whole := setOf(cpus)
 	confinedFrom.Store(whole)
-	stop := keepUnlessCrowded(setOf(cpus[part*len(cpus)/parts:(part+1)*len(cpus)/parts]), whole)
+	own := setOf(cpus[part*len(cpus)/parts : (part+1)*len(cpus)/parts])
+	stop := keepUnlessCrowded(own, whole, func() bool { return rivals.present(whole) })
 	setSlice(shortSlice)
 	return func() {
 		stop()

@@ -68,10 +68,11 @@ func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
 	}
 	defer crowdedParts.Clear()
 	var free atomic.Bool
-	var rivals sync.WaitGroup
+	var threads sync.WaitGroup
 	for range 4 {
-		rivals.Go(func() {
-			defer confine(0, len(all))()
+		threads.Go(func() {
+			runtime.LockOSThread() // The thread ends with us.
+			defer keepUnlessCrowded(setOf(all[:1]), setOf(all), func() bool { return true })()
 			for start := time.Now(); !free.Load() && time.Since(start) < time.Minute; {
 				if len(Usable()) == len(all) {
 					free.Store(true)
@@ -79,25 +80,29 @@ func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
 			}
 		})
 	}
-	if rivals.Wait(); !free.Load() {
+	if threads.Wait(); !free.Load() {
 		t.Error("four goroutines have had to share one CPU for a minute")
 	}
 }
 
-func TestOnlyALastingWaitIsCrowding(t *testing.T) {
+func TestOnlyALastingWaitBesideOtherProcessesIsCrowding(t *testing.T) {
 	var c crowding
 	var now time.Time
 	for _, step := range []struct {
-		intervals int
-		waited    time.Duration
-		crowded   bool
+		intervals       int
+		waited          time.Duration
+		rivals, crowded bool
 	}{
-		{1, time.Second, false}, {50, crowdingInterval / 10, false}, {3, crowdingInterval / 2, true},
-		{200, 0, true}, {200, 0, false},
+		{1, time.Second, true, false},
+		{50, crowdingInterval / 10, true, false},
+		{50, crowdingInterval / 2, false, false},
+		{1, crowdingInterval / 2, true, true},
+		{200, 0, true, true},
+		{200, 0, true, false},
 	} {
 		for range step.intervals {
 			now = now.Add(crowdingInterval)
-			c.note(step.waited, now)
+			c.note(step.waited, now, func() bool { return step.rivals })
 		}
 		if c.crowded(now) != step.crowded {
 			t.Errorf("after %+v its share is %.2f", step, c.share)

@@ -32,10 +32,11 @@ type crowding struct {
 // loop that is kept waiting is soon taken over by another thread.
 var crowdedParts sync.Map
 
-// note takes how long a thread has waited in the last interval.
-func (c *crowding) note(waited time.Duration, now time.Time) {
+// note takes how long a thread has waited in the last interval. Waits for this process's own threads let it out of
+// nothing: a collection or a bulk load is on all CPUs at once, and the loops would then wait for each other as well.
+func (c *crowding) note(waited time.Duration, now time.Time, hasRivals func() bool) {
 	c.share += (min(float64(waited)/float64(crowdingInterval), 1) - c.share) * crowdingWeight
-	if c.share > crowdedShare {
+	if c.share > crowdedShare && hasRivals() {
 		c.until = now.Add(retryAfter)
 	}
 }
@@ -44,7 +45,7 @@ func (c *crowding) crowded(now time.Time) bool { return now.Before(c.until) }
 
 // keepUnlessCrowded keeps the calling thread on its own CPUs, but gives it the whole set while those are crowded.
 // Once stop has returned, it leaves the thread alone.
-func keepUnlessCrowded(own, whole *unix.CPUSet) (stop func()) {
+func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop func()) {
 	known, _ := crowdedParts.LoadOrStore(*own, &crowding{})
 	c, thread := known.(*crowding), unix.Gettid()
 	var given *unix.CPUSet
@@ -72,7 +73,7 @@ func keepUnlessCrowded(own, whole *unix.CPUSet) (stop func()) {
 			return
 		}
 		if before > 0 {
-			c.note(max(total-before, 0), time.Now())
+			c.note(max(total-before, 0), time.Now(), hasRivals)
 		}
 		before = total
 		place()

@@ -374,3 +374,12 @@ func TestACrowdOfLostLeadersIsSoughtPromptlyUnlessNoneHasEverAnswered(t *testing
 		}
 	}
 }
+
+func TestAWriteThatIsInDoubtGoesOnAtAChildAsARetry(t *testing.T) {
+	d := newDriver(t)
+	r := d.start(Call{Write: true})
+	d.expect(1)
+	if again, retry := d.Relocate(&r.Call, &topology.View{}, &api.Shard{}); !again || !retry {
+		t.Errorf("it goes on: %t, and as a retry: %t", again, retry)
+	}
+}

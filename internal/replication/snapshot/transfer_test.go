@@ -148,3 +148,18 @@ func TestACopyThatGetsNoAnswersIsReported(t *testing.T) {
 		t.Error("writes would be held up for it")
 	}
 }
+
+// An engine may go back to any state that was once durable, and a space that has a position passes for whole.
+func TestAnUnfinishedCopyNeverHasAPosition(t *testing.T) {
+	p := newPair(t, 1)
+	site := p.receiver.site
+	p.begin()
+	for next := 0; p.installed == 0; next++ {
+		for _, space := range site.Engine.Spaces() {
+			if site.Engine.Snapshot(space).Get(site.PositionKey) != nil {
+				t.Fatalf("after %d messages the copy passes for whole", next)
+			}
+		}
+		p.deliver(next)
+	}
+}

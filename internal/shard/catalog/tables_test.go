@@ -337,3 +337,21 @@ func TestUnindexableRecordsFailABuildOnceTheirListIsWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestABuildFailsOnlyOnceEveryScanHasListedItsUnindexableRecords(t *testing.T) {
+	w := worldWithOrders(t, 5)
+	first, othersDone := w.orders().Ranges[0].Shard, false
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if r.Index != nil {
+			r.Index.Covered = false
+		} else if s.Id == first {
+			r.Base.Scans = []*wire.Scan{{Build: 1, Done: true, Unindexable: []*api.Unindexable{{}}}}
+		} else if r.Base != nil {
+			r.Base.Scans = []*wire.Scan{{Build: 1, Done: othersDone}}
+		}
+	}
+	w.do(w.createIndex(false))
+	w.settlesAt("BUILDING")
+	othersDone = true
+	w.settlesAt("FAILED")
+}

@@ -196,3 +196,22 @@ func TestAnInheritedInvalidationDoesNotMakeALateAnswerLookLikeARestore(t *testin
 	s.Run(tick)
 	s.expect(!orders.shard().Report().Index.Lost, "the index has asked for a rebuild")
 }
+
+// After a restore, an LSN that the index shard has seen may be that of another change.
+func TestAnInvalidationOfAnotherTimelinePlacesItsMarkWhateverItsLSN(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s := begin(t)
+	orders := s.ready(openOrders())
+	seen := s.open("ann", 1).version()
+	s.Run(time.Second)
+	s.Hold(changes)
+	marks := s.Hold(sent(intent))
+	closing := s.closeOrder("ann")
+	mark := marks.Await().Request.GetIntent()
+	mark.Committed, mark.Timeline = seen, mark.Timeline+2
+	marks.Release()
+	closing.succeeds()
+	s.expect(orders.intents() == 1, "the closed order has no mark")
+}

@@ -305,3 +305,15 @@ func TestAWriteUnderWayMeetsAnIndexDefinedMeanwhile(t *testing.T) {
 	hold.Release()
 	ann.gets(api.Error_DUPLICATE)
 }
+
+func TestAClaimIsNotDroppedHoweverLongItsCommitTakes(t *testing.T) {
+	s := begin(t)
+	s.ready(unique("email"))
+	undecided := s.Hold(commits(s.home("ann")))
+	ann := s.signUp("ann", "a@x")
+	undecided.Await()
+	bob := s.signUp("bob", "a@x").waits(time.Second)
+	undecided.Release()
+	ann.succeeds()
+	bob.gets(api.Error_DUPLICATE)
+}

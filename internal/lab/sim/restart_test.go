@@ -90,3 +90,20 @@ func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 		}
 	}
 }
+
+// For all that the leader can tell, they have had another leader meanwhile, and have then been set back.
+func TestALeaderEndsItsTermOnceBothFollowersHaveRebooted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, _, followers := w.baseShardWith()
+		term := w.termOf(id)
+		for _, m := range followers {
+			m.reboot()
+		}
+		w.sleep(5 * time.Second)
+		if w.serves("after the reboots"); w.termOf(id) == term {
+			w.fail("the leader goes on in its term")
+		}
+	}
+}

@@ -247,3 +247,20 @@ func TestNoTableGetsAnIDThatAnAdoptedEraHasPassedOver(t *testing.T) {
 		t.Errorf("the table has id %d, and the eras are %v", w.orders().Id, history.Eras)
 	}
 }
+
+// rebooted is a term most of whose replicas have rebooted, and so may be on old disks.
+type rebooted struct{ shard.Term }
+
+func (rebooted) MayHaveForgotten([]*wire.Incarnation) bool { return true }
+
+func (rebooted) CrashVector() []*wire.Incarnation {
+	return []*wire.Incarnation{{Replica: 1, Number: 1}, {Replica: 2, Number: 1}}
+}
+
+func TestACatalogWhoseMajorityHasRebootedBeginsAnEra(t *testing.T) {
+	w := newWorld(t, 3)
+	w.rest()
+	l, era := w.leader.(*leader), w.view().History().CatalogEra()
+	l.term = rebooted{l.term}
+	w.until("a new era", func() bool { return w.view().History().CatalogEra() != era })
+}

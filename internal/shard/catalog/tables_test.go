@@ -345,9 +345,9 @@ func TestABuildFailsOnlyOnceEveryScanHasListedItsUnindexableRecords(t *testing.T
 		if r.Index != nil {
 			r.Index.Covered = false
 		} else if s.Id == first {
-			r.Base.Scans = []*wire.Scan{{Build: 1, Done: true, Unindexable: []*api.Unindexable{{}}}}
+			r.Base.Scans = []*wire.ScanReport{{Build: 1, Done: true, Unindexable: []*api.Unindexable{{}}}}
 		} else if r.Base != nil {
-			r.Base.Scans = []*wire.Scan{{Build: 1, Done: othersDone}}
+			r.Base.Scans = []*wire.ScanReport{{Build: 1, Done: othersDone}}
 		}
 	}
 	w.do(w.createIndex(false))

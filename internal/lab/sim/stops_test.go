@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 func (m *machine) stopAndWait() {
@@ -73,6 +74,27 @@ func TestAClusterThatStopsAndStartsInTurnKeepsItsMarkers(t *testing.T) {
 		}
 	}
 	w.allCommit(3*time.Second, "after the restarts")
+}
+
+// The catalog is down meanwhile, so the claim would otherwise be kept open for half a minute.
+func TestAClaimDoesNotWaitForWitnessesThatAreGivenUp(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 3)
+	patched, lost := w.machines[0], &wire.Lost{}
+	patched.stopAndWait()
+	for _, m := range w.machines[1:] {
+		switchOff(m)
+		lost.Nodes = append(lost.Nodes, m.disk.node)
+	}
+	patched.startAgain(false)
+	claimant := patched.process
+	if w.sleep(5 * time.Second); patched.process != claimant {
+		t.Fatal("the claim has not waited for its witnesses")
+	}
+	w.forgetTruths(func(*api.Shard) bool { return true })
+	if w.declareLost(lost); !w.wait(time.Second, func() bool { return patched.process != claimant }) {
+		w.fail("the claim still waits")
+	}
 }
 
 func TestAPlannedRebootOfAllMachinesServesUnaided(t *testing.T) {

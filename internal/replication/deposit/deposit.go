@@ -70,6 +70,15 @@ func (c *Claim) Hear(from api.NodeID, d *wire.Deposit) {
 	}
 }
 
+// GiveUp takes the silence of some witnesses for a refusal, because they will never answer.
+func (c *Claim) GiveUp(nodes []api.NodeID) {
+	for _, r := range c.Unanswered() {
+		if slices.Contains(nodes, r.Witness) {
+			c.granted[r.Witness] = false
+		}
+	}
+}
+
 // Verdict needs a majority of the witnesses. Half will do for the claimant that has the marker, since any other
 // needs more than the rest.
 func (c *Claim) Verdict() Verdict {

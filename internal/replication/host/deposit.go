@@ -174,6 +174,14 @@ func (c *control) endClaimIfDue() {
 	}
 }
 
+// giveUpWitnesses ends a claim's wait for nodes that an operator has given up.
+func (c *control) giveUpWitnesses(nodes []api.NodeID) {
+	if claim := c.deposits.claim; claim != nil {
+		claim.GiveUp(nodes)
+		c.endClaimIfDue()
+	}
+}
+
 // withoutReplicasTalk keeps the replicas of an unproven disk out of their groups, as if the process still hung. They
 // are left the calls of other shards and the replies to those, which they treat as any follower does that is behind.
 func withoutReplicasTalk(envelopes []*wire.Envelope) []*wire.Envelope {

@@ -153,6 +153,7 @@ func TestACopyThatGetsNoAnswersIsReported(t *testing.T) {
 func TestAnUnfinishedCopyNeverHasAPosition(t *testing.T) {
 	p := newPair(t, 1)
 	site := p.receiver.site
+	site.Engine.(*memkv.Engine).TableKeys = 1
 	p.begin()
 	for next := 0; p.installed == 0; next++ {
 		for _, space := range site.Engine.Spaces() {

@@ -177,11 +177,16 @@ func TestAPowerCutNeedsAnOperatorOnlyUntilACopyHasCaughtUp(t *testing.T) {
 		w.sleep(time.Second)
 		w.runOn(copies)
 		w.await("the copy to hear the catalog", func() bool { return m.disk.origin != birthmark.Copied })
+		caughtUp := func() bool { return m.disk.origin == birthmark.Own }
+		if seed%4 == 0 { // Otherwise a copy that always needed an operator would pass.
+			w.await("the copy to become the node's own", caughtUp)
+		}
 		w.sleep(oneOf(w.schedule, 0, w.upTo(500*time.Millisecond), 3*time.Second))
+		mayWait := !caughtUp()
 		for _, m := range w.machines {
 			m.reboot()
 		}
-		if w.sleep(10 * time.Second); m.disk.origin != birthmark.Own {
+		if w.sleep(10 * time.Second); mayWait && !caughtUp() {
 			w.adoptAsAdvised(m)
 		}
 		w.serves("after the power cut")

@@ -419,7 +419,10 @@ func TestASplitOrAMergeAloneRefusesNoLargeEntry(t *testing.T) {
 		write()
 	}
 	for _, w := range writes {
-		s.expect(w.code() != api.Error_OVERLOADED, "a write was refused")
+		// A parent sends the caller on to its children, which a client follows by itself.
+		if w.code() != api.Error_SHARD_GONE {
+			w.succeeds()
+		}
 	}
 	writes[len(writes)-1].succeeds()
 }

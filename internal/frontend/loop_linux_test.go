@@ -53,9 +53,14 @@ func onLoops(t *testing.T, test func(loopCaller)) {
 			s, addresses := listenAndServe(t)
 			runLoop(t, s)
 			host, requests := &loopHost{}, metrics.NewRequests()
+			ranges := []*api.Range{{Shard: 2}}
+			indexes := []*api.Index{{
+				Build: 1, Name: "new", State: api.Index_BUILDING, Ranges: ranges,
+				Definition: &api.IndexDefinition{Partition: []string{"colour"}},
+			}}
 			host.view = new(topology.View).Apply(&api.Delta{
 				Cluster: 7, Version: 1, Format: version.Format4, Nodes: []*api.Node{{Id: 1, Address: addresses[0]}},
-				Tables: []*api.Table{{Id: 1, Name: "things", Key: []string{"id"}, Ranges: []*api.Range{{Shard: 2}}}},
+				Tables: []*api.Table{{Id: 1, Name: "things", Key: []string{"id"}, Ranges: ranges, Indexes: indexes}},
 				Shards: []*api.Shard{{Id: 2, Table: 1, PreferredLeader: 1, Members: []*api.Member{{Node: 1}}}},
 			})
 			own := gateway.New(gateway.Config{
@@ -155,6 +160,20 @@ func TestACallOnALoopEndsAtItsTimeout(t *testing.T) {
 		c.send("get", `{"key": {"id": 1}, "timeout_ms": 100}`)
 		if reply := c.reply(); !strings.HasPrefix(reply, "503 ") {
 			c.Errorf("got %s", reply)
+		}
+		eventually(c.T, "the tries to end", func() bool { c.host.answerAll(nil); return c.server.Memory.Used() == 0 })
+	})
+}
+
+// The first query reads the catalog. The second makes a call of its own to the shard, and waits for that off the loop.
+func TestAQueryOnALoopIsRefusedWhileItsIndexIsBeingBuilt(t *testing.T) {
+	onLoops(t, func(c loopCaller) {
+		for range 2 {
+			c.settle()
+			c.send("indexes/new/query", `{"match": {"colour": "red"}}`)
+			if reply := c.reply(); !strings.Contains(reply, "index_not_ready") {
+				c.Errorf("got %s", reply)
+			}
 		}
 		eventually(c.T, "the tries to end", func() bool { c.host.answerAll(nil); return c.server.Memory.Used() == 0 })
 	})

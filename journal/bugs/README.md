@@ -244,3 +244,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Two leads that are waits, and no bugs](bug-waits-that-stay.md)
 - [`--accept-data-loss` accepted later losses too](bug-word-outlasts-its-start.md)
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)
+- [A query by HTTP of an index that was being built stopped a node with costly checks](bug-query-of-a-build-on-a-loop.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 // A copy that says "being built" may be behind, and the caller may have heard "ready" from elsewhere. But a build can
@@ -51,7 +52,8 @@ func (d *Dispatcher) confirm(ctx context.Context, deadline time.Time, u *unfinis
 		readAt.Store(now)
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, confirmTimeout))
+	// An asynchronous call gets here on a goroutine of its own, which may wait although the caller's task may not.
+	ctx, cancel := context.WithTimeout(task.NewContext(ctx, nil), min(time.Until(deadline)/2, confirmTimeout))
 	defer cancel()
 	k := d.newCall()
 	k.request.Query = u.query

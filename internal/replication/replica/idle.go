@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -41,6 +42,9 @@ const (
 	// Once more than a crowd of replicas are awake, only so many of those that are not in use get each tick. A lane that
 	// is late gives fewer. A turn of a replica that recovers costs the three nodes about 0.1 ms.
 	crowd, turnsPerTick = 512, 256
+	// A whole tick takes a lane about 2 ms, which would be the p99 of every step of a write. So a busy lane ticks only
+	// so many replicas in a turn, or an eighth of them if that is more.
+	ticksPerTurn = 8
 	// A replica is in use for so long after a request.
 	inUseFor = 5 * time.Second
 )
@@ -49,6 +53,8 @@ const (
 type sleeping struct {
 	// awake has first the replicas that have waited longest for a tick. It may hold closed ones.
 	awake []*replica
+	// due has the awake replicas that are waiting for their part of the present tick. Meanwhile they are not in awake.
+	due []*replica
 	// visits has the sleepers that are due in each second, and visited is the last second that has been seen to.
 	visits  map[time.Duration][]*replica
 	visited time.Duration
@@ -114,7 +120,7 @@ func (s *Set) wakeDue() {
 // Idle reports whether every replica sleeps, or will at its next tick.
 func (s *Set) Idle() bool {
 	now := s.Lane.Now()
-	return !slices.ContainsFunc(s.awake, func(r *replica) bool { return !r.closed && !r.idle(now) })
+	return len(s.due) == 0 && !slices.ContainsFunc(s.awake, func(r *replica) bool { return !r.closed && !r.idle(now) })
 }
 
 // hasMany reports whether the lane would be crowded if all its replicas woke.
@@ -140,10 +146,12 @@ func showsUse(req *wire.Request) bool {
 }
 
 // crowded reports whether so many replicas are awake that those which are not in use take turns at the ticks.
-func (s *Set) crowded() bool { return len(s.awake) > crowd }
+func (s *Set) crowded() bool { return s.countAwake() > crowd }
 
-// tickReplicas ticks those that are due, in the order of their shards, and lets the idle ones sleep.
-func (s *Set) tickReplicas() {
+func (s *Set) countAwake() int { return len(s.awake) + len(s.due) }
+
+// chooseDue lists the replicas that get this tick, in the order of their shards.
+func (s *Set) chooseDue() {
 	s.wakeDue()
 	now, turns := s.Lane.Now(), crowd
 	if s.crowded() {
@@ -170,7 +178,13 @@ func (s *Set) tickReplicas() {
 	})
 	s.Counters.Ticks.Add(uint64(len(due)))
 	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
-	for _, r := range due {
+	s.due = due
+}
+
+// tickDue ticks at most so many of the replicas that are due, and lets the idle ones sleep.
+func (s *Set) tickDue(most int) {
+	for ; most > 0 && len(s.due) > 0; most-- {
+		r := fifo.Pop(&s.due)
 		if !r.closed {
 			r.pressed, r.unreported = false, true
 			r.tick()
@@ -229,7 +243,7 @@ func (s *Set) wakeAll() {
 // Reports returns the replicas' reports by shard, and how many replicas there are. The reports must not be changed.
 // One that says nothing new is the same pointer as last time, and if all are, so is the slice.
 func (s *Set) Reports() (reports []*wire.Report, replicas int) {
-	for _, r := range s.awake {
+	for _, r := range slices.Concat(s.awake, s.due) {
 		if r.unreported && !r.closed {
 			r.unreported = false
 			s.noteReport(r.shard, r.report())
@@ -341,7 +355,7 @@ func (r *replica) sleepsThrough(m *wire.RaftMessage) bool {
 // leaderDueAt returns when a follower gives up a leader whose node is alive.
 func (r *replica) leaderDueAt() time.Duration {
 	// The leader's lane may be as crowded as this one, and then ticks it as seldom.
-	round := time.Duration(len(r.set.awake)/turnsPerTick) * shard.TickInterval
+	round := time.Duration(r.set.countAwake()/turnsPerTick) * shard.TickInterval
 	return r.heardAt + missedHeartbeats*max(idleHeartbeat, r.leaderInterval, round)
 }
 

@@ -159,7 +159,7 @@ func (r *Runner) even(scenario, name string, rate float64, length time.Duration)
 func (r *Runner) nextStart(length time.Duration) (time.Time, error) {
 	now := time.Now()
 	if r.StartAt == 0 {
-		return now.Add(r.Warmup), nil
+		return now.Add(time.Unix((now.Add(r.Warmup).Unix()/8+1)*8, 0).Sub(now)), nil
 	}
 	start := now.Add(time.Unix(r.StartAt, 0).Sub(now)) // on the monotonic clock
 	if late := now.Sub(start.Add(-r.Warmup)); late > 0 {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"github.com/ledgerline/ledgerline/internal/sys/trial"
 )
 
 // A loop is one thread with its own sockets. It runs one lane of replicas, and the first loop also runs the node's
@@ -151,7 +152,7 @@ func (p *Loop) drive(ctx context.Context) {
 // takePlace confines a loop that has become busy, and moves one that must.
 func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
 	if d.release != nil && p.MustMove != nil && now-d.reportedAt >= loadWindow/5 {
-		if d.reportedAt = now; p.MustMove(load) {
+		if d.reportedAt = now; trial.On(1) && p.MustMove(load) {
 			d.roam()
 		}
 	}

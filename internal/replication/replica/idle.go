@@ -53,7 +53,7 @@ const (
 type sleeping struct {
 	// awake has first the replicas that have waited longest for a tick. It may hold closed ones.
 	awake []*replica
-	// due has the awake replicas that are waiting for their part of the present tick. Meanwhile they are not in awake.
+	// due has those of them that are waiting for their part of the present tick.
 	due []*replica
 	// visits has the sleepers that are due in each second, and visited is the last second that has been seen to.
 	visits  map[time.Duration][]*replica
@@ -120,7 +120,7 @@ func (s *Set) wakeDue() {
 // Idle reports whether every replica sleeps, or will at its next tick.
 func (s *Set) Idle() bool {
 	now := s.Lane.Now()
-	return len(s.due) == 0 && !slices.ContainsFunc(s.awake, func(r *replica) bool { return !r.closed && !r.idle(now) })
+	return !slices.ContainsFunc(s.awake, func(r *replica) bool { return !r.closed && !r.idle(now) })
 }
 
 // hasMany reports whether the lane would be crowded if all its replicas woke.
@@ -146,9 +146,7 @@ func showsUse(req *wire.Request) bool {
 }
 
 // crowded reports whether so many replicas are awake that those which are not in use take turns at the ticks.
-func (s *Set) crowded() bool { return s.countAwake() > crowd }
-
-func (s *Set) countAwake() int { return len(s.awake) + len(s.due) }
+func (s *Set) crowded() bool { return len(s.awake) > crowd }
 
 // chooseDue lists the replicas that get this tick, in the order of their shards.
 func (s *Set) chooseDue() {
@@ -178,7 +176,7 @@ func (s *Set) chooseDue() {
 	})
 	s.Counters.Ticks.Add(uint64(len(due)))
 	slices.SortFunc(due, func(a, b *replica) int { return cmp.Compare(a.shard, b.shard) })
-	s.due = due
+	s.awake, s.due = append(s.awake, due...), due
 }
 
 // tickDue ticks at most so many of the replicas that are due, and lets the idle ones sleep.
@@ -189,11 +187,20 @@ func (s *Set) tickDue(most int) {
 			r.pressed, r.unreported = false, true
 			r.tick()
 		}
-		if !r.closed && !r.sleepIfIdle() {
-			s.awake = append(s.awake, r)
+		if r.closed || r.sleepIfIdle() {
+			s.unlistAwake(r)
 		}
 		s.Lane.Yield()
 	}
+}
+
+// unlistAwake searches from the end, where the replicas of the present tick are.
+func (s *Set) unlistAwake(r *replica) {
+	at := len(s.awake) - 1
+	for s.awake[at] != r {
+		at--
+	}
+	s.awake = slices.Delete(s.awake, at, at+1)
 }
 
 // wakeForView compares pointers, since a view shares all that has not changed with the one before it.
@@ -243,7 +250,7 @@ func (s *Set) wakeAll() {
 // Reports returns the replicas' reports by shard, and how many replicas there are. The reports must not be changed.
 // One that says nothing new is the same pointer as last time, and if all are, so is the slice.
 func (s *Set) Reports() (reports []*wire.Report, replicas int) {
-	for _, r := range slices.Concat(s.awake, s.due) {
+	for _, r := range s.awake {
 		if r.unreported && !r.closed {
 			r.unreported = false
 			s.noteReport(r.shard, r.report())
@@ -355,7 +362,7 @@ func (r *replica) sleepsThrough(m *wire.RaftMessage) bool {
 // leaderDueAt returns when a follower gives up a leader whose node is alive.
 func (r *replica) leaderDueAt() time.Duration {
 	// The leader's lane may be as crowded as this one, and then ticks it as seldom.
-	round := time.Duration(r.set.countAwake()/turnsPerTick) * shard.TickInterval
+	round := time.Duration(len(r.set.awake)/turnsPerTick) * shard.TickInterval
 	return r.heardAt + missedHeartbeats*max(idleHeartbeat, r.leaderInterval, round)
 }
 

@@ -19,7 +19,7 @@ const (
 
 	pageBytes = 4 << 10
 	// maxPadding bounds the zeros that one sync may have to wait for.
-	maxPadding = 1 << 20
+	maxPadding = 256 << 10
 )
 
 // Padding goes in pieces of this size. After one large write, Linux would cache
@@ -39,16 +39,21 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 	// Filling the last page spares the kernel from reading its stale bytes in.
 	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
 	_, err := g.file.WriteAt(frame, int64(offset))
-	if end := offset + len(frame); end > g.size {
-		padded := min(end+min(end, maxPadding), segmentBytes)
-		for g.size = end; g.size < padded && err == nil; g.size += len(zeros) {
-			_, err = g.file.WriteAt(zeros[:], int64(g.size))
-		}
+	if end := offset + len(frame); end > g.size && err == nil {
+		g.size = end
+		err = g.padTo(min(end+min(end, maxPadding), segmentBytes))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return frame, g.file.SyncData()
+}
+
+func (g *segment) padTo(size int) (err error) {
+	for ; g.size < size && err == nil; g.size += len(zeros) {
+		_, err = g.file.WriteAt(zeros[:], int64(g.size))
+	}
+	return err
 }
 
 // A directory holds the log's files.

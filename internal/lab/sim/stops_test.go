@@ -79,7 +79,7 @@ func TestAClusterThatStopsAndStartsInTurnKeepsItsMarkers(t *testing.T) {
 // The catalog is down meanwhile, so the claim would otherwise be kept open for half a minute.
 func TestAClaimDoesNotWaitForWitnessesThatAreGivenUp(t *testing.T) {
 	t.Parallel()
-	w, _ := worldWithOneShard(t, 3)
+	w, _ := worldWithOneShard(t, 5)
 	patched, lost := w.machines[0], &wire.Lost{}
 	patched.stopAndWait()
 	for _, m := range w.machines[1:] {

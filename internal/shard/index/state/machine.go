@@ -16,11 +16,11 @@ import (
 
 // The first byte of each key in the space.
 const (
-	ancestorPrefix  = 'a' // + shard → wire.Ancestor
-	tablePrefix     = 'd' // → api.Table
-	eraPrefix       = 'b' // + source + the LSN before the era → wire.ShardEra
-	entryPrefix     = 'e' // + entry key → see Entry
-	tombstonePrefix = 't' // + source + entry key → version
+	ancestorPrefix  = 'a'        // + shard → wire.Ancestor
+	tablePrefix     = 'd'        // → api.Table
+	eraPrefix       = 'b'        // + source + the LSN before the era → wire.ShardEra
+	entryPrefix     = kv.ByValue // + entry key → see Entry
+	tombstonePrefix = 't'        // + source + entry key → version
 )
 
 // Machine is a State, and the only means of changing it.
@@ -41,9 +41,10 @@ type Machine struct {
 // Open makes a Machine from its space and the last result of Save, which is nil for a new shard.
 func Open(id api.ShardID, space kv.Space, saved []byte, cacheBytes cache.Size) *Machine {
 	m := &Machine{
-		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, owners: cache.New(cacheBytes), cacheBytes: cacheBytes},
+		State:  &State{ID: id, space: space, saved: &wire.IndexState{}, cacheBytes: cacheBytes},
 		recent: map[int]*recentWrites{},
 	}
+	m.owners = cache.New(m.ownersBytes)
 	wire.MustDecode(m.saved, saved)
 	if stored := space.Get([]byte{tablePrefix}); stored != nil {
 		table := &api.Table{}

@@ -236,6 +236,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Three faults in a table that is made again (one is partly open)](bug-tables-that-are-made-again.md)
 - [A stalled shard gave no testimony soon after a change of its table](bug-testimony-after-a-new-definition.md)
 - [A rest that was shown as lag](bug-a-rest-shown-as-lag.md)
+- [A hand-over that was shown as unknown lag](bug-a-hand-over-shown-as-unknown-lag.md), and an import that gave up while it made progress
 - [`./test.sh` failed on a fresh machine](bug-tests-need-spin.md)
 - [A full change log was trimmed by far too much, or too little](bug-trim-over-a-jump.md)
 - [Writes that waited for a dead shard kept out large writes to live ones (a remainder is open)](bug-turns-at-a-dead-shard.md)

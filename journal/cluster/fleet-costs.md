@@ -29,6 +29,14 @@ A rolling reboot, twenty at a time beside three dead machines, took 72 s. None o
 Service within 15 s of a power cut is **not** reached. With all nodes back it took 17 s twice, and once was at 99.8% after 20 s. With three dark, 90%, 71% and 0% of calls were served after 17 or 18 s.
 The machine's other load differed greatly between those runs, so they do not show whether the later changes helped. The catalog's members get no more CPU there than any other process, and in a slow run with 150 they missed each other's heartbeats.
 
+### Why a bad week fails on a shared machine
+
+Two runs with 90 processes failed on 22 CPUs that other work was using, at a load of 75 to 240. The first never served all of 1,200 calls within their second. In the other, one event of six ended in time.
+There we read the scheduler's counts. The nodes got 5 to 7 cores in all, and in the five late events their threads waited for a CPU 18 to 29 times as long as they ran.
+No record was denied, and each time that all nodes were back, `status` was healthy within 2 s. So we found no stall, only a lack of CPU.
+
+The first 1,200 calls took 30 s of CPU, and those after a power cut 107 to 160 s. In 15 s that needs about ten free cores. The most frequent lines in the logs were of detours and missing connections, which we did not profile.
+
 ## An idle node pays for waking up
 
 It switched context about 800 times a second, and did next to nothing each time. Now a node without work or trouble *rests* (`host/rest.go`): its ticks have slack,

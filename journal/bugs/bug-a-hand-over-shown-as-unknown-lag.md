@@ -3,11 +3,11 @@
 **What happened.** A fault test failed in its audit, long after the last fault: seven pages had no healthy lag. The three that were shown had waited about 200 ms, and ended at one instant. The nodes' logs were not kept.
 
 **The cause.** We suspected leaders that move back, and a resting index that wakes slowly. But the audit first waits until every shard has its preferred leader, and a rest leaves the lag known.
-What remains is a node that [finds itself slow](../cluster/sick-nodes.md) and hands over, which other tests' logs showed in those runs. A new index leader waited for its sources only until none had answered for 30 ms, and 250 ms in all.
+What remains is a node that [finds itself slow](../recovery/sick-nodes.md) and hands over, which other tests' logs showed in those runs. A new index leader waited for its sources only until none had answered for 30 ms, and 250 ms in all.
 That was meant for a failover, where a source may be down. In a hand-over all are healthy by P5, so the test was right.
 
 **How we checked.** We stopped one node for 80 ms in every 100, for 3 s of the audit, under the race detector. It handed over during the audit in six runs of eight.
-With the old wait one run of four broke the audit, and with the new one none of four. That shows the cause, but is too few runs to show the cure.
+With the old wait one run of four had a page of unknown lag, 380 ms after the hand-over began, and with the new one none of four. That shows the cause, but is too few runs to show the cure.
 `TestANewIndexLeaderWaitsForSourcesThatAreSlowButHealthy` does that, on a simulated clock.
 
 | Option | Verdict |

@@ -126,11 +126,14 @@ func TestAnEraNamesWhoseGiveUpBeganItAlsoAfterARestart(t *testing.T) {
 // The lost branch has had three eras, and only one replica's log shows that: its backup was made before its node had saved the view.
 func TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch(t *testing.T) {
 	t.Parallel()
-	w, _ := worldWithTables(t, 1, 5)
+	var w *world
 	var keeper *machine
-	for _, m := range w.holders(w.view.TableNamed(orders).Ranges[0].Shard) {
-		if !slices.Contains(w.holders(api.CatalogShard), m) {
-			keeper = m
+	for seed := uint64(1); keeper == nil; seed++ { // Some seeds put the shard on the catalog's machines.
+		w, _ = worldWithTables(t, seed, 5)
+		for _, m := range w.holders(w.view.TableNamed(orders).Ranges[0].Shard) {
+			if !slices.Contains(w.holders(api.CatalogShard), m) {
+				keeper = m
+			}
 		}
 	}
 	backups := w.copyDisks(w.machines)

@@ -107,3 +107,18 @@ func TestALeaderEndsItsTermOnceBothFollowersHaveRebooted(t *testing.T) {
 		}
 	}
 }
+
+// The first writes put the group on the fast path.
+func TestASteadyGroupAcknowledgesNoWriteThatItsDisksHaveNotSynced(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 3)
+	for n := range uint64(20) {
+		if _, err := w.putOnce(w.trueTime(), n, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.syncOnlyEvery(time.Minute, w.machines)
+	if _, err := w.putOnce(w.trueTime(), 20, false); err == nil {
+		w.fail("a write is acknowledged that no disk has")
+	}
+}

@@ -150,3 +150,15 @@ func TestExpiryGoesOnInTheChildrenAndAFencedParentDeletesNothing(t *testing.T) {
 	s.get(ids[3]).gets(api.Error_NOT_FOUND)
 	s.signUp("bob", "e3").succeeds()
 }
+
+func TestNoRecordExpiresByATimeThatIsNotAgreed(t *testing.T) {
+	s := begin(t)
+	s.expireBy("until")
+	s.put("ann", `"until":60`).succeeds()
+	s.ClockError, s.Disputed = time.Hour, time.Hour
+	s.Run(10 * time.Second)
+	s.get("ann").succeeds()
+	s.Disputed = 0
+	s.Run(10 * time.Second)
+	s.get("ann").gets(api.Error_NOT_FOUND)
+}

@@ -75,7 +75,8 @@ func TestAnIndexFollowsAMergeOnlyOnceEveryParentHasEnded(t *testing.T) {
 	s.open("bob", 2).succeeds()
 	r.cutsOver()
 	s.Run(time.Second)
-	late.Release()
+	late.Steal()
+	s.Run(5 * time.Second)
 	r.ends()
 	orders.list().shows("ann", "bob")
 }

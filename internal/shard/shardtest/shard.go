@@ -464,7 +464,7 @@ func (t *term) Background(job func(finish func())) {
 	})
 }
 
-func (t *term) AgreedTime() time.Time { return t.ClusterTime() }
+func (t *term) AgreedTime() time.Time { return t.ClusterTime().Add(-t.stage.Disputed) }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 

@@ -57,6 +57,8 @@ func (s *Step) Take() { s.take() }
 type Stage struct {
 	// ClockError is how far the cluster's time is ahead of a clock that is right.
 	ClockError time.Duration
+	// Disputed is the part of that which too few clocks agree on.
+	Disputed time.Duration
 
 	t      testing.TB
 	open   shard.Opener

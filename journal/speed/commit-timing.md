@@ -68,6 +68,12 @@ A script made a synced write of 16 KB each millisecond, for 2.5 s, on a disk tha
 | The same, in steps of 1 MB; of 8 MB | 0.39; 0.37 | 0.6; 0.6 | 1.6; 1.2 | |
 
 So a goroutine now fills the next segment's file ahead of the syncer (`raftlog/ahead.go`), and the first segment is padded by 256 KB.
+We ran that alone against the same code without it, in turn on 32 cores, for 4 s at each rate. The host withheld 5 to 18% of the CPU, so these show a direction and no more.
+
+| Slowest write's p99, ms | At 12,000 a second | At 30,000 | At 100,000 |
+|---|--:|--:|--:|
+| Without | 22, 251, 12 | 21, 85, 47 | 47, 110, 24 |
+| With (e42e09ae) | 9.6, 32, 7.9 | 22, 20, 9.6 | 26, 26, refused, with the generator 0.7 s late |
 
 ## Spreading the tick did not
 

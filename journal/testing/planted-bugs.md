@@ -80,7 +80,7 @@ Both had been on `cbbe2b1c`, and a scenario fails for each. The six that were pl
 
 ## One build for all
 
-**The problem.** With 378 bugs a hunt no longer ended in the time that anyone had. Nearly all of that went into building the simulation anew for each bug, about 17 s, where most are caught in under a second.
+**The problem.** With 378 bugs a hunt no longer ended in the time that anyone had. We first blamed building the simulation anew for each bug, which takes about 17 s. That was only half of it: see [the next hunt](#a-fifth-hunt).
 And five bugs had stopped compiling without any test noticing.
 
 | Option | Verdict |
@@ -100,3 +100,37 @@ And five bugs had stopped compiling without any test noticing.
 
 **Gathered pushes.** Forcing every push to be gathered (`e944e30d`) had not shown [their loss at a split](../bugs/bug-new-data-path.md). The ordinary clients write so few records that a later write probably covers the lost one.
 One seed in a hundred now makes the real load instead (`gathering.go`): sixty orders change in turn, without tokens, and the writes stop at the fence. Its first seed catches the bug, and the product needs no switch.
+
+## A fifth hunt
+
+With one build, the hunt still stood at 59 bugs after nine minutes. 198 bugs named no test, a schedule takes about 3 s, and some need thousands.
+
+| Option | Verdict |
+|---|---|
+| Note the seed that last caught each | Any change to the product shifts the seeds. |
+| Narrow the kind of schedule | Done for twelve, mostly of leases |
+| **Name a directed test, and keep what the schedules say** | A bug's file has `says:` for the test, beside `caught:`. `-by-schedules` hunts as before. |
+
+The shared build made it cheap to turn each slow bug on and run its package's tests and the scenarios. About eighty already failed one. **Twenty had no test in their own packages, and got one:**
+mostly races of splits and merges (`reshard_races_test.go`), but also an acknowledgement before the sync on the fast path, and expiry by a time that is not agreed.
+
+**The cost.** For about a hundred bugs the ordinary hunt now shows that a test holds the rule, and no longer that the schedules would find it. A check of the simulation could go blunt unnoticed there.
+`-by-schedules` has not been run.
+
+The whole hunt then took 45 minutes of a core. Beside some whose messages had changed, it found these:
+
+| Bug | What had happened |
+|---|---|
+| `claims-expire` | Its patch changed nothing, since it did not say where the value in a claim's key ends. |
+| `expiry-covers-all-earlier-times`, `feed-timeline-outlasts-switch` | They passed the tests that they named, and we did not trace why. Another scenario fails for each. |
+| `copy-counts-after-a-power-cut` | It was new, and passed its story until that was mended. |
+
+## Fuzzing
+
+Eleven targets are new: imports in all six formats, the commands' arguments, a backup's manifest, every HTTP path, the meter of HTTP/2, framed streams, replies, scan cursors, request ids and shard cursors,
+stream sequence numbers and the decoders that reuse memory. A twelfth holds patches to their inverse. All 34 ran for 30 s each on one busy core, which is from 2,500 to 660,000 inputs.
+
+- `import` sent an element of a JSON array although it had found that unsound, as with a field named twice. The refusal was overwritten, and so left to the node.
+- A backup's manifest that was edited, with its checksum mended, could make its reader panic.
+
+No target reads the engine's own keys and rows, a birthmark, a marker or a snapshot's blocks. Only nodes write those, under checksums. The heads of HTTP requests are parsed by net/http.

@@ -111,7 +111,7 @@ With one build, the hunt still stood at 59 bugs after nine minutes. 198 bugs nam
 | Narrow the kind of schedule | Done for twelve, mostly of leases |
 | **Name a directed test, and keep what the schedules say** | A bug's file has `says:` for the test, beside `caught:`. `-by-schedules` hunts as before. |
 
-The shared build made it cheap to turn each slow bug on and run its package's tests and the scenarios. About eighty already failed one. **Twenty had no test in their own packages, and got one:**
+The shared build made it cheap to turn each slow bug on and run its package's tests and the scenarios. About eighty already failed one. **Nineteen had no test in their own packages, and got one:**
 mostly races of splits and merges (`reshard_races_test.go`), but also an acknowledgement before the sync on the fast path, and expiry by a time that is not agreed.
 
 **The cost.** For about a hundred bugs the ordinary hunt now shows that a test holds the rule, and no longer that the schedules would find it. A check of the simulation could go blunt unnoticed there.

@@ -58,7 +58,7 @@ func (l *Lane) adjustAllowance() {
 		wait/max(easyWait.Seconds(), easySlowdown*a.calmWait),
 		l.Delay().Seconds()/max(easyDelay.Seconds(), easySlowdown*a.calmDelay),
 	)
-	if l.Strained() {
+	if l.nearRefusing() {
 		strain = maxStrain
 	}
 	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), LeastShare), 1)
@@ -80,11 +80,11 @@ func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Sp
 // and beyond that a job may have more under way.
 func (l *Lane) Spare() float64 {
 	l.allowance.usedUntil = l.Now() + buildsEndAfter
-	if l.Strained() {
+	if l.nearRefusing() {
 		return LeastShare
 	}
 	return max(l.leftOver(), l.allowance.share)
 }
 
-// Strained reports whether the lane refuses writes, or is close to that.
-func (l *Lane) Strained() bool { return l.background.held || l.strained }
+// nearRefusing reports whether the lane refuses writes, or is close to that.
+func (l *Lane) nearRefusing() bool { return l.background.held || l.strained }

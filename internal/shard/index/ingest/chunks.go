@@ -21,9 +21,9 @@ const (
 	// cannot spare a whole job. With all of it they would queue without bound.
 	maxShare = 0.75
 	// Every source waits for its slowest destination, so one shard can hold up a whole build, and in a large cluster
-	// some lane always has nothing to spare. Most of a round of the log is waiting, so this costs a lane far less.
-	// Only a shard whose nodes are about to refuse writes gives less than this.
-	leastShare = 1.0 / 8
+	// some lane always has nothing to spare. So the least share grows with the table's shards, up to a bound. Most of
+	// a round of the log is waiting, so this costs a lane far less of its time.
+	leastSharePerSource, mostLeastShare = 1.0 / 1500, 1.0 / 5
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
 	// Nor does a chunk count for more than leastCostLimit, and costPerByte for its size. Between machines a round of the
@@ -58,15 +58,12 @@ func (p *pace) end(now time.Duration, bytes int, share float64) time.Duration {
 }
 
 // chunkShare returns for what part of the time chunks may keep the log busy.
-func chunkShare(spare float64, resharding, strained bool) float64 {
+func chunkShare(spare float64, sources int, resharding bool) float64 {
 	share := maxShare * min(spare, 1)
 	if resharding { // That may be the cure for an overload.
 		return max(share, sched.OverloadedShare)
 	}
-	if strained {
-		return share
-	}
-	return max(share, leastShare)
+	return max(share, min(float64(sources)*leastSharePerSource, mostLeastShare))
 }
 
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
@@ -81,7 +78,7 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
-		share := chunkShare(in.term.Spare(), in.state.Index.Replaces != 0, in.term.Strained())
+		share := chunkShare(in.term.Spare(), len(in.sources), in.state.Index.Replaces != 0)
 		pause := in.pace.end(in.term.Now(), size, share)
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {

@@ -46,7 +46,7 @@ func TestOneBusyShardLetsABuildDoAHundredMillionRowsInNineMinutes(t *testing.T) 
 	var now time.Duration
 	for rows := 0; rows < 100_000_000; rows += chunkRows {
 		p.begin(now - roundTrip)
-		p.end(now, partBytes, chunkShare(sched.LeastShare, false, false))
+		p.end(now, partBytes, chunkShare(sched.LeastShare, 270, false))
 		now = p.freeAt
 	}
 	if now > 9*time.Minute {

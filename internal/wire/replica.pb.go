@@ -2695,6 +2695,8 @@ type PeerHeartbeat struct {
 	Behind bool `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The sender refuses writes, or its engine is close to that. Bulk work that it replicates should slow down.
 	Strained bool `protobuf:"varint,255,opt,name=strained,proto3" json:"strained,omitempty"`
+	// The sender has time to lead more, so a node that is behind may lend it leaderships.
+	AtEase bool `protobuf:"varint,316,opt,name=at_ease,json=atEase,proto3" json:"at_ease,omitempty"`
 	// The sender is far slower than its peers now, and wants no leadership until a while after.
 	Slow bool `protobuf:"varint,11,opt,name=slow,proto3" json:"slow,omitempty"`
 	Sick bool `protobuf:"varint,12,opt,name=sick,proto3" json:"sick,omitempty"`
@@ -2804,6 +2806,13 @@ func (x *PeerHeartbeat) GetBehind() bool {
 func (x *PeerHeartbeat) GetStrained() bool {
 	if x != nil {
 		return x.Strained
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetAtEase() bool {
+	if x != nil {
+		return x.AtEase
 	}
 	return false
 }
@@ -3089,7 +3098,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\arefused\x18\x03 \x01(\bR\arefused\x12!\n" +
 	"\fheld_through\x18\x04 \x01(\fR\vheldThrough\x12\x1c\n" +
 	"\tdiffering\x18\x05 \x01(\x06R\tdiffering\x12\x1c\n" +
-	"\treception\x18\x06 \x01(\x06R\treception\"\x91\x03\n" +
+	"\treception\x18\x06 \x01(\x06R\treception\"\xab\x03\n" +
 	"\rPeerHeartbeat\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\ahearing\x18\x03 \x01(\bR\ahearing\x12\x16\n" +
@@ -3101,7 +3110,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x04disk\x18\x0f \x01(\x0e2\x19.ledgerline.v1.Disk.StateR\x04disk\x12\x16\n" +
 	"\x06behind\x18\n" +
 	" \x01(\bR\x06behind\x12\x1b\n" +
-	"\bstrained\x18\xff\x01 \x01(\bR\bstrained\x12\x12\n" +
+	"\bstrained\x18\xff\x01 \x01(\bR\bstrained\x12\x18\n" +
+	"\aat_ease\x18\xbc\x02 \x01(\bR\x06atEase\x12\x12\n" +
 	"\x04slow\x18\v \x01(\bR\x04slow\x12\x12\n" +
 	"\x04sick\x18\f \x01(\bR\x04sick\x12\x14\n" +
 	"\x05usual\x18\r \x03(\x03R\x05usual\x12\x17\n" +

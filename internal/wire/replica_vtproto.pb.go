@@ -907,6 +907,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Disk = m.Disk
 	r.Behind = m.Behind
 	r.Strained = m.Strained
+	r.AtEase = m.AtEase
 	r.Slow = m.Slow
 	r.Sick = m.Sick
 	r.SentUs = m.SentUs
@@ -2348,6 +2349,9 @@ func (this *PeerHeartbeat) EqualVT(that *PeerHeartbeat) bool {
 		return false
 	}
 	if this.Resting != that.Resting {
+		return false
+	}
+	if this.AtEase != that.AtEase {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4954,6 +4958,18 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtEase {
+		i--
+		if m.AtEase {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Resting {
 		i--
 		if m.Resting {
@@ -6173,6 +6189,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Resting {
+		n += 3
+	}
+	if m.AtEase {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12772,6 +12791,26 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Resting = bool(v != 0)
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtEase", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtEase = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,8 @@ type machine struct {
 	// held counts the faults that keep it down.
 	held     int
 	slowDisk int
+	// cpuShare is the part of its cores that its process seems to use.
+	cpuShare float64
 	// shortOfSpace counts the faults that fill its disk. Two exhaust it.
 	shortOfSpace int
 	wallError    time.Duration
@@ -206,7 +208,8 @@ func (m *machine) start(run uint64) {
 		Address: m.String(), Marker: m.marker, Superseded: func(string) { p.later(0, m.standBy) },
 		Logs: p.logs, Engine: d.engine, Open: p.open, Network: p, Log: m.logger(),
 		Restart: p.restartUnproven, CheckMarker: p.checkMarker, Strained: func() bool { return m.strained },
-		Origin: d.origin, StoreOrigin: func(origin birthmark.Origin) error {
+		CPUShare: func() float64 { return m.cpuShare },
+		Origin:   d.origin, StoreOrigin: func(origin birthmark.Origin) error {
 			d.origin = origin
 			return nil
 		},

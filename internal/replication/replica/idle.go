@@ -204,6 +204,7 @@ func (s *Set) wakeForView() {
 func (s *Set) healthOf(node api.NodeID) nodeHealth {
 	peer := s.Peer(node)
 	peer.Behind, peer.Since, peer.Sick = false, 0, peer.Sick && !s.hasMany()
+	peer.AtEase = false
 	return nodeHealth{node, peer}
 }
 

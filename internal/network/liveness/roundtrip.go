@@ -8,7 +8,7 @@ import (
 const (
 	// A heartbeat's trip includes its waits in both nodes, which grow in an overload. So the network is blamed for at
 	// most this many times the quickest trip.
-	mostTimesQuickest = 8
+	mostTimesQuickest = 6
 	// The quickest trip is remembered for between once and twice this long.
 	quickestPeriod = time.Minute
 )

@@ -23,7 +23,7 @@ const (
 	leeway = 4
 	// Across a slow network a short queue is lost in the time on the wire, and refusing work to avoid it helps nobody.
 	// So work may also wait for this many of the network's round trips, up to mostShedAfter. See journal/cluster/slow-machines.md.
-	shedAfterTrips, mostShedAfter = 8, 64 * time.Millisecond
+	shedAfterTrips, mostShedAfter = 16, 128 * time.Millisecond
 	// Refusing lookups does little for a lane that spends its time on other things, or is kept from its CPU. Lookups
 	// overtake that work, too. So there they are refused only at this delay, and as many ticks' worth may queue.
 	lightLookupsDelay, lightLookupsQueued = 500 * time.Millisecond, 20

@@ -18,6 +18,14 @@ import (
 // maxPrefetches bounds the reads of one queue that are under way. Each takes a thread.
 const maxPrefetches = 16
 
+// A read keeps its place until the lane has heard of its end. So a lane whose turns are long needs more places for the
+// same rate of reads: as many again for each delayPerPrefetches that its work waits, up to mostTimesPrefetches in all.
+const delayPerPrefetches, mostTimesPrefetches = 4 * time.Millisecond, 6
+
+func prefetchesAtOnce(laneDelay time.Duration) int {
+	return maxPrefetches * min(1+int(laneDelay/delayPerPrefetches), mostTimesPrefetches)
+}
+
 // prefetcher has a lane's two queues of such reads, so that lookups never wait behind writes. Open requests bound them.
 type prefetcher struct{ urgent, others prefetchQueue }
 
@@ -78,10 +86,10 @@ func (r *replica) prefetch(req *shard.Request) bool {
 				req.Prefetched = reads
 				reads.Use(func() { r.serve(req) })
 			}
-			q.start()
+			q.start(s.Lane)
 		})
 	}})
-	q.start()
+	q.start(s.Lane)
 	return true
 }
 
@@ -98,8 +106,8 @@ func (q *prefetchQueue) delay(now time.Duration) time.Duration {
 	return now - q.waiting[0].since
 }
 
-func (q *prefetchQueue) start() {
-	for len(q.waiting) > 0 && q.running < maxPrefetches {
+func (q *prefetchQueue) start(lane *sched.Lane) {
+	for len(q.waiting) > 0 && q.running < prefetchesAtOnce(lane.Delay()) {
 		next := q.waiting[0]
 		q.waiting[0], q.waiting = prefetch{}, q.waiting[1:]
 		next.start()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestEveryThreadIsKept(t *testing.T) {
@@ -107,5 +109,19 @@ func TestOnlyALastingWaitBesideOtherProcessesIsCrowding(t *testing.T) {
 		if c.crowded(now) != step.crowded {
 			t.Errorf("after %+v its share is %.2f", step, c.share)
 		}
+	}
+}
+
+func TestAThreadGetsItsPriorityBack(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	priority := func() int {
+		got, _ := unix.Getpriority(unix.PRIO_PROCESS, unix.Gettid())
+		return got
+	}
+	before, lower := priority(), raisePriority(unix.Gettid())
+	raised := priority()
+	if lower(); raised < before || priority() != before {
+		t.Errorf("its priority went from %d to %d, and then to %d", before, raised, priority())
 	}
 }

@@ -43,12 +43,13 @@ func (c *crowding) note(waited time.Duration, now time.Time, hasRivals func() bo
 
 func (c *crowding) crowded(now time.Time) bool { return now.Before(c.until) }
 
-// keepUnlessCrowded keeps the calling thread on its own CPUs, but gives it the whole set while those are crowded.
-// Once stop has returned, it leaves the thread alone.
+// keepUnlessCrowded keeps the calling thread on its own CPUs, but gives it the whole set and a higher priority while
+// those are crowded. Once stop has returned, it leaves the thread alone.
 func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop func()) {
 	known, _ := crowdedParts.LoadOrStore(*own, &crowding{})
 	c, thread := known.(*crowding), unix.Gettid()
 	var given *unix.CPUSet
+	lower := func() {}
 	place := func() {
 		wanted := own
 		if c.crowded(time.Now()) {
@@ -57,6 +58,9 @@ func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop fun
 		if wanted != given {
 			given = wanted
 			_ = unix.SchedSetaffinity(thread, wanted) // It is only for speed.
+			if lower(); wanted == whole {
+				lower = raisePriority(thread)
+			}
 		}
 	}
 
@@ -84,7 +88,19 @@ func keepUnlessCrowded(own, whole *unix.CPUSet, hasRivals func() bool) (stop fun
 		defer c.mu.Unlock()
 		timer.Stop()
 		timer = nil
+		lower()
 	}
+}
+
+// raisePriority puts a thread ahead of compactions and the collector, if the process is allowed to, until lower is
+// first called. Where CPUs are short, those can wait and requests cannot.
+func raisePriority(thread int) (lower func()) {
+	const steps = 5
+	attr, err := unix.SchedGetAttr(thread, 0)
+	if err != nil || unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)-steps) != nil {
+		return func() {}
+	}
+	return sync.OnceFunc(func() { _ = unix.Setpriority(unix.PRIO_PROCESS, thread, int(attr.Nice)) })
 }
 
 // timeWaited returns how long a thread has waited for a CPU in all, or 0 if the kernel does not say.

@@ -138,6 +138,7 @@ func (l *Lane) Turn() bool {
 	if worked {
 		l.owner.Flush()
 	}
+	l.fitWriteTime(now)
 	return worked
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// Reads have so long each time that urgent events run, and writes in each turn.
 	readTime, writeTime = 2 * time.Millisecond, 4 * time.Millisecond
+	// In long turns writes may have up to this.
+	mostWriteTime = 6 * writeTime
 	// blockedPause is how often a queue looks whether its links have room again.
 	blockedPause = time.Millisecond
 )
@@ -89,6 +91,15 @@ func (s *Share) Queue(job Job) {
 	f := s.flows[i]
 	f.used, f.jobs = max(f.used, s.clock), append(f.jobs, waitingJob{job, s.lane.Now()})
 	s.wake()
+}
+
+// fitWriteTime ends a turn that began at some time. While writes wait, the next turn gives them half as long as all else
+// took in this one. Where turns are long, as on a slow machine, a fixed time would be too small a share to keep up.
+func (l *Lane) fitWriteTime(began time.Duration) {
+	l.Writes.limit = writeTime
+	if len(l.Writes.flows) > 0 {
+		l.Writes.limit = min(max((l.Now()-began-l.Writes.spent)/2, writeTime), mostWriteTime)
+	}
 }
 
 func (s *Share) hasTime() bool {

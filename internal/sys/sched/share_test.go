@@ -87,3 +87,21 @@ func TestJobsForABlockedLinkWaitAndHoldUpNoOthers(t *testing.T) {
 		t.Errorf("with room on the link it did %q", d.entries)
 	}
 }
+
+func TestWritesGetAThirdOfLongTurns(t *testing.T) {
+	d, done := newDiary(), 0
+	for range 1000 {
+		d.Writes.Do(Job{Request: &request{}, Run: func() {
+			d.clock.now += time.Millisecond
+			done++
+		}})
+	}
+	for range 3 {
+		done = 0
+		d.Post(func() { d.clock.now += 30 * time.Millisecond })
+		d.Turn()
+	}
+	if done != 15 {
+		t.Errorf("beside 30 ms of other work, writes had %d ms", done)
+	}
+}

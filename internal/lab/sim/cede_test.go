@@ -11,7 +11,7 @@ import (
 func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
 	t.Parallel()
 	const shards = 15 // So some lane leads two.
-	w := plainWorld(t, 1, func(s *settings) { s.networkDelay = 4 * time.Millisecond })
+	w := plainWorld(t, 1, func(s *settings) { s.networkDelay = 16 * time.Millisecond })
 	create := &api.CreateTable{Name: users, Key: []string{"id"}, Shards: shards}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func() {})
 	w.await("the table", func() bool { return w.altering == 0 })
@@ -37,12 +37,12 @@ func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
 	c.timeout = 2 * time.Second
 	least := atFirst
 	for id := int64(0); w.now < slowUntil && w.err == nil; {
-		for range 8 * shards {
+		for range 4 * shards {
 			id++
 			c.write(load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{}), func(*api.WriteReply) {})
 		}
-		slow.process.freeze(60 * time.Millisecond)
-		w.wait(65*time.Millisecond, func() bool { return false })
+		slow.process.freeze(25 * time.Millisecond)
+		w.wait(27*time.Millisecond, func() bool { return false })
 		if least = min(least, ledBy(slow)); ledBy(slow) > least {
 			t.Fatal("it was handed a leadership back while it was behind")
 		}

@@ -244,7 +244,7 @@ func TestANodeThatIsBeingRebuiltMakesNoLoadedPeerLookSlow(t *testing.T) {
 	}
 }
 
-// Whichever node leads a hot shard is late. The first is so because its machine is slow, and the second only for the work.
+// Whichever node leads a hot shard is late, and the first has a slow network then as well.
 func TestLoadedNodesDoNotPassAHotShardRound(t *testing.T) {
 	w := newWard(3)
 	for _, p := range w.nodes {
@@ -253,14 +253,17 @@ func TestLoadedNodesDoNotPassAHotShardRound(t *testing.T) {
 	w.run(time.Second)
 	leader, handOvers := 0, 0
 	for w.now < time.Minute {
-		w.nodes[leader].starved = 8 * time.Millisecond
+		w.nodes[leader].starved, w.nodes[0].delay = 8*time.Millisecond, step
+		if leader == 0 {
+			w.nodes[0].delay = 60 * time.Millisecond
+		}
 		w.run(Interval)
 		if next := slices.IndexFunc(w.nodes, func(p *patient) bool { return !p.Sick() }); next != leader {
 			w.nodes[leader].starved = 0
 			leader, handOvers = next, handOvers+1
 		}
 	}
-	if handOvers > 5 {
+	if handOvers == 0 || handOvers > 5 {
 		t.Errorf("the shard was handed over %d times in a minute", handOvers)
 	}
 }
@@ -307,4 +310,9 @@ func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
 	p.stolen = margins[stolenTime] * 3 / 4
 	w.run(time.Minute)
 	w.expect(t, Interval, p.id)
+
+	w.nodes[2].delay = time.Hour
+	if w.run(2 * time.Second); p.Sick() {
+		t.Error("with a peer down, it leaves all the work to the other")
+	}
 }

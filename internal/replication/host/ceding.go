@@ -16,6 +16,8 @@ const (
 	delayWeight, mostTickDelay = 0.05, 30 * time.Millisecond
 	// A lane cedes from the first of these usual delays on. A node is at ease while all its lanes are below the second.
 	cedingDelay, easeDelay = 10 * time.Millisecond, 5 * time.Millisecond
+	// From this one on it cedes even its last busy shard.
+	farBehindDelay = 25 * time.Millisecond
 	// It takes this long to see what a hand-over has gained.
 	cedeInterval = 1500 * time.Millisecond
 	// The node wants nothing back until it has been at ease for the first of these times, but at most for the second.
@@ -31,12 +33,12 @@ type ceder struct {
 }
 
 // tick takes how long work has waited for the lane, and the network's round trip. It calls cede if a hand-over is due.
-func (l *ceder) tick(now, delay, roundTrip time.Duration, cede func() bool) {
+func (l *ceder) tick(now, delay, roundTrip time.Duration, cede func(farBehind bool) bool) {
 	usual := time.Duration(l.usualDelay.Load())
 	usual += time.Duration(float64(min(delay, mostTickDelay)-usual) * delayWeight)
 	l.usualDelay.Store(int64(usual))
 	due := usual >= cedingDelay && roundTrip >= leastCedingTrip && now-time.Duration(l.cededAt.Load()) >= cedeInterval
-	if due && cede() {
+	if due && cede(usual >= farBehindDelay) {
 		l.cededAt.Store(int64(now))
 	}
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // leastCededLoad is in requests and commands a second. To hand over a shard with less would relieve nobody.
-const leastCededLoad = 200
+const leastCededLoad = 100
 
 // Cede hands one leadership to a node that is at ease, and reports whether it has found any to hand over.
-// It takes the busiest shard that it can, but for the very busiest. That one would lose most by a hand-over, and if it
-// alone fills this lane it would fill any other.
-func (s *Set) Cede() bool {
+// It takes the busiest shard that it can, but for the very busiest. That one would lose most by a hand-over, so it goes
+// only if it is the last, and the lane is farBehind.
+func (s *Set) Cede(farBehind bool) bool {
 	var busy []*term
 	for _, r := range s.awake {
 		if t := r.term; !r.closed && t != nil && t.leader != nil && t.load.last != nil && *t.load.last >= leastCededLoad {
@@ -23,7 +23,10 @@ func (s *Set) Cede() bool {
 	slices.SortFunc(busy, func(a, b *term) int {
 		return cmp.Or(cmp.Compare(*b.load.last, *a.load.last), cmp.Compare(a.r.shard, b.r.shard))
 	})
-	for _, t := range busy[min(len(busy), 1):] {
+	if len(busy) > 1 || len(busy) == 1 && !farBehind {
+		busy = busy[1:]
+	}
+	for _, t := range busy {
 		if to := t.successorAtEase(); to != nil {
 			t.handOver(s.Lane.Now(), to)
 			return true

@@ -12,7 +12,7 @@ import (
 // long as it does. journal/cluster/slow-machines.md has the measurements.
 
 const (
-	emptySickAfter = 2 * time.Minute
+	emptySickAfter = DefaultAwayAfter
 	// Without its work a node may seem well. So it gets no replica back for this long.
 	spareSickFor = 30 * time.Minute
 	// Its replicas go to the other nodes of its zone. There must be so many of those for each that is spared, or they

@@ -114,6 +114,14 @@ func (r *run) exercise(ctx context.Context) error {
 	if err := r.addTable(ctx, &load.Table{Name: "listed", Listed: true}, true); err != nil {
 		return err
 	}
+	mirrored := &load.Table{Name: "mirrored", Mirrored: true}
+	if err := r.addTable(ctx, mirrored, true); err != nil {
+		return err
+	}
+	for i := range load.Movers {
+		r.users.Go(func() { mirrored.Move(ctx, r.users.working, i) })
+		r.users.Go(func() { mirrored.Compare(r.users.working) })
+	}
 	r.sleepy = &load.Table{Name: "sleepy"}
 	if err := r.create(ctx, r.sleepy, true); err != nil {
 		return err
@@ -157,7 +165,7 @@ func (r *run) exercise(ctx context.Context) error {
 }
 
 func (r *run) create(ctx context.Context, t *load.Table, isModern bool) error {
-	t.URLs, t.Log, t.Gate = r.cluster.URLs(), &r.log, &r.gate
+	t.URLs, t.GRPC, t.Log, t.Gate = r.cluster.URLs(), r.cluster.Addrs(), &r.log, &r.gate
 	err := t.Create(ctx)
 	if isModern {
 		err = errors.Join(err, t.Modernize(ctx))

@@ -93,6 +93,15 @@ func (c *Cluster) URLs() []string {
 	return urls
 }
 
+// Addrs returns the nodes' gRPC addresses.
+func (c *Cluster) Addrs() []string {
+	var addrs []string
+	for _, n := range c.Nodes {
+		addrs = append(addrs, n.addr)
+	}
+	return addrs
+}
+
 // Command runs the program against the cluster, and kills it if the context ends. An error includes the output.
 func (c *Cluster) Command(ctx context.Context, args ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, c.Program, args...)

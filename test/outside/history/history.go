@@ -137,6 +137,7 @@ const (
 // Read is all the pages of one read. For a Restore, the call's times are the bounds of the backup's moment.
 type Read struct {
 	Kind     string
+	Index    string `json:",omitempty"` // The index that a Global read has asked.
 	Via      string `json:",omitempty"`
 	Txn      string `json:",omitempty"` // The reads of one Snapshot in several tables share this.
 	Scope    Scope

@@ -1,4 +1,4 @@
-// Package load is the clients. They speak plain HTTP to any node, live or not, and record what they get.
+// Package load is the clients. They speak HTTP and gRPC to any node, live or not, and record what they get.
 package load
 
 import (
@@ -26,7 +26,9 @@ type Table struct {
 	Name        string
 	Partitioned bool // It has a partition and a local index, and is also used by DynamoDB's protocol.
 	Listed      bool // Its emails and teams may be lists, and its indexes have an entry for each element.
+	Mirrored    bool // It has three indexes of teams, so that one write leaves several.
 	URLs        []string
+	GRPC        []string // The nodes' addresses for gRPC, or nil if all calls go by HTTP.
 	Log         *history.Log
 	Gate        *sync.RWMutex // Whoever locks it holds the writers between two writes.
 	isModern    atomic.Bool   // Until this is set, the clients keep to the calls of data format 3.
@@ -57,7 +59,7 @@ func isPassing(err error) bool {
 	}, r.Code)
 }
 
-var web = &http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // exchange makes one request of a random node.
 func (t *Table) exchange(ctx context.Context, method, path string, header http.Header, body object, reply any) error {
@@ -65,12 +67,18 @@ func (t *Table) exchange(ctx context.Context, method, path string, header http.H
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, pick(t.URLs...)+path, bytes.NewReader(data))
 	if err != nil {
 		return err
 	}
 	request.Header = header
-	response, err := web.Do(request)
+	send := web.Do
+	if oneIn(30) {
+		send = t.sendRoughly
+	}
+	response, err := send(request)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,9 @@ func (t *Table) drawList(name func(int) string, choices int) string {
 
 // value returns an email or a team as it is sent.
 func value(list string) any {
+	if list == "" {
+		return nil
+	}
 	if strings.Contains(list, " ") {
 		return strings.Fields(list)
 	}

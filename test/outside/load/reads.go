@@ -41,6 +41,13 @@ func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) err
 		return t.dynamoPages(ctx, r)
 	}
 	r.Scope.Email, r.Scope.Team = anyElement(r.Scope.Email), anyElement(r.Scope.Team)
+	if r.Kind == history.Global {
+		r.Index = t.teamIndex()
+	}
+	if t.usesGRPC() && suitsGRPC(r) {
+		r.Via = gRPC
+		return t.grpcRead(ctx, r, tokens)
+	}
 	byOwner := object{"match": object{"owner": r.Scope.Owner}, "limit": pick(3, 100)}
 	switch r.Kind {
 	case history.Get:
@@ -54,7 +61,7 @@ func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) err
 	case history.Global:
 		body := object{"match": object{"team": r.Scope.Team}, "limit": pick(10, 200), "full": !r.Partial}
 		body["tokens"] = tokens
-		return t.pages(ctx, "/indexes/by_team/query", body, r)
+		return t.pages(ctx, "/indexes/"+r.Index+"/query", body, r)
 	}
 	if !t.isModern.Load() {
 		return t.pages(ctx, "/scan", object{"limit": 200}, r)

@@ -22,10 +22,14 @@ func (t *Table) Create(ctx context.Context) error {
 	if t.Listed {
 		byEmail["each"], byTeam["each"], byTeam["include"] = "email", "team", []string{"stamp"}
 	}
-	return errors.Join(
+	err := errors.Join(
 		t.ask(ctx, http.MethodPut, "", definition, &object{}),
 		t.createIndex(ctx, "by_email", byEmail),
 		t.createIndex(ctx, "by_team", byTeam))
+	if err == nil && t.Mirrored {
+		return t.createMirrors(ctx)
+	}
+	return err
 }
 
 func (t *Table) createIndex(ctx context.Context, name string, definition object) error {

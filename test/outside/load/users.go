@@ -55,6 +55,9 @@ func (t *Table) settleAlone(ctx context.Context, w *write) {
 	if t.Partitioned && (w.Op == history.Put || w.Op == history.Add) {
 		via = pick(alone, dynamoDB)
 	}
+	if via == alone && t.usesGRPC() {
+		via = gRPC
+	}
 	t.settle(ctx, via, w)
 }
 

@@ -17,6 +17,7 @@ const (
 	alone    = "alone"
 	batch    = "batch"
 	dynamoDB = "dynamodb"
+	gRPC     = "grpc"
 	together = "transaction"
 )
 
@@ -82,6 +83,9 @@ func (t *Table) try(ctx context.Context, via string, writes []*write) {
 	case dynamoDB:
 		old, err := t.dynamoWrite(ctx, first)
 		t.answer(first, writeReply{Old: old}, err)
+	case gRPC:
+		reply, err := t.grpcWrite(ctx, first, timeout)
+		t.answer(first, reply, err)
 	case alone:
 		verb, body := spell(first)
 		body["retry"], body["timeout_ms"] = first.Tries > 1, timeout

@@ -45,14 +45,17 @@ func Judge(calls []history.Call) Verdict {
 		t.link(calls)
 		// Feeds and lag promise only what was acknowledged, so they are judged before reads narrow the spans.
 		for _, c := range calls {
-			if c.Read != nil && c.Read.Kind == history.Global {
+			if isPage(c) {
 				t.checkRead(c)
 			}
 		}
 		t.narrowByReads(calls)
+		t.narrowByPages(calls)
 		for _, c := range calls {
 			if isCurrentRead(c) {
 				t.checkRead(c)
+			} else if isPage(c) {
+				t.checkSwitch(c)
 			} else if c.Read != nil && c.Read.Kind == history.Restore {
 				t.checkRestore(c, cuts)
 			}

@@ -64,6 +64,18 @@ func (b *backups) follow(ctx context.Context) {
 	}
 }
 
+// finishFollowed runs the followed backup once more, to its end, if every run so far was killed before its first cut.
+func (b *backups) finishFollowed(ctx context.Context) error {
+	_, err := b.drawMoment(ctx)
+	if err != nil && strings.Contains(err.Error(), "the backup is incomplete") {
+		b.log.Eventf("the followed backup has no cut yet, and is run again")
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		_, err = b.cluster.Command(ctx, "backup", "--to", b.followed())
+	}
+	return err
+}
+
 // takeSingles takes backups of one cut each.
 func (b *backups) takeSingles(ctx context.Context) {
 	for load.Rest(ctx, b.length/3) {

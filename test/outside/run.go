@@ -159,6 +159,9 @@ func (r *run) exercise(ctx context.Context) error {
 		}
 	}
 	r.consumers.finish()
+	if err := b.finishFollowed(ctx); err != nil {
+		return err
+	}
 	r.cluster.Close()
 	r.log.Eventf("audited")
 	return b.restoreElsewhere(ctx)

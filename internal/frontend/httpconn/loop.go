@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // A goroutine must be woken for each request and again for its answer, and while the node collects or compacts it may
@@ -38,8 +39,9 @@ var (
 type loan struct {
 	*conn
 	// plain is the context of the calls that the goroutine serves, and stepped that of tasks.
-	plain, stepped context.Context
-	task           task.Task
+	plain   context.Context
+	stepped shortcut
+	task    task.Task
 	// handle is conn.runHandler, made once.
 	handle func()
 
@@ -76,7 +78,8 @@ func (c *conn) lend(ctx context.Context) (open bool) {
 		return true
 	}
 	l := &loan{conn: c, plain: ctx, handle: c.runHandler, work: make(chan func(), 1), bell: make(chan struct{}, 1)}
-	l.task.Owner, l.stepped = l, task.NewContext(ctx, &l.task)
+	l.task.Owner, l.task.Parts = l, l.parts()
+	l.stepped.init(task.NewContext(ctx, &l.task), c.server.ContextKey)
 	l.impatient = time.AfterFunc(time.Hour, l.recall)
 	l.impatient.Stop()
 	defer l.impatient.Stop()
@@ -84,11 +87,21 @@ func (c *conn) lend(ctx context.Context) (open bool) {
 	c.loan = l
 	defer func() { c.loan, c.recalledAt = nil, time.Now() }()
 	var err error
-	if l.stopReading, err = c.ingress.Lend(loop, l.read); err != nil {
+	if l.stopReading, err = c.ingress.Lend(loop, l.task.Parts, l.read); err != nil {
 		return true // If that has cost the socket, the next read says so.
 	}
 	idle := l.attend()
 	return l.reclaim() && !idle
+}
+
+// parts lists the memory that every call reads. A call often ends on another core than it began on.
+func (l *loan) parts() (parts warm.List) {
+	warm.Add(&parts, l)
+	warm.Add(&parts, l.conn)
+	warm.AddFunc(&parts, l.handle)
+	warm.AddFunc(&parts, l.completeReply)
+	l.ingress.ListParts(&parts)
+	return parts
 }
 
 // attend is the goroutine's part. It returns once the connection has been recalled, and neither
@@ -191,7 +204,7 @@ func (l *loan) takeRequest() (usual bool) {
 	}
 	l.busy.Store(true)
 	if l.head, l.size = head, size; l.server.IsQuick(head) {
-		l.beginCall(l.stepped, &l.task)
+		l.beginCall(&l.stepped, &l.task)
 		l.task.Begin(l.handle)
 	} else {
 		l.Offload(l.serveWaiting)

@@ -73,7 +73,7 @@ type suspending struct{ *client.Client }
 
 func (s suspending) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
 	if task := traffic.TaskOf(ctx); task != nil {
-		reply, err := await(ctx, task, s.StartWrite, req)
+		reply, err := await(ctx, task, &task.ForWrites, s.StartWrite, req)
 		if err == nil {
 			reply.Token = strings.Clone(reply.Token)
 		}
@@ -84,28 +84,43 @@ func (s suspending) Write(ctx context.Context, req *api.WriteRequest) (*api.Writ
 
 func (s suspending) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	if task := traffic.TaskOf(ctx); task != nil {
-		return await(ctx, task, s.StartQuery, req)
+		return await(ctx, task, &task.ForQueries, s.StartQuery, req)
 	}
 	return s.Client.Query(ctx, req)
 }
 
 func await[Request, Reply any](
-	ctx context.Context, task *traffic.Task, start func(Request, time.Duration, func(Reply, error)) error, req Request,
-) (Reply, error) {
+	ctx context.Context, task *traffic.Task, place *any,
+	start func(Request, time.Duration, func(Reply, error)) error, req Request,
+) (none Reply, _ error) {
 	var timeout time.Duration
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}
-	var result struct {
-		reply Reply
-		err   error
+	// A task has one call at a time, so it needs one place for each kind of result.
+	r, _ := (*place).(*result[Reply])
+	if r == nil {
+		r = newResult[Reply](task)
+		*place = r
 	}
-	result.err = start(req, timeout, func(reply Reply, err error) {
-		result.reply, result.err = reply, err
+	if err := start(req, timeout, r.take); err != nil {
+		return none, err
+	}
+	task.Suspend()
+	return r.reply, r.err
+}
+
+type result[Reply any] struct {
+	reply Reply
+	err   error
+	take  func(Reply, error)
+}
+
+func newResult[Reply any](task *traffic.Task) *result[Reply] {
+	r := &result[Reply]{}
+	r.take = func(reply Reply, err error) {
+		r.reply, r.err = reply, err
 		task.Resume()
-	})
-	if result.err == nil {
-		task.Suspend()
 	}
-	return result.reply, result.err
+	return r
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
@@ -45,13 +46,7 @@ func (d *Dispatcher) StartWrite(c Caller, req *api.WriteRequest, callback func(*
 		id = k.id[:]
 	}
 	k.setWrite(req, id)
-	k.begin(c, writeLocator(req), now, func(reply *api.NativeReply, lent *loan, err error) {
-		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
-			go callAside(d, c, d.Write, req, now, callback)
-		} else {
-			d.callBack(lent, func() { callback(reply.GetWrite(), err) })
-		}
-	})
+	k.begin(c, now, asked{write: req, onWrite: callback})
 	return nil
 }
 
@@ -62,9 +57,7 @@ func (d *Dispatcher) StartGet(c Caller, req *api.GetRequest, callback func(*api.
 	}
 	k := d.newCall()
 	k.request.Get = req
-	k.begin(c, getLocator(req), time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
-		d.callBack(lent, func() { callback(reply.GetGet(), err) })
-	})
+	k.begin(c, time.Now(), asked{onGet: callback})
 	return nil
 }
 
@@ -77,16 +70,15 @@ func (d *Dispatcher) StartQuery(c Caller, req *api.QueryRequest, callback func(*
 		go callAside(d, c, d.Query, req, time.Now(), callback)
 		return nil
 	}
-	k, q := d.newCall(), &query{owner: d, request: req}
+	k := d.newCall()
 	k.request.Query = req
-	k.begin(c, q.locate, time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
-		d.callBack(lent, func() { callback(q.answered(reply, err)) })
-	})
+	k.begin(c, time.Now(), asked{query: query{owner: d, request: req}, onQuery: callback})
 	return nil
 }
 
 // admit counts an asynchronous call until callBack has run its callback.
 func (d *Dispatcher) admit() *api.Error {
+	d.parts.Load().Fetch()
 	if d.started.Add(1) <= maxStarted {
 		return nil
 	}
@@ -94,21 +86,58 @@ func (d *Dispatcher) admit() *api.Error {
 	return api.Errorf(api.Error_OVERLOADED, "this client has %d calls under way; start fewer at once", maxStarted)
 }
 
-// ended is an asynchronous call whose callback has yet to run.
-type ended struct {
-	owner    *Dispatcher
-	callback func()
-	lent     *loan
+// asked is what an asynchronous call keeps of its start. It has exactly one of the callbacks.
+// These are fields and not closures, since those would be most of a call's garbage.
+type asked struct {
+	// write is the caller's own, whose id and Retry never change.
+	write   *api.WriteRequest
+	onWrite func(*api.WriteReply, error)
+	onGet   func(*api.GetReply, error)
+	query   query
+	onQuery func(*api.QueryReply, error)
 }
 
-func (e ended) run() {
+// findShard is the call's locator.
+func (k *call) findShard(view *topology.View) (target, error) {
+	switch {
+	case k.locator != nil:
+		return k.locator(view)
+	case k.asked.write != nil:
+		return writeLocator(k.asked.write)(view)
+	case k.request.Get != nil:
+		return getLocator(k.request.Get)(view)
+	}
+	return k.asked.query.locate(view)
+}
+
+// ended is an asynchronous call whose callback has yet to run.
+type ended struct {
+	owner *Dispatcher
+	asked
+	reply *api.NativeReply
+	lent  *loan
+	err   error
+	// aside, unless nil, runs the callback of a call that was made as a blocking one.
+	aside func()
+}
+
+func (e *ended) run() {
 	e.owner.started.Add(-1)
-	e.callback()
+	switch {
+	case e.aside != nil:
+		e.aside()
+	case e.onWrite != nil:
+		e.onWrite(e.reply.GetWrite(), e.err)
+	case e.onGet != nil:
+		e.onGet(e.reply.GetGet(), e.err)
+	default:
+		e.onQuery(e.query.answered(e.reply, e.err))
+	}
 	e.lent.giveBack()
 }
 
-func (d *Dispatcher) callBack(lent *loan, callback func()) {
-	if e := (ended{d, callback, lent}); d.config.Loop != nil {
+func (d *Dispatcher) callBack(e ended) {
+	if e.owner = d; d.config.Loop != nil {
 		d.config.Loop.post(e)
 	} else {
 		e.run()
@@ -124,21 +153,21 @@ func callAside[Request, Reply any](
 	ctx, cancel := context.WithDeadline(task.NewContext(c.Context, nil), d.deadlineOf(c, began))
 	defer cancel()
 	reply, err := call(ctx, req)
-	d.callBack(nil, func() { callback(reply, err) })
+	d.callBack(ended{aside: func() { callback(reply, err) }})
 }
 
 // begin is do without waiting. The goroutines that it may start, here or later, belong to the call and end with it.
-func (k *call) begin(c Caller, locate locator, now time.Time, callback func(*api.NativeReply, *loan, error)) {
+func (k *call) begin(c Caller, now time.Time, a asked) {
 	ctx, d := c.Context, k.owner
-	k.caller = c
-	k.prepare(ctx, locate, now, d.deadlineOf(c, now))
+	k.caller, k.asked, k.began = c, a, now
+	k.prepare(ctx, nil, now, d.deadlineOf(c, now))
 	view := d.View()
 	found, err := k.locateBy(view)
 	if err != nil || k.tooLarge() {
-		go func() { k.conclude(k.run(ctx), callback) }()
+		go func() { k.conclude(k.run(ctx)) }()
 		return
 	}
-	k.callback = callback
+	k.detached = true
 	defer k.lockAndStart(ctx, found, k.request.Write.GetRetry()).unlock()
 	c.Task.Watch(k) // Nobody can end the call before the stripe is unlocked.
 	// A copy that was adopted before the router had this call has not woken it.
@@ -172,15 +201,20 @@ func (k *call) replied(e event) {
 }
 
 // attend sees an asynchronous call to its end.
-func (k *call) attend(done bool) { k.conclude(k.await(k.caller.Context, done), k.callback) }
+func (k *call) attend(done bool) { k.conclude(k.await(k.caller.Context, done)) }
 
 // conclude releases an asynchronous call that has ended, and passes its result on.
-func (k *call) conclude(failure *api.Error, callback func(*api.NativeReply, *loan, error)) {
+func (k *call) conclude(failure *api.Error) {
 	var lent *loan
 	if failure == nil { // An error may point into the last reply, and callers keep errors.
 		lent = k.lent
 	}
-	k.caller.Task.Watch(nil)
-	reply, err := k.result(k.caller.Context, failure)
-	callback(reply, lent, err)
+	d, c, a, began := k.owner, k.caller, k.asked, k.began
+	c.Task.Watch(nil)
+	reply, err := k.result(c.Context, failure)
+	if err != nil && a.write != nil && len(a.write.RequestId) == 0 && d.heedClock(err) {
+		go callAside(d, c, d.Write, a.write, began, a.onWrite)
+		return
+	}
+	d.callBack(ended{asked: a, reply: reply, lent: lent, err: err})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 const (
@@ -73,10 +74,13 @@ type call struct {
 	// stripe is nil until the call has first been given to a router.
 	stripe *stripe
 
-	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
-	callback   func(*api.NativeReply, *loan, error)
+	// These are for an asynchronous call, which has no locator.
+	caller Caller
+	asked  asked
+	began  time.Time
+	// detached says that it was sent without a goroutine. Whoever clears unattended then takes the caller's part.
+	detached   bool
 	unattended atomic.Bool
-	caller     Caller
 
 	// While a router has the call, these are under its stripe's lock.
 	routed  router.Call
@@ -103,6 +107,7 @@ var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*r
 // newCall returns a call whose request the caller fills in before it calls do.
 func (d *Dispatcher) newCall() *call {
 	k := idleCalls.Get().(*call)
+	warm.Object(k)
 	k.owner = d
 	return k
 }
@@ -160,7 +165,7 @@ func (k *call) locateBy(view *topology.View) (target, error) {
 	if refusal := permit(view, &k.request); refusal != nil {
 		return target{}, refusal
 	}
-	found, err := k.locator(view)
+	found, err := k.findShard(view)
 	if err == nil && view.Shard(found.shard) == nil {
 		err = api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
 	}
@@ -225,7 +230,7 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	}
 	expired := ctx.Err() != nil
 	now := k.stripe.lock(k)
-	if first && k.callback != nil {
+	if first && k.detached {
 		// A reply may come as soon as the first try is queued. Whoever takes the call over then needs this lock first.
 		k.unattended.Store(true)
 	}
@@ -324,6 +329,9 @@ func (k *call) Send(t router.Try) (uint64, *api.Error) {
 		local.Missed(t.Hop())
 	}
 	link = link.toward(k.request.Shard)
+	if open := link.open.Load(); open != nil {
+		open.parts.Fetch()
+	}
 	k.stripe.flushLater(link)
 	return link.send(k)
 }

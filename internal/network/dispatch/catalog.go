@@ -81,6 +81,7 @@ func (d *Dispatcher) adopt(view *topology.View, confirmed bool) {
 	d.indexes.retain(func(build api.BuildID) bool { return builds[build] })
 	d.unfinished.retain(func(build api.BuildID) bool { return builds[build] })
 	d.links.retain(func(node api.NodeID) bool { return view.Node(node) != nil })
+	d.listParts(view)
 	d.wakeAll()
 }
 

@@ -39,6 +39,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 const (
@@ -83,6 +84,8 @@ type Dispatcher struct {
 	patience *router.Patience
 	// started counts the asynchronous calls whose callbacks have yet to run.
 	started atomic.Int64
+	// parts is the memory that every call reads on its way to a link.
+	parts atomic.Pointer[warm.List]
 
 	links   registry[api.NodeID, *link]
 	indexes registry[api.BuildID, *schema.Index]
@@ -111,7 +114,29 @@ func New(config Config) *Dispatcher {
 	for i := range d.stripes {
 		d.stripes[i].init(d)
 	}
+	d.listParts(d.catalog.view.Load())
 	return d
+}
+
+// listParts follows each change of the copy. An application does other work between its calls, and so finds them cold.
+func (d *Dispatcher) listParts(view *topology.View) {
+	const fewTables = 4
+	parts := &warm.List{}
+	warm.Add(parts, view)
+	warm.Add(parts, d.patience)
+	warm.Add(parts, d.links.items.Load())
+	if len(d.stripes) == 1 {
+		warm.Add(parts, &d.stripes[0])
+		warm.Add(parts, d.stripes[0].router)
+	}
+	if tables := view.Tables(); len(tables) <= fewTables {
+		for _, table := range tables {
+			warm.Add(parts, table)
+			warm.AddSlice(parts, table.Key)
+			warm.AddSlice(parts, table.Indexes)
+		}
+	}
+	d.parts.Store(parts)
 }
 
 // Close ends the calls in progress and closes all connections.

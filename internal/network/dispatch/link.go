@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 const (
@@ -85,6 +86,8 @@ type connection struct {
 	queue *outbox.Queue
 	// It is served by this lane, of so many that the node has.
 	lane, lanes int
+	// parts is the memory that it takes to send a request or to read a reply.
+	parts warm.List
 }
 
 func (d *Dispatcher) link(node api.NodeID) *link {
@@ -233,15 +236,23 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 		return context.Cause(ctx)
 	}
 	replies := newReplyReader(conn, l.owner.config.LendReplies)
-	read := func(context.Context) error { return l.receive(replies) }
+	receive, parts := func() error { return l.receive(replies) }, &conn.Socket().Parts
+	warm.AddFunc(parts, receive)
+	warm.Add(parts, replies)
+	warm.AddRange(parts, l, &l.lanes)
+	warm.Add(parts, l.queue)
+	warm.AddRange(parts, &l.owner.config, &l.owner.catalog)
+	conn.ListParts(parts)
+	warm.Add(parts, conn.Socket())
+	read := func(context.Context) error { return receive() }
 	if loop := l.owner.config.Loop; loop != nil {
-		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
+		read, err = loop.poller.Serve(conn.Socket(), receive)
 	} else if laneOf := l.owner.config.LaneOf; laneOf != nil {
-		read, err = laneOf(hello.Shard).Serve(conn.Socket(), func() error { return l.receive(replies) })
+		read, err = laneOf(hello.Shard).Serve(conn.Socket(), receive)
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
-		l.open.Store(&connection{conn, l.queue, api.LaneOf(hello.Shard, lanes), lanes})
+		l.open.Store(&connection{conn, l.queue, api.LaneOf(hello.Shard, lanes), lanes, *parts})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = read(ctx)
 	}
@@ -287,6 +298,7 @@ func (l *link) receive(replies *replyReader) error {
 			l.suspect.Store(false)
 		}
 		k := l.waiting[reply.Id]
+		warm.Object(k)
 		delete(l.waiting, reply.Id)
 		l.mu.Unlock()
 		if reply.Error.GetAvoid() && now >= l.avoidAt {

@@ -46,7 +46,7 @@ func (k *call) submit(node api.NodeID) (id uint64) {
 			k.tell(event{node: node, id: id, reply: reply})
 		}
 	}
-	if laneOf := k.owner.config.LaneOf; laneOf != nil && k.callback != nil {
+	if laneOf := k.owner.config.LaneOf; laneOf != nil && k.detached {
 		// The node may respond under the stripe's lock, or in the middle of a shard's work. So the
 		// call ends a moment later, when the lane writes its replies, and needs no goroutine for that.
 		lane := laneOf(k.request.Shard)

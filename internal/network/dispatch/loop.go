@@ -57,8 +57,8 @@ func (l *Loop) Turn(wait time.Duration) {
 		l.tickAt = router.Never
 	}
 	l.mu.Unlock()
-	for _, e := range l.running {
-		e.run()
+	for i := range l.running {
+		l.running[i].run()
 	}
 	clear(l.running)
 	if tick {

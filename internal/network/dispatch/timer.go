@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/network/router"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // timer is a dispatcher's only one. Every call gives its router a time at which it would be slow, and its link one at
@@ -97,6 +98,8 @@ func (t *timer) takeDue(due []*link) (_ []*link, next time.Duration) {
 			next = min(next, c.at)
 			return false
 		}
+		warm.Object(&c.link.mu)
+		warm.Object(&c.link.quietSince)
 		due = append(due, c.link)
 		return true
 	})

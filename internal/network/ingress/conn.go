@@ -32,7 +32,8 @@ type Conn struct {
 	listener *Listener
 	origin   *origin
 	end      context.CancelFunc
-	// known is closed once the connection is no longer a stranger's, and account is set.
+	// isKnown is set and known is closed once the connection is no longer a stranger's, and has its account.
+	isKnown atomic.Bool
 	known   chan struct{}
 	account quota.Account
 	// guests has a bit for each other account that has made calls on it. Accounts share bits.
@@ -53,14 +54,7 @@ type Conn struct {
 }
 
 // Stranger reports whether nobody has yet authenticated on the connection.
-func (c *Conn) Stranger() bool {
-	select {
-	case <-c.known:
-		return false
-	default:
-		return true
-	}
-}
+func (c *Conn) Stranger() bool { return !c.isKnown.Load() }
 
 // Account returns the account that the connection was admitted under. It must not be a stranger's.
 func (c *Conn) Account() quota.Account { return c.account }
@@ -108,6 +102,7 @@ func (c *Conn) becomeKnown(account quota.Account) {
 	c.yield()
 	c.leaveStrangers()
 	c.account = account
+	c.isKnown.Store(true)
 	close(c.known)
 }
 
@@ -146,6 +141,9 @@ func (c *Conn) weigh(bytes int) (room int) {
 // Read waits once a stranger has sent all that it may. A first call with a large
 // body may be that far ahead of the goroutine that authenticates it.
 func (c *Conn) Read(into []byte) (int, error) {
+	if c.lent {
+		return c.quiet.Load().Read(into)
+	}
 	if at := c.resumeAt.Swap(nil); at != nil {
 		select {
 		case <-time.After(time.Until(*at)):

@@ -6,24 +6,31 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // An admitted connection can be lent to a loop for a while, under whatever TLS is on top of it. Neither Read nor Write
 // waits meanwhile, and deadlines mean nothing. The socket has another file descriptor each time that it changes hands,
 // since that is the only way to keep the Go runtime from waking a thread for each of its packets.
 
-// Lend is as poller.Borrow. Only read may call Read. Unless Lend fails, the caller must call stop
-// and then Reclaim, at the latest when Life ends, since Close cannot close a socket that is lent.
-func (c *Conn) Lend(to *poller.Poller, read func() error) (stop func(), err error) {
+// Lend is as poller.Borrow. Only read may call Read, and parts is the memory that it needs. Unless Lend fails, the
+// caller must call stop and then Reclaim, at the latest when Life ends, since Close cannot close a socket that is lent.
+func (c *Conn) Lend(to *poller.Poller, parts warm.List, read func() error) (stop func(), err error) {
 	quiet := c.quiet.Load()
 	if _, isSocket := quiet.Conn.(*net.TCPConn); !isSocket || c.Stranger() {
 		return nil, errors.ErrUnsupported
 	}
-	c.lent = true
+	c.lent, quiet.Parts = true, parts
 	if stop, err = to.Borrow(quiet, read); err != nil {
 		c.lent = false
 	}
 	return stop, err
+}
+
+// ListParts makes a Conn a warm.Lister.
+func (c *Conn) ListParts(list *warm.List) {
+	warm.Add(list, c)
+	warm.Add(list, c.quiet.Load())
 }
 
 // writeLent keeps what the kernel has no room for.

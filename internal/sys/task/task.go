@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
+	"github.com/ledgerline/ledgerline/internal/sys/warm"
 )
 
 // Owner is the server that a task belongs to.
@@ -54,6 +55,8 @@ type step struct {
 // Task is one call at a time. It belongs to whoever runs its present step, and only Interrupt is for others.
 type Task struct {
 	Owner Owner
+	// Parts may list the owner's memory, which is fetched whenever the task is resumed.
+	Parts warm.List
 
 	// steps are those that are left. The first `added` of them were queued by the step that is running.
 	steps []step
@@ -66,16 +69,17 @@ type Task struct {
 	watcher Watcher
 }
 
-type key struct{}
+// Key is that of a task in a context.
+type Key struct{}
 
 // NewContext returns a context for the calls that a task serves.
 func NewContext(ctx context.Context, t *Task) context.Context {
-	return context.WithValue(ctx, key{}, t)
+	return context.WithValue(ctx, Key{}, t)
 }
 
 // Of returns a call's task, which is nil unless the call began on a loop.
 func Of(ctx context.Context) *Task {
-	t, _ := ctx.Value(key{}).(*Task)
+	t, _ := ctx.Value(Key{}).(*Task)
 	return t
 }
 
@@ -124,6 +128,7 @@ func (t *Task) Await(start func()) { t.add(awaiting, start) }
 
 // Resume runs a function and then the remaining steps. It never waits, so any loop may call it.
 func (t *Task) Resume(f func()) {
+	t.Parts.Fetch()
 	t.onLoop, t.added = true, 0
 	t.add(plain, f)
 	t.proceed()

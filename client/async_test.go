@@ -137,6 +137,16 @@ func TestAStartedCallFollowsTheCatalog(t *testing.T) {
 	})
 }
 
+func TestAStartedCallFindsATableThatTheCopyLacks(t *testing.T) {
+	withAndWithoutALoop(t, func(t *testing.T, f *fake, dial func(Config) *Client) {
+		c := dial(patient)
+		f.alter(func(d *api.Delta) { d.Tables[0].Name = "new" })
+		if _, err := started(t, c.StartGet, &api.GetRequest{Table: "new", Key: key(1)}, 0)(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAStartedWriteDrawsAnotherIDIfTheClockIsWrong(t *testing.T) {
 	withAndWithoutALoop(t, func(t *testing.T, f *fake, dial func(Config) *Client) {
 		told := time.Now().Add(-time.Hour)

@@ -101,10 +101,10 @@ func isQuickCall(r *http.Request) bool {
 	return httpapi.IsQuick(r) || dynamo.IsCall(r) && dynamo.IsQuick(r)
 }
 
-// nextLoop returns nil while holdAtStart may keep a call waiting.
-func (s *Server) nextLoop() *poller.Poller {
-	if b := s.backend.Load(); b != nil && b.Host.Started() {
-		return b.Gateway.NextLoop()
+// nextLoop gives no connection its first loop while holdAtStart may keep a call waiting.
+func (s *Server) nextLoop(present *poller.Poller) *poller.Poller {
+	if b := s.backend.Load(); b != nil && (present != nil || b.Host.Started()) {
+		return b.Gateway.NextLoop(present)
 	}
 	return nil
 }

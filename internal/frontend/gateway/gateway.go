@@ -15,7 +15,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
-	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -40,12 +39,15 @@ type Config struct {
 	Requests *metrics.Requests
 	// Lanes, unless nil, has the sockets of the host's loops. Those then read the other nodes' answers.
 	Lanes *transport.Transport
+	// LoadOf returns how full one of those loops is, from 0 to 1. One lane alone needs none.
+	LoadOf func(lane int) float64
 }
 
 // Gateway has the methods Write, Get, Scan and Query, and must be closed. It trusts its caller to have checked the rights.
 type Gateway struct {
 	*dispatch.Dispatcher
-	lanes *transport.Transport
+	lanes  *transport.Transport
+	loadOf func(lane int) float64
 }
 
 // New returns a gateway, which dials other nodes when it first has something for them.
@@ -58,15 +60,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Lanes != nil {
 		config.LaneOf = func(shard api.ShardID) dispatch.Lane { return cfg.Lanes.SocketsOf(shard) }
 	}
-	return &Gateway{dispatch.New(config), cfg.Lanes}
-}
-
-// NextLoop returns a loop on which a connection's calls can be served without a goroutine, or nil if there is none.
-func (g *Gateway) NextLoop() *poller.Poller {
-	if g == nil || g.lanes == nil {
-		return nil
-	}
-	return g.lanes.NextSockets().Poller
+	return &Gateway{dispatch.New(config), cfg.Lanes, cfg.LoadOf}
 }
 
 func hold(ctx context.Context, bytes int) error {

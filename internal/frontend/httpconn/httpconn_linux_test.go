@@ -30,7 +30,7 @@ type fixture struct {
 	address string
 	secure  bool
 	// own counts the requests that this package has read, and onLoop those of them that began on a loop.
-	own, onLoop                atomic.Int64
+	own, onLoop, moves         atomic.Int64
 	hugeEnded                  atomic.Bool
 	waiting, cancelled, closed chan struct{}
 	release                    chan struct{}
@@ -89,8 +89,14 @@ func startWith(t *testing.T, secure bool, by way, idleTimeout time.Duration) *fi
 		},
 	}, func(*http.Request) bool { return by != byNetHTTP })
 	if by == byLoop {
-		loop := runLoop(t)
-		f.Loop = func() *poller.Poller { return loop }
+		one, other := runLoop(t), runLoop(t)
+		f.Loop = func(present *poller.Poller) *poller.Poller {
+			if present == one {
+				f.moves.Add(1)
+				return other
+			}
+			return one
+		}
 		f.IsQuick = func(r *http.Request) bool { return r.URL.RawQuery != "slow" }
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -372,5 +378,18 @@ func TestAnIdleConnectionLeavesTheLoopAndEnds(t *testing.T) {
 	t.Parallel()
 	f := startWith(t, false, byLoop, 2*time.Second)
 	f.settled()
+	f.await("the connection is closed", f.closed)
+}
+
+func TestAConnectionMovesBetweenLoops(t *testing.T) {
+	f := start(t, true, byLoop)
+	c := f.settled()
+	for i := 0; f.moves.Load() < 3; i++ {
+		body := fmt.Sprint("call ", i, ".")
+		if c.send(post("/", "", body)); !strings.Contains(c.reply(), body) {
+			t.Fatalf("%s was not answered", body)
+		}
+	}
+	_ = c.Close()
 	f.await("the connection is closed", f.closed)
 }

@@ -25,6 +25,8 @@ const (
 	endingTime = 100 * time.Microsecond
 	// To change hands takes some twenty system calls, so a connection that was recalled is not lent again so soon.
 	lendingGap = 10 * time.Millisecond
+	// After so many calls a connection asks whether another loop would be better.
+	callsPerStay = 32
 	// A longer reply is unlikely to fit into the socket, and a lent connection would have to copy the rest.
 	maxLentReplyBytes = 256 << 10
 )
@@ -53,6 +55,9 @@ type loan struct {
 	// These are the reader's. earlyAt is when it found more to read during the present call, if it has.
 	earlyAt time.Duration
 	partial bool
+	// loop has read so many calls since the connection last asked for a better one.
+	loop  *poller.Poller
+	calls int
 	// impatient runs while a request has partly come.
 	impatient *time.Timer
 
@@ -71,13 +76,13 @@ func (c *conn) lend(ctx context.Context) (open bool) {
 	if time.Since(c.recalledAt) < lendingGap {
 		return true
 	}
-	loop := c.server.Loop()
+	loop := c.server.Loop(nil)
 	if loop == nil {
 		return true
 	}
 	l := &loan{conn: c, plain: ctx, handle: c.runHandler, work: make(chan func(), 1), bell: make(chan struct{}, 1)}
 	l.task.Owner, l.stepped = l, task.NewContext(ctx, &l.task)
-	l.impatient = time.AfterFunc(time.Hour, l.recall)
+	l.loop, l.impatient = loop, time.AfterFunc(time.Hour, l.recall)
 	l.impatient.Stop()
 	defer l.impatient.Stop()
 	l.usedAt.Store(int64(time.Since(epoch)))
@@ -157,6 +162,12 @@ func (l *loan) read() error {
 		l.recall()
 		return errRecalled
 	}
+	if l.calls >= callsPerStay {
+		present := l.loop
+		if l.calls, l.loop = 0, l.server.Loop(present); l.loop != present {
+			return poller.Move{To: l.loop}
+		}
+	}
 	return poller.ErrDrained
 }
 
@@ -189,6 +200,7 @@ func (l *loan) takeRequest() (usual bool) {
 	if size < len(l.unread) {
 		return false
 	}
+	l.calls++
 	l.busy.Store(true)
 	if l.head, l.size = head, size; l.server.IsQuick(head) {
 		l.beginCall(l.stepped, &l.task)

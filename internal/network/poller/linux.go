@@ -34,6 +34,10 @@ type Poller struct {
 	readable chan struct{}
 	watcher  sync.WaitGroup
 
+	// arriving holds the connections, by descriptor, that are not yet in conns. Whoever adds one thus needs no lock
+	// of the poller's, and cannot keep it from polling by losing its CPU.
+	arriving sync.Map
+
 	mu     sync.Mutex // held while polling, so no socket is closed under a read
 	conns  map[int32]*Conn
 	events [128]unix.EpollEvent
@@ -54,6 +58,10 @@ type Conn struct {
 	closed  bool
 	// borrowed says that the socket stays open when the poller lets go of it.
 	borrowed bool
+
+	// poller is the one that serves it. It changes under this lock, together with the places that list the connection.
+	moving sync.Mutex
+	poller *Poller
 
 	reads int // left in this poll
 	read  func() error
@@ -143,7 +151,7 @@ func (p *Poller) Poll() {
 		warm.Object(p.conns[event.Fd])
 	}
 	for _, event := range events {
-		c := p.conns[event.Fd]
+		c := p.connOf(event.Fd)
 		c.Parts.Fetch()
 		c.reads = c.ReadsPerPoll
 		if c.resuming {
@@ -151,7 +159,9 @@ func (p *Poller) Poll() {
 			_ = p.watchFor(c, unix.EPOLL_CTL_MOD, unix.EPOLLIN)
 		}
 		err := c.read()
-		if pause, ok := errors.AsType[Pause](err); ok {
+		if move, ok := errors.AsType[Move](err); ok {
+			p.handOver(c, move.To)
+		} else if pause, ok := errors.AsType[Pause](err); ok {
 			_ = p.watchFor(c, unix.EPOLL_CTL_DEL, 0)
 			time.AfterFunc(time.Duration(pause), func() { p.resume(c) })
 		} else if !errors.Is(err, ErrDrained) {
@@ -198,7 +208,7 @@ func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) e
 		case err := <-c.ended:
 			return err
 		case <-ctx.Done():
-			p.stop(c)
+			c.stop()
 			return ctx.Err()
 		}
 	}, p.add(c, read)
@@ -210,29 +220,60 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	if err != nil {
 		return err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if closed := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
 		return errors.Join(closed, err)
 	}
 	_ = c.Close()
 	c.read, c.ended = read, make(chan error, 1)
 	c.resuming = true // The handshake may have left the first message in a buffer.
-	if err := p.watchFor(c, unix.EPOLL_CTL_ADD, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+	if err := p.receive(c, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
 		c.closed = true
 		return errors.Join(err, unix.Close(c.fd))
 	}
-	p.conns[int32(c.fd)] = c
 	return nil
 }
 
-func (p *Poller) serves(c *Conn) bool { return p.conns[int32(c.fd)] == c }
+// receive has the poller serve a connection that no other does.
+func (p *Poller) receive(c *Conn, events uint32) error {
+	c.moving.Lock()
+	defer c.moving.Unlock()
+	c.poller = p
+	p.arriving.Store(int32(c.fd), c)
+	err := p.watchFor(c, unix.EPOLL_CTL_ADD, events)
+	if err != nil {
+		p.arriving.Delete(int32(c.fd))
+	}
+	return err
+}
 
-func (p *Poller) stop(c *Conn) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.serves(c) {
-		p.remove(c)
+// connOf needs the lock, and returns nil for a descriptor that is not served here.
+func (p *Poller) connOf(fd int32) *Conn {
+	if c := p.conns[fd]; c != nil {
+		return c
+	}
+	if c, arrived := p.arriving.LoadAndDelete(fd); arrived {
+		p.conns[fd] = c.(*Conn)
+	}
+	return p.conns[fd]
+}
+
+func (p *Poller) serves(c *Conn) bool { return p.connOf(int32(c.fd)) == c }
+
+func (c *Conn) servedBy() *Poller {
+	c.moving.Lock()
+	defer c.moving.Unlock()
+	return c.poller
+}
+
+// stop returns once no poller reads the connection. That may be moving from one to another meanwhile.
+func (c *Conn) stop() {
+	for stopped := false; !stopped; {
+		p := c.servedBy()
+		p.mu.Lock()
+		if stopped = p == c.servedBy(); stopped && p.serves(c) {
+			p.remove(c)
+		}
+		p.mu.Unlock()
 	}
 }
 

@@ -25,6 +25,11 @@ type Pause time.Duration
 
 func (Pause) Error() string { return "the reader has paused" }
 
+// Move is ErrDrained for the reader of a borrowed Conn that wants another poller to call it from now on.
+type Move struct{ To *Poller }
+
+func (Move) Error() string { return "the reader moves to another poller" }
+
 // tryWrite calls write once, on a socket that the runtime watches.
 func tryWrite(conn net.Conn, data []byte, write func(fd uintptr, data []byte) (int, error)) (n int, err error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type Loop struct {
 	sleeper
 	// slice is how long a turn goes on before it yields to urgent events. They wait as long for a nap.
 	slice atomic.Int64
+	// load holds the bits of a float64.
+	load atomic.Uint64
 	// turns is odd while the goroutine that drives the loop is in a turn. That
 	// goroutine goes on driving only if it is the one to make it even again.
 	turns atomic.Uint64
@@ -74,6 +77,9 @@ func NewLoop(clock Clock) *Loop {
 	p.slice.Store(int64(shortCycle + napSlack))
 	return p
 }
+
+// Load returns the share of its time that the loop has lately worked for. Any goroutine may ask.
+func (p *Loop) Load() float64 { return math.Float64frombits(p.load.Load()) }
 
 // Step gives each lane one turn, for a simulation. It reports whether any had
 // work, and when the next timer is due.
@@ -137,6 +143,7 @@ func (p *Loop) drive(ctx context.Context) {
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
+		p.load.Store(math.Float64bits(pace.load))
 		p.takePlace(&d, pace.load, now)
 		if busy {
 			if left := start + cycle - now; left > 0 {

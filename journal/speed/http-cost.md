@@ -1,5 +1,7 @@
 # What HTTP costs
 
+This entry decides against serving HTTP on the lanes. We later [did that after all](http-on-loops.md), for the tail.
+
 **The problem.** A call by HTTP should cost the nodes about what one by the Go client does. It does not: at a light load it cost 1.6 to 1.8 times as much, and [still does](#later-still-beside-a-loop-for-each-lane).
 We had quoted 540 against 260 µs, but those were at 5,000 and 10,000 a second, and an operation is dearer at the lower rate. So `bench` now has `--http`, for like against like.
 

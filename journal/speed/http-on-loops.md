@@ -36,3 +36,47 @@ One node of six CPUs at 20,000 a second, for 10 s, each under the new generator.
 
 Three nodes of two CPUs were overloaded at that rate either way, and refused writes. There the loops did worse, in one run each on a machine as busy, each under its own generator: 144 ms and 289 µs against 36 and 267.
 The first had a profile on, and one second of 200 ms. The Go client's run had 123 ms.
+
+### On 32 cores
+
+6054514c with and without the gateway's `Lanes`, in turn, under the new generator. No answer was wrong.
+
+    ledgerline bench sweep --nodes 3 --generator-cpus 11 --accounts 60000 --orders 240000 --rates 30000,60000,90000 --duration 4s --warmup 1s --audit=false --http
+
+| Slower lookup's p99, ms; the nodes' µs | At 30,000 | At 60,000 | At 90,000 |
+|---|--:|--:|--:|
+| The Go client | 0.78, 0.65; 261, 248 | 1.1, 1.2; 178, 173 | 1.1, 1.1; 131, 128 |
+| HTTP on goroutines | 5.5, 2.6, 2.4; 463, 391, 399 | 36, 34, 33; 273, 249, 255 | errors, 55; 215, 185 |
+| **HTTP on the loops** | 1.6, 1.7; 351, 353 | 4.9, 8.9; 229, 232 | 14, 14; 178, 174 |
+| DynamoDB's protocol on the loops | 2.1, 1.9; 394, 385 | 4.1, 12; 257, 258 | errors, 33; 236, 205 |
+
+In the third round the host kept our CPUs waiting for 435 and 724 s. Every way in then broke the limits, the Go client too, and the table has only the two steps before that began.
+At 60,000 the slowest write's p99 by HTTP was 30 and 61 ms, against 60 to 87 before, so it still broke its limit.
+
+**So HTTP costs 1.3 to 1.4 times the Go client's CPU, and DynamoDB's protocol 1.45 to 1.55 below overload. The goal of an equal tail is missed.**
+A lookup waits for a lane three times where the Go client's waits once, and the lanes are fuller, so their cycles are longer. In runs on one node, the worst seconds came about as often as collections do.
+HTTP makes those more frequent: the gateway and its handlers leave about a third of a node's garbage, in dozens of small pieces.
+
+## Connections drift to lanes that have time
+
+A pool uses its last connection first, so most lookups come on a few, and to deal connections out in turn is a lottery. Now each asks after 32 calls whether another lane, drawn at random, has more time (`gateway/loops.go`).
+The lanes hand the socket over themselves. To add a socket no longer takes the poller's lock, since a lane does not poll while a goroutine holds that.
+
+On one node at 19,000 a second, four lanes used 79, 75, 60 and 58% of a CPU in one run without this, and 64 to 66% in another. Lookups took 28 and 3.7 ms. With it they used 62 to 64%, and lookups took 5.2;
+a second run lost its CPUs to other work. Two more runs of each at 21,000 showed no gain: 8.7 and 14 ms without, and 15 twice with it. The machine had a load of 150 throughout.
+
+## Tried, and not kept
+
+The profiles of the gateway and of the Go client are flat, and mostly cache misses. 5971b71f fetches a call's memory ahead in both, keeps an asynchronous call's callbacks in fields instead of closures,
+and copies the values that each request looks up in its connection's context. One run each, with profiles:
+
+| | Before | With it |
+|---|--:|--:|
+| The generator and Go client at 36,000 a second: µs; the share outside system calls | 66; 63% | 69; 60% |
+| A node by HTTP at 20,000: µs; the share that reads requests and writes replies | 212; 48% | 219; 47% |
+
+That is at most 3%, and within the noise. **The goal of 40 µs for the generator is missed.** Two fifths of its time are the kernel's, and no part of ours has over 8%.
+
+## A bug on the way
+
+A query of an index that was being built stopped a node that checks its invariants. The dispatcher gave the call a goroutine, but left the task in its context, so its wait looked like one on a loop.

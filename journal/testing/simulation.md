@@ -72,3 +72,6 @@ These are for the same 16 seeds, run side by side at a load of over 100.
 | One very slow disk | [Two faults of elections](../bugs/bug-slow-elections.md#a-healthy-majority-was-held-up-after-all) | The product |
 | A joint group goes back | The newcomer's arrival began the move of another replica than the drained one. The test parted just that one, so the move rightly went through. | The test parts a follower that stays. |
 | An abandoned give-up | Other shards on the abandoned disk had the same documented standoff, and the test's operator ended only one. | It ends each, under the same conditions. |
+
+All stories were then played once with `-shift 1000`, and two could not be staged. `TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch` found its shard on the catalog's machines.
+`TestACheckReachesTheLastSpan` chose a shard to which no client wrote. Both now pass over such seeds.

@@ -26,12 +26,7 @@ func TestRoutineChecksReachEveryShardThoughTheyCannotKeepUp(t *testing.T) {
 func TestACheckReachesTheLastSpan(t *testing.T) {
 	t.Parallel()
 	for _, leads := range []bool{false, true} {
-		w := plainWorld(t, 1, func(s *settings) { s.checks.SpanBytes = 256 })
-		load := newWorkload(w)
-		load.createTables()
-		w.rest()
-		load.startClients()
-		w.sleep(time.Second)
+		w, load := worldWithSmallSpans(t)
 		id, m, followers := w.baseShardWith()
 		if !leads {
 			m = followers[0]
@@ -42,6 +37,22 @@ func TestACheckReachesTheLastSpan(t *testing.T) {
 		w.recovers(load)
 		if w.sumUp(); w.stats.Differences == 0 {
 			w.fail("a check missed the altered replica of shard %d", id)
+		}
+	}
+}
+
+// worldWithSmallSpans passes over the seeds in which no client writes to the shard of baseShardWith.
+// An idle replica saves no state, and so could not be altered.
+func worldWithSmallSpans(t *testing.T) (*world, *workload) {
+	for seed := uint64(1); ; seed++ {
+		w := plainWorld(t, seed, func(s *settings) { s.checks.SpanBytes = 256 })
+		load := newWorkload(w)
+		load.createTables()
+		w.rest()
+		load.startClients()
+		w.sleep(time.Second)
+		if id, _, _ := w.baseShardWith(); len(w.truths[id].written) > 0 || w.err != nil {
+			return w, load
 		}
 	}
 }

@@ -8,4 +8,6 @@ const (
 	// GiveUpWatch is how long a node must stay silent before it is given up or replaced.
 	// It outlasts LongAbsence even if one machine's clock runs a quarter faster than another's.
 	GiveUpWatch = LongAbsence * 5 / 4
+	// GiveUpNeedsTime begins the refusal of a give-up whose deadline leaves no time for that watch.
+	GiveUpNeedsTime = "nothing was done, since a give-up first watches the nodes stay silent"
 )

@@ -279,6 +279,11 @@ func (n fakeNode) Alter(ctx context.Context, req *api.AlterRequest) (reply *api.
 	return reply, nil
 }
 
+func (n fakeNode) GiveUp(ctx context.Context, _ *api.GiveUpRequest) (*api.GiveUpReply, error) {
+	_, err := n.Alter(ctx, &api.AlterRequest{})
+	return &api.GiveUpReply{}, err
+}
+
 func key(id int64) record.Doc { return record.Doc{}.With("id", record.Int(id)) }
 
 func put() *api.WriteRequest { return &api.WriteRequest{Table: "t", Fields: key(1)} }

@@ -54,8 +54,8 @@ func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, l
 		return lastChecks()
 	}
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < watch {
-		return api.Errorf(api.Error_INVALID, "nothing was done, since a give-up first watches the nodes stay silent "+
-			"for %v; allow the call %v", watch, watch+2*giveUpTimeout)
+		return api.Errorf(api.Error_INVALID, "%s for %v; allow the call %v",
+			api.GiveUpNeedsTime, watch, watch+2*giveUpTimeout)
 	}
 	var probes sync.WaitGroup
 	defer probes.Wait()

@@ -34,7 +34,7 @@ We did not try simply having more processors, since the collector would run a wo
 **The roofline.** That benchmark also shows that this disk gives about 16,000 random reads a second, however many wait. The mix missed about 0.22 times for each operation, over all three nodes.
 So three nodes on one such disk cannot pass about 70,000 operations a second with memory for a fifth of their data, before any write.
 
-## On 32 cores the goal is missed
+## The first run on 32 cores
 
 Three nodes held 11.9 million records in 70 shards, with `--memory-cap 700MiB`, by eviction and not by a cgroup (f650b484). Each row is one run, of 25 s under the cap and 5 s without, just after a restart. No answer was wrong.
 
@@ -45,12 +45,66 @@ Three nodes held 11.9 million records in 70 shards, with `--memory-cap 700MiB`, 
 | 70,000 | 44,300 | errors | 61% refused | 362 | 9 |
 
 That is harsher than the goal's 40 million records, since the same rates meet a third of the memory. We have not run that size, nor the earlier code on this one.
-At 70,000, prefetched scans took 26% of the CPU and scans on the lanes 6%, the collector 9%, compactions 8% and gets 8%. So the next steps are in the scans:
+At 70,000, prefetched scans took 26% of the CPU and scans on the lanes 6%, the collector 9%, compactions 8% and gets 8%. So we took the next steps to be in the scans:
 
 - A login seeks in every level, since no filter knows a unique value. Filters by value, or entries under the value alone, would make it a get.
 - Level 0 was twice as deep as it is meant to be, probably since compactions rest until it has seven sublevels.
 - Something still scans on the lanes. We suspect pages whose prefetch a commit or a pending write has voided.
 - The caches are divided among all replicas, though mostly leaders use them.
+
+## Where a cold read's time went
+
+A throwaway build (ff2725db, and later a02175d8) timed each step of a prefetch, and had a switch for each change below. **The profile had misled us: most of the tail was a wait for one of the runtime's processors,** which no profile shows.
+Prefetches are a third of a cold node's work, and they shared three processors with the collector and the compactions. A channel also queues the goroutine that it wakes on the sender's processor, which a loop keeps for 10 ms.
+
+One node of seven CPUs held 13 million records, and was offered 18,000 operations a second on a very busy machine. The two switches changed every 5 s, so each cell has two spans.
+
+| From the loop's call until the read begins, ms: median (p99) | 10 processors | 20 |
+|---|--:|--:|
+| Woken by a channel | 6.5 (27), 1.9 (18) | 0.49 (7.6), 0.57 (11) |
+| **Woken through the kernel** (`stopper/pool.go`) | 1.8 (14), 2.1 (16) | 0.11 (5.0), 0.06 (2.8) |
+
+What we had taken for the disk's time fell too, from about 2 ms to 0.3, since a read needs a processor again when it returns. A node now has one more processor for each core while its data is cold.
+
+The other changes:
+
+- **Scans on the lanes** were prefetches that had been thrown away, but seldom for a commit. They served only what ran at once, and a busy lane makes requests take turns. They now last as long as their request,
+  and pending writes are laid over them. In a profile on ten CPUs such scans were then 0.5% of the CPU.
+- **Filters by value** (`pebblekv/prefixes.go`). A table's index lists two bytes for each value in each block, so a login or a page reads only blocks that have its value. They go by the value's first field alone.
+  Pebble's own prefix filters would have voided those of all stored tables. A second row for each unique value would have needed a new format, and done nothing for pages. A filter for a whole table would stay in memory without a bound.
+- **The lookups' caches** are divided among leaders, and a value's first rows take an eighth more than their size, and not up to twice.
+- **Compactions read 256 KB ahead.** This machine's kernel would read up to 16 MB.
+
+On 32 cores, with 11.9 million records in 154 shards and `--memory-cap 700MiB`. Each row is one run of 8 s at each rate, after a restart, on the data that the run before had left. No answer was wrong.
+
+| Run | | At 40,000: lookup p99; slowest write's, ms | Nodes' µs | Answered of 70,000 |
+|--:|---|--:|--:|--:|
+| 5 | All the switches off | 41; refusals | 399 | 48,200, with failed lookups |
+| 3 | The processors, the caches and the lasting prefetches | 17; 46 | 404 | 57,800 |
+| 1 | And the filters and the small read-ahead | 16; 42 | 396 | 58,900 |
+| 2 | And waking through the kernel | 16; 57 | 391 | 55,600 |
+| 4 | The same, and the Raft log is dropped from the page cache (not kept) | 20; 62 | 398 | 55,600, with failed lookups |
+| 6 | The same as 2, with three quarters of the cap as `--memory` | 18; 55 | 368 | 63,000 |
+
+The filters took a node's reads of blocks from 12,400 a second to 8,100, but its prefetches also fell by 15%, for no reason that we know. Waking through the kernel took the median start from 0.30 ms to 0.06, and did not show in the p99.
+**In every row a node collected four to eight times a second.** Its caches left the heap about 40 MB to grow by, and half of the garbage is Pebble's blocks, which only cgo would reuse. So a small node's caches are now smaller. We did not time that.
+
+### What showed no gain
+
+| | |
+|---|---|
+| Loops that nap for 400 µs and not 100; a short kernel time slice for the readers | Neither showed in twelve spans of 5 s on a busy machine. |
+| A shallower level 0 (not run) | Each level is about 2% of a cold node's CPU. By our estimate the further compactions would cost what it saves. |
+| Blocks of 4 KB (not run) | A fifth less garbage by our estimate, and slower scans. |
+
+## Large records
+
+Three nodes of two CPUs took 5,000 operations a second on records of 16 KB, which is nearly 30 MB a second for each log. Others used the same disk.
+
+- **To delete a table took 2 to 5 ms,** on a file system that discards, and each node deleted about 28 a second, in bursts. Syncs of 60 to 90 ms began with the first compactions. A slow deletion is now followed by a rest.
+  The longest syncs of five spans were then 15 to 76 ms, and the run's p99 was as before, so **the gain is not shown.** Pebble's own pacing lets a second's worth go at once, and holds up `Close`.
+- A sync that lengthens a new file of the log took 4 to 7 ms, and others 0.6. There was one for each megabyte.
+- Making the writers of tables rest after 32 KB, as well as after 100 µs, changed nothing, and went again.
 
 ## What can still hold a lane up
 

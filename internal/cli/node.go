@@ -1,6 +1,7 @@
 package cli
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"cmp"
 	"context"
 	"errors"
@@ -172,7 +173,7 @@ func defaultLanes(cores int) int {
 func setProcessors(cores, lanes int, cold bool) {
 	processors := futex.Threads(cores, lanes)
 	if cold {
-		processors += cores
+		processors += xx.N("P",cores)
 	}
 	runtime.GOMAXPROCS(processors)
 }
@@ -243,3 +244,5 @@ func (b *byteSize) Set(text string) error {
 	*b = byteSize(n)
 	return err
 }
+
+var _ = xx.N

@@ -1,6 +1,7 @@
 package replica
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (r *replica) prefetch(req *shard.Request) bool {
 	if read == nil {
 		return false
 	}
-	r.countPlace(req)
+	r.countPlace(req); tq:=time.Now()
 	r.followed = append(r.followed, req)
 	r.expireSoon(req, s.Lane.Now())
 	q, offload := &s.prefetcher.others, (*sched.Lane).Offload
@@ -72,10 +73,10 @@ func (r *replica) prefetch(req *shard.Request) bool {
 		}
 		q.running++
 		reads := r.space.Prefetch()
-		offload(s.Lane, func() { read(reads) }, func() {
+		xx.H("queue",time.Since(tq)); t0:=time.Now(); offload(s.Lane, func() { t1:=time.Now(); xx.H("start",t1.Sub(t0)); read(reads); t0=time.Now(); xx.H(map[bool]string{true:"runU",false:"runW"}[q==&s.prefetcher.urgent],t0.Sub(t1)) }, func() { xx.H("back",time.Since(t0))
 			q.running--
 			if !req.Answered() {
-				req.Prefetched = reads
+				if !nokeep {req.Prefetched = reads}
 				reads.Use(func() { r.serve(req) })
 			}
 			q.start()
@@ -105,3 +106,6 @@ func (q *prefetchQueue) start() {
 		next.start()
 	}
 }
+
+var _ = xx.N
+var nokeep = xx.N("NOKEEP",0)==1

@@ -3,6 +3,7 @@
 package coldread
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,7 +25,7 @@ func (fs fileSystem) Unwrap() vfs.FS { return fs.FS }
 
 func (fs fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	var ahead int64
-	if slices.Contains(options, vfs.SequentialReadsOption) {
+	if xx.N("NOAHEAD",0)==0 && slices.Contains(options, vfs.SequentialReadsOption) {
 		options, ahead = []vfs.OpenOption{vfs.RandomReadsOption}, readAheadBytes
 	}
 	inner, err := fs.FS.Open(name, options...)
@@ -46,3 +47,5 @@ func (f file) ReadAt(into []byte, offset int64) (int, error) {
 	}
 	return f.File.ReadAt(into, offset)
 }
+
+var _ = xx.N

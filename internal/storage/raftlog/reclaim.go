@@ -1,11 +1,13 @@
 package raftlog
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 	"sort"
+"golang.org/x/sys/unix"
 )
 
 const (
@@ -148,4 +150,15 @@ func (s *Store) recycle(numbers []uint32) error {
 		}
 	}
 	return nil
+}
+
+var _ = xx.N
+
+func (s *Store) Uncache() {
+	s.dropping.Lock()
+	defer s.dropping.Unlock()
+	s.mu.Lock()
+	old := slices.Clone(s.mu.segments[:max(len(s.mu.segments)-1,0)])
+	s.mu.Unlock()
+	for _, g := range old { unix.Fadvise(int(g.file.Fd()),0,0,unix.FADV_DONTNEED) }
 }

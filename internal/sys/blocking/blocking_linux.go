@@ -3,6 +3,7 @@
 package blocking
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,12 +19,15 @@ func Sleep(d time.Duration) { nanosleep(new(syscall.NsecToTimespec(int64(d)))) }
 // It returns false for a failure, for the end of the file, and on a file system that cannot say what is cached.
 // The caller should then make an ordinary read. If it has to go to the disk, it has so many bytes fetched beyond these.
 func ReadAt(fd uintptr, into []byte, offset, ahead int64) bool {
+	t0 := time.Now()
+	xx.Reads.Add(1)
 	n, err := unix.Preadv2(int(fd), [][]byte{into}, offset, unix.RWF_NOWAIT)
 	if err == unix.EAGAIN || err == nil && n < len(into) {
 		if ahead > 0 {
 			_ = unix.Fadvise(int(fd), offset+int64(len(into)), ahead, unix.FADV_WILLNEED) // It is only a hint.
 		}
 		n = pread(fd, into, offset)
+xx.Miss(t0,len(into))
 	}
 	return n == len(into)
 }
@@ -84,3 +88,5 @@ func entersyscallblock()
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
+
+var _ = xx.N

@@ -4,6 +4,7 @@
 package memory
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -56,7 +57,7 @@ func RecordCache(memory, replicas int64) int { return int(min(memory/6/max(repli
 
 // LookupCache is what an index shard's leader may keep of its latest answers, on a node that leads so many.
 // These caches get more in all, since each miss makes a lookup wait for the engine.
-func LookupCache(memory, leaders int64) int { return int(min(memory/6/max(leaders, 1), memory/16)) }
+func LookupCache(memory, leaders int64) int { return int(min(memory/int64(lc)/max(leaders, 1), memory/16)) }
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.
 func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }
@@ -140,3 +141,6 @@ func metricsOf(names ...string) []int64 {
 	}
 	return values
 }
+
+var _ = xx.N
+var lc = xx.N("LC",6)

@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -45,7 +46,7 @@ func fingerprintOf(prefix []byte) fingerprint { return fingerprint(xxhash.Sum64(
 func filtersFor(r keyRange) []pebble.BlockPropertyFilter {
 	// If the bound ends in the middle of a value, the added byte becomes part of the prefix, which the bound then lacks.
 	prefix := prefixOf(append(slices.Clip(r.lower), 0))
-	if prefix == nil || !bytes.HasPrefix(r.lower, prefix) || bytes.Compare(r.upper, keys.PrefixEnd(prefix)) > 0 {
+	if nof || prefix == nil || !bytes.HasPrefix(r.lower, prefix) || bytes.Compare(r.upper, keys.PrefixEnd(prefix)) > 0 {
 		return nil
 	}
 	// Pebble appends a filter of its own for each table, and would allocate if there were no room.
@@ -110,3 +111,6 @@ func (*prefixCollector) SupportsSuffixReplacement() bool { return false }
 func (*prefixCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
 	return errors.ErrUnsupported
 }
+
+var _ = xx.N
+var nof = xx.N("NOFILTER",0)==1

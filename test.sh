@@ -7,7 +7,7 @@ cd "$(dirname "$0")"
 # AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
 export AWS_EC2_METADATA_DISABLED=true
 
-all=(generated lint models fuzz simulation tests python dynamodb openapi)
+all=(generated lint models fuzz simulation scenarios tests python dynamodb openapi)
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
@@ -27,13 +27,19 @@ check_models() {
   JOBS=${JOBS:-$(((cores + 3) / 4 + 1))} model/check quick
 }
 
-# Bounded by a count of inputs, so that a slow machine does the same work.
+# Bounded by a count of inputs, so that a slow machine does the same work. Most of a target's time goes into building and starting it,
+# so several run at once, with two workers each.
 check_fuzz() {
-  local file target
-  grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | sort | while IFS=': ' read -r file _ target; do
-    echo "$target"
-    go test -run '^$' -fuzz "^$target\$" -fuzztime "${FUZZTIME:-2000x}" "$(dirname "$file")" | tail -n 20
-  done
+  export -f fuzz_target
+  grep -rE --include='*_test.go' -o '^func Fuzz\w+' . | sort | sed 's/:func//' |
+    xargs -n 2 -P $(((cores + 5) / 6)) bash -c 'fuzz_target "$@"' -
+}
+
+fuzz_target() {
+  local file=$1 target=$2 output status=0
+  output=$(go test -run '^$' -fuzz "^$target\$" -fuzztime "${FUZZTIME:-2000x}" -parallel 2 "$(dirname "$file")" 2>&1) || status=1
+  printf '%s\n%s\n' "$target" "$(tail -n 20 <<<"$output")"
+  return $status
 }
 
 # Every test of the simulation. The race detector has nothing to find in one goroutine, and would slow it tenfold.
@@ -48,19 +54,28 @@ check_planted() {
   go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
 }
 
-# Every package but the simulation. Many tests start clusters of processes, whose leaders change if they are starved, so each package gets eight cores.
-# The catalog's tests and the scenarios also run in one goroutine each, and under the race detector they would starve those clusters.
-check_tests() {
+# The catalog's tests and the scenarios also run in one goroutine each. Under the race detector they would starve the clusters of `tests`.
+check_scenarios() {
   go test ./internal/shard/catalog ./internal/shard/scenarios
-  go list ./... | grep -vE '/internal/(lab/sim|shard/catalog|shard/scenarios)$' |
+}
+
+# Every other package. Many tests start clusters of processes, whose leaders change if they are starved, so each package gets eight cores.
+check_tests() {
+  # That limit would hold for the compiler too, so everything is compiled first, on all cores.
+  go list -race -test -deps -export ./... >/dev/null
+  # The two longest begin first. They then run beside the light unit tests, and nobody waits for them in the end.
+  go list ./test/durability ./test/cli ./... | grep -vE '/internal/(lab/sim|shard/catalog|shard/scenarios)$' |
     xargs go test -race -timeout 30m -p $(((cores + 7) / 8))
 }
 
-# Puts a Python on the path that has the tools, and the client as a user would install it.
-use_python() {
+# Makes a Python that has the tools, and the client as a user would install it.
+install_python() {
   [[ -x .data/venv/bin/pip ]] || python3 -m venv .data/venv
+  .data/venv/bin/pip install --quiet --disable-pip-version-check -r tools/python/requirements.txt ./clients/python
+}
+
+use_python() {
   PATH=$PWD/.data/venv/bin:$PATH
-  pip install --quiet --disable-pip-version-check -r tools/python/requirements.txt ./clients/python
 }
 
 check_python() {
@@ -129,7 +144,7 @@ if (($#)); then
   stages=("$@")
 elif ((cores >= 16)); then
   # Tests on real clusters have deadlines, so they do not run beside the checks that take every core.
-  stages=(generated "lint models simulation" "fuzz python" tests dynamodb openapi)
+  stages=(generated "lint models simulation scenarios" "fuzz python dynamodb openapi" tests)
 else
   stages=("${all[@]}")
 fi
@@ -137,6 +152,7 @@ for name; do
   declare -F "check_$name" >/dev/null || { echo "no check named $name; there are: ${all[*]} planted" >&2; exit 2; }
 done
 install_for "${stages[@]}"
+[[ ! " ${stages[*]} " =~ \ (python|dynamodb|openapi)\  ]] || install_python
 failed=()
 for stage in "${stages[@]}"; do
   read -ra together <<<"$stage"

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -15,17 +16,21 @@ import (
 //
 // A client has at most 65,536 such calls under way. Beyond that StartWrite returns an error, and does not call back.
 func (c *Client) StartWrite(req *api.WriteRequest, timeout time.Duration, callback func(*api.WriteReply, error)) error {
-	return c.data.StartWrite(req, timeout, callback)
+	return c.data.StartWrite(callerWith(timeout), req, callback)
 }
 
 // StartGet is [Client.Get] without waiting, by the rules of [Client.StartWrite].
 func (c *Client) StartGet(req *api.GetRequest, timeout time.Duration, callback func(*api.GetReply, error)) error {
-	return c.data.StartGet(req, timeout, callback)
+	return c.data.StartGet(callerWith(timeout), req, callback)
 }
 
 // StartQuery is [Client.Query] without waiting, by the rules of [Client.StartWrite].
 func (c *Client) StartQuery(req *api.QueryRequest, timeout time.Duration, callback func(*api.QueryReply, error)) error {
-	return c.data.StartQuery(req, timeout, callback)
+	return c.data.StartQuery(callerWith(timeout), req, callback)
+}
+
+func callerWith(timeout time.Duration) dispatch.Caller {
+	return dispatch.Caller{Context: context.Background(), Timeout: timeout}
 }
 
 // Loop is an event loop for the clients that name it in [Config.Loop]. One goroutine calls [Loop.Turn] again and again,

@@ -27,7 +27,7 @@ services:
   # This begins the cluster the first time, and later leaves it alone.
   init:
     build: {context: ../bin, dockerfile: ../deploy/Dockerfile}
-    command: [init, /var/lib/ledgerline/node]
+    command: [init, --if-new, /var/lib/ledgerline/node]
     volumes: [db1:/var/lib/ledgerline]
   db1:
     <<: *node

@@ -6,8 +6,7 @@
  * of times, as new files or over the old ones. Nobody adopts a copy. An operator may give up nodes 1 and 2, and
  * the writes that node 0 lacks are then excused, unless they were on a disk that a copy has replaced.
  *
- * The model renews a birthmark at every write. The code does so every few seconds, which leaves a window:
- * NO_RENEWAL shows what is lost in it.
+ * A node renews a birthmark that a backup has read, before it acknowledges another write (birthmark.Watch).
  *
  * Each -DNO_* removes one rule, and must fail.
  */
@@ -51,7 +50,7 @@ inline store(i) {
   writes[i] = writes[i] | next;
   ownWrites = ownWrites | writes[0];
 #ifndef NO_RENEWAL
-  renew(i)
+  if :: !renewed[i] -> renew(i) :: else fi
 #endif
 }
 

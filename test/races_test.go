@@ -220,28 +220,42 @@ func deposedLeader(s *stage) {
 
 func leaderDiesAt(step string) func(*stage) {
 	return func(s *stage) {
-		id, email := s.id(), s.email()
-		leader, first := s.leaderOf(id), s.signUp(id, email)
-		// The client quits as the leader dies, or its retry would settle the matter.
-		var writing sync.WaitGroup
-		defer writing.Wait()
-		s.lab.Arm(step+" exit", leader)
-		ctx, giveUp := context.WithCancel(s.Context())
-		defer giveUp()
-		quitter := *s.Caller
-		quitter.Store = quitting{quitter.Store, ctx}
-		writing.Go(func() { quitter.Write(first.CloneVT()) })
-		for deadline := time.Now().Add(time.Minute); s.lab.Cluster.Running(leader); time.Sleep(time.Millisecond) {
+		var email string
+		var first *api.WriteRequest
+		// A node that finds itself slow hands its shards over, and the write then passes the failpoint by.
+		for deadline, died := time.Now().Add(time.Minute), false; !died; {
 			if time.Now().After(deadline) {
 				s.Fatal("the leader did not reach the failpoint")
 			}
+			id := s.id()
+			email = s.email()
+			first = s.signUp(id, email)
+			died = s.diesOf(first.CloneVT(), s.leaderOf(id), step)
 		}
-		giveUp()
-		writing.Wait()
 		rival := s.settle(s.signUp(s.id(), email))
 		first.Retry = true
 		s.oneOwner(email, []*history.Op{rival, s.settle(first)})
 	}
+}
+
+// diesOf sends a write, and reports whether that has made a node exit at a step.
+func (s *stage) diesOf(write *api.WriteRequest, node int, step string) bool {
+	// The client quits as the node dies, or its retry would settle the matter.
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	s.lab.Arm(step+" exit", node)
+	ctx, giveUp := context.WithTimeout(s.Context(), 15*time.Second)
+	defer giveUp()
+	quitter := *s.Caller
+	quitter.Store = quitting{quitter.Store, ctx}
+	writing.Go(func() { quitter.Write(write) })
+	for ; s.lab.Cluster.Running(node); time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			s.lab.Heal()
+			return false
+		}
+	}
+	return true
 }
 
 // quitting is a store whose writes end with a context.

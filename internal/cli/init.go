@@ -9,7 +9,7 @@ import (
 )
 
 func initCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "init DIR",
 		Short: "Begin a new cluster",
 		Long: `Run this once, on the machine of any one founder, with that node's --dir. The node may
@@ -20,12 +20,19 @@ It is safe to repeat. A directory that belongs to a cluster is left alone, and a
 that can see a cluster joins that one instead.`,
 		Example: `  sudo -u ledgerline ledgerline init /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := datadir.Init(args[0], datadir.Begin); err != nil {
-				return err
-			}
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), "A cluster will begin once all its founders are up, unless they can see one already.")
-			return err
-		},
 	}
+	// --if-new lets the Compose file run init at each start. It is off since an operator who expects a new cluster must
+	// learn that there is an old one. Turn it on only where the data can be replaced. See journal/bugs/release-checks.md.
+	ifNew := cmd.Flags().Bool("if-new", false, "succeed, and do nothing, if the directory already belongs to a cluster")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		outcome := "A cluster will begin once all its founders are up, unless they can see one already."
+		if *ifNew && datadir.Joined(args[0]) {
+			outcome = "The directory already belongs to a cluster."
+		} else if err := datadir.Init(args[0], datadir.Begin); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), outcome)
+		return err
+	}
+	return cmd
 }

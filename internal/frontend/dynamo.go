@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/httpapi"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 // serveDynamo is guard for DynamoDB's protocol. A signature covers the body, and a stranger may send only a little. So
@@ -31,18 +32,21 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 			refuse(err)
 			return
 		}
+		delay := func() { s.throttle.Delay(ctx, limits.RefusalCost(len(body))) }
 		if signature != nil {
 			err = signature.Verify(r, body, dynamo.Service, secret, backend.ClusterTime())
 		}
 		if err != nil {
 			_ = s.refuse(ctx, api.Errorf(api.Error_UNAUTHENTICATED, "%v", err))
-			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
-			w.Header().Set("Connection", "close")
-			refuse(dynamo.BadSignature(err))
+			task.Of(ctx).Block(func() {
+				delay()
+				w.Header().Set("Connection", "close")
+				refuse(dynamo.BadSignature(err))
+			})
 		} else if err := s.require(ctx, "DynamoDB's protocol"); err != nil {
 			refuse(err)
-		} else if bad := dynamo.Serve(ctx, backend, s.turns, w, r, body); bad {
-			s.throttle.Delay(ctx, limits.RefusalCost(len(body)))
+		} else {
+			dynamo.Serve(ctx, backend, s.turns, w, r, body, delay)
 		}
 	}, refuse)
 }
@@ -84,6 +88,9 @@ type dynamoBackend struct {
 func (d dynamoBackend) Table(ctx context.Context, name string, fresh bool) (*api.Table, error) {
 	b, _, err := d.server.authorize(ctx, name, api.Grant_READ)
 	if err == nil && fresh {
+		if task.Of(ctx).Decline() {
+			return nil, declined()
+		}
 		err = b.Gateway.Refresh(ctx)
 	}
 	if err != nil {

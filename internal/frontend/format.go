@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 // require refuses a kind of call that the last release lacks, until the cluster's data format has risen. This node
@@ -18,6 +19,9 @@ func (s *Server) checkFormat(ctx context.Context, check func(format uint32) *api
 	b := s.backend.Load()
 	if b == nil || !version.Behind(b.Host.View().Format) {
 		return nil
+	}
+	if task.Of(ctx).Decline() {
+		return declined()
 	}
 	return b.Gateway.CheckFormat(ctx, check)
 }

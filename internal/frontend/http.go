@@ -18,6 +18,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 const (
@@ -94,6 +96,19 @@ func isTableCall(r *http.Request) bool {
 		dynamo.IsCall(r) && dynamo.IsShort(r)
 }
 
+// isQuickCall reports whether a call may be served on a loop. Nothing on its way may wait but through package task.
+func isQuickCall(r *http.Request) bool {
+	return httpapi.IsQuick(r) || dynamo.IsCall(r) && dynamo.IsQuick(r)
+}
+
+// nextLoop returns nil while holdAtStart may keep a call waiting.
+func (s *Server) nextLoop() *poller.Poller {
+	if b := s.backend.Load(); b != nil && b.Host.Started() {
+		return b.Gateway.NextLoop()
+	}
+	return nil
+}
+
 type connKey struct{}
 
 func connOf(r *http.Request) *ingress.Conn { return r.Context().Value(connKey{}).(*ingress.Conn) }
@@ -142,7 +157,7 @@ func (s *Server) holdAtStart(next http.Handler) http.Handler {
 		return b == nil && s.Transport.Identity().Cluster != 0 || b != nil && !b.Host.Started()
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for time.Now().Before(until) && starting() {
+		for !task.Of(r.Context()).OnLoop() && time.Now().Before(until) && starting() {
 			time.Sleep(drainPoll)
 		}
 		next.ServeHTTP(w, r)

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,7 +10,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
-	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // records serves api.Records. It checks and charges each call, and passes it to the gateway.
@@ -26,6 +24,18 @@ func (r records) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteRe
 
 func (r records) Get(ctx context.Context, req *api.GetRequest) (*api.GetReply, error) {
 	return pass(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, req)
+}
+
+func (r records) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
+	passThen(ctx, r.Server, api.Grant_WRITE, (*gateway.Gateway).Write, (*gateway.Gateway).StartWrite, req, then)
+}
+
+func (r records) GetThen(ctx context.Context, req *api.GetRequest, then func(*api.GetReply, error)) {
+	passThen(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Get, (*gateway.Gateway).StartGet, req, then)
+}
+
+func (r records) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
+	passThen(ctx, r.Server, api.Grant_READ, (*gateway.Gateway).Query, (*gateway.Gateway).StartQuery, req, then)
 }
 
 // BatchGet checks and charges each get as if it had come alone. So does BatchWrite with each write.
@@ -133,57 +143,4 @@ func (r records) authorizeChanges(ctx context.Context, req *api.ChangesRequest) 
 	}
 	b, _, err := r.authorize(ctx, table, right)
 	return b, err
-}
-
-// pass gives a call to the gateway. The context takes its account, and a hang-up, to the shard.
-func pass[Request interface {
-	limits.Message
-	GetTable() string
-}, Reply limits.Message](ctx context.Context, s *Server, right api.Grant_Right,
-	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
-) (none Reply, _ error) {
-	b, _, err := s.authorize(ctx, req.GetTable(), right)
-	if err != nil {
-		s.throttle.Delay(ctx, limits.RefusalCost(req.SizeVT()))
-		write, _ := any(req).(*api.WriteRequest)
-		return none, limits.TurnAway(err, write.GetRetry)
-	}
-	return passAuthorized(ctx, s, b, right, call, req)
-}
-
-func passAuthorized[Request, Reply limits.Message](ctx context.Context, s *Server, b *Backend, right api.Grant_Right,
-	call func(*gateway.Gateway, context.Context, Request) (Reply, error), req Request,
-) (none Reply, _ error) {
-	o := limits.Outcome{Size: req.SizeVT(), Write: right == api.Grant_WRITE}
-	large := o.Size > limits.LargeMessage
-	if o.LargeLookup() {
-		// This cost is known beforehand, so a caller cannot get the work done and hang up on the wait.
-		if _, err := s.throttle.Prepay(ctx, o.Size); err != nil {
-			return none, err
-		}
-		o.Size = 0
-	}
-	if large {
-		limits.ReservationOf(ctx).SetAtShard(true)
-	}
-	reply, err := call(b.Gateway, ctx, req)
-	if large {
-		limits.ReservationOf(ctx).SetAtShard(false)
-	}
-	o.Err, _ = errors.AsType[*api.Error](err)
-	if query, ok := any(req).(*api.QueryRequest); ok {
-		o.Full, o.Page = query.Full, any(reply).(*api.QueryReply)
-	}
-	cost := s.throttle.CostOf(quota.FromContext(ctx), o)
-	switch {
-	case len(o.Err.GetRecord()) > 0:
-		limits.ReservationOf(ctx).Overdraw(limits.Copies * len(o.Err.Record))
-	case err != nil:
-	case o.Write:
-		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())
-	default:
-		reply, err = limits.ReserveReply(ctx, reply)
-	}
-	s.throttle.Delay(ctx, cost)
-	return reply, err
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
-// renewInterval bounds what a restore in place can take back unnoticed after a crash. Each renewal costs two syncs.
+// renewInterval bounds what a restore in place can take back after a crash, if the node could not see the backup being
+// made, as when that was read from a snapshot of the volume. Each renewal costs two syncs.
 const renewInterval = 5 * time.Second
 
 // openBirthmark judges the directory, and renews its birthmark before the log is made, repaired or written to.
@@ -37,6 +38,19 @@ func (n *node) renewBirthmark() (renewed bool) {
 		n.Log.Warn("cannot renew the birthmark, so a recent backup could be restored in place unnoticed", "error", err)
 	}
 	return err == nil
+}
+
+// watchBirthmark keeps the log from confirming a write while a backup's birthmark still fits.
+func (n *node) watchBirthmark(logs *raftlog.Store) (stop func()) {
+	watch, err := n.birthmark.Watch(func() { n.renewBirthmark() })
+	if err != nil {
+		n.Log.Warn("cannot see backups being made, so one of the last seconds before a crash "+
+			"could be restored in place unnoticed", "error", err)
+		return func() {}
+	}
+	n.renewBirthmark() // A backup may have read it while the log was being opened.
+	logs.OnSync(func(uint64) { watch.Settle() })
+	return func() { _ = watch.Close() } // It has written nothing that could be lost.
 }
 
 // keepBirthmarkFresh renews the birthmark as the log advances.

@@ -2230,8 +2230,6 @@ type RejoinAnswer struct {
 	Lineage *Lineage `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Its node's directory is a copy that has neither been adopted nor caught up.
 	Copied bool `protobuf:"varint,105,opt,name=copied,proto3" json:"copied,omitempty"`
-	// It went on from doubt by presuming a power cut, and no leader has added to its log since.
-	Presumed bool `protobuf:"varint,106,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	// It holds a tie-break, so the demoted voter needs no answer from the other voter.
 	ForBothVoters bool `protobuf:"varint,175,opt,name=for_both_voters,json=forBothVoters,proto3" json:"for_both_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2397,13 +2395,6 @@ func (x *RejoinAnswer) GetLineage() *Lineage {
 func (x *RejoinAnswer) GetCopied() bool {
 	if x != nil {
 		return x.Copied
-	}
-	return false
-}
-
-func (x *RejoinAnswer) GetPresumed() bool {
-	if x != nil {
-		return x.Presumed
 	}
 	return false
 }
@@ -3052,7 +3043,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x17.ledgerline.wire.LogEndR\x05fetch\x124\n" +
 	"\tterm_ends\x18\f \x03(\v2\x17.ledgerline.wire.LogEndR\btermEnds\x122\n" +
 	"\alineage\x18\x06 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12(\n" +
-	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xbf\x06\n" +
+	"\x04plan\x18\a \x01(\v2\x14.ledgerline.v1.ShardR\x04plan\"\xa9\x06\n" +
 	"\fRejoinAnswer\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x124\n" +
@@ -3075,9 +3066,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x06target\x18\x0e \x01(\v2\x17.ledgerline.wire.LogEndR\x06target\x12-\n" +
 	"\x05unled\x18\x0f \x01(\v2\x17.ledgerline.wire.LogEndR\x05unled\x122\n" +
 	"\alineage\x18\x10 \x01(\v2\x18.ledgerline.wire.LineageR\alineage\x12\x16\n" +
-	"\x06copied\x18i \x01(\bR\x06copied\x12\x1a\n" +
-	"\bpresumed\x18j \x01(\bR\bpresumed\x12'\n" +
-	"\x0ffor_both_voters\x18\xaf\x01 \x01(\bR\rforBothVoters\"\xad\x02\n" +
+	"\x06copied\x18i \x01(\bR\x06copied\x12'\n" +
+	"\x0ffor_both_voters\x18\xaf\x01 \x01(\bR\rforBothVotersJ\x04\bj\x10k\"\xad\x02\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\x04from\x18\x01 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x04from\x12\x1d\n" +
 	"\x02to\x18\x02 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x02to\x12\x1c\n" +

@@ -757,7 +757,6 @@ func (m *RejoinAnswer) CloneVT() *RejoinAnswer {
 	r.Unled = m.Unled.CloneVT()
 	r.Lineage = m.Lineage.CloneVT()
 	r.Copied = m.Copied
-	r.Presumed = m.Presumed
 	r.ForBothVoters = m.ForBothVoters
 	if rhs := m.Vector; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
@@ -2160,9 +2159,6 @@ func (this *RejoinAnswer) EqualVT(that *RejoinAnswer) bool {
 		return false
 	}
 	if this.Copied != that.Copied {
-		return false
-	}
-	if this.Presumed != that.Presumed {
 		return false
 	}
 	if this.ForBothVoters != that.ForBothVoters {
@@ -4503,18 +4499,6 @@ func (m *RejoinAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.Presumed {
-		i--
-		if m.Presumed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.Copied {
 		i--
 		if m.Copied {
@@ -6031,9 +6015,6 @@ func (m *RejoinAnswer) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Holds))
 	}
 	if m.Copied {
-		n += 3
-	}
-	if m.Presumed {
 		n += 3
 	}
 	if m.ForBothVoters {
@@ -11819,26 +11800,6 @@ func (m *RejoinAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Copied = bool(v != 0)
-		case 106:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Presumed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Presumed = bool(v != 0)
 		case 175:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForBothVoters", wireType)

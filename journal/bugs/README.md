@@ -69,6 +69,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## Several bugs in one entry
 
+- [What installing the release showed](release-checks.md)
 - [Three wrong logins after a hand-over were not reproduced](wrong-logins-after-a-hand-over.md)
 - [The leads, and what the documents admitted](leads.md)
 - [Four failing seeds that had not been traced](four-old-seeds.md)

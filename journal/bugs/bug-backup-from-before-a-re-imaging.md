@@ -12,3 +12,6 @@ R, X and the catalog hold the same bytes in both. In the second, going on loses 
 So this is a reboot within ten seconds of a death.
 
 **What holds.** `status` names the node, one `give-up` ends the wait, and no write is lost in the first history: `TestABackupFromBeforeAReImagingWaitsBesideARebootAndIsNamed`.
+
+`test/outside` demands the same of real processes under load, and then its whole audit, in the fault `backup from before a re-imaging`.
+With four nodes and seed 270802 that held, in 40,061 calls.

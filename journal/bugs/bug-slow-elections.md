@@ -22,3 +22,15 @@ These are simulated times from the leader's crash to the next leader, as the med
 | Both survivors of three are slow | 2.6, 6 s | 8, 18 s | 16, 35 s | 26, 122 s |
 | One of the two is | 2.4, 4.6 s | 7, 11 s | 16, 28 s | 23, 97 s |
 | One of four survivors of five is | 0, 0.4 s | 0, 0.5 s | 0, 0.3 s | 0, 0.5 s |
+
+## A healthy majority was held up after all
+
+**How it showed.** `TestOneVerySlowDiskDelaysNoElectionOfAHealthyMajority` failed on 3 of 608 seeds, none of them among the eight that CI plays. We expected a fault of the test. There were two of the product.
+
+1. **The slow replica won.** Its requests for votes leave at its sync, and are granted at once. It then could not lead before its next sync, 2.8 s later, and only a term that leads handed over.
+   Now a sick node hands over before that too (`yieldIfSick`). A first fix asked for the usual successor and changed nothing: a leader holds acknowledgements until its own sync, so no follower counted as caught up.
+   The successor is now a voter whose acknowledgement is held. `TestASlowDiskThatHasWonAnElectionYieldsBeforeItsNextSync` and a planted bug hold that.
+2. **The only healthy replica that could win was still backing off,** for up to 8 s, from elections that had needed the slow disk. The third had returned with a shorter log. A refused pre-vote now starts a campaign at once if
+   its sender's node has come up since the last campaign.
+
+With the first fix alone 4 of 1,208 seeds failed, and with both none of 2,408.

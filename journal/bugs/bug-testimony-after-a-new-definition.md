@@ -9,7 +9,7 @@ But without it the same story failed in 5 of 12 seeds, and with it in 2.
 
 **The fix.** A replica now reads on through definitions that leave it its records and do not remove the build. Applying them would change no record, so it says what it would have said had the engine flushed a moment later.
 A first fix allowed only definitions that have the build, and seed 1 still failed, on the table's very first definition. `TestSignUpsGoOnThoughAStalledShardHasOnlyLoggedTheIndex` plays nine further seeds.
-`model/testimony.pml` has no definitions, and is unchanged.
+`model/testimony.pml` has no definitions. `model/testimony_log.pml` was written afterwards. It holds for every log of five commands, and breaks without each of its five rules.
 
 **A second cause.** A restart replays what is known to be committed, so those definitions should have been applied. But a leader on the fast path never stored its commit index: in the failing seed it was 3 where the followers had 6,
 three seconds after the commits. A leader now notes it whenever it leaves the fast path. That alone also made seed 1 pass.

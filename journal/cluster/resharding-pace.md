@@ -9,7 +9,7 @@ So resharding has a queue of its own on each lane (`sched/steady.go`), with a fi
 
 ## Under a moderate load
 
-Three nodes and the generator shared four CPUs, at 4,000 operations a second, with the command in [the guide](../../docs/resharding.md#what-clients-feel). Other work loaded the machine's 32 CPUs, so the figures are noisy. The runs are in the order in which they were made.
+Three nodes and the generator shared four CPUs, at 4,000 operations a second, with the command in [resharding-runs](resharding-runs.md). Other work loaded the machine's 32 CPUs, so the figures are noisy. The runs are in the order in which they were made.
 
 | Share | Load average | Calm p99, ms | Split: ratio, seconds | Merge: ratio, seconds | Indexes: ratios | Failed requests |
 |---|--:|--:|--:|--:|--:|--:|

@@ -1,8 +1,26 @@
 # Resharding under load
 
+## At 7e831c79
+
+`ledgerline bench reshard` counts failed requests, and compares the lookups' p99 with the calm one. These are three runs of nine nodes and 64 clients, on one virtual machine with 32 AMD EPYC cores:
+
+```sh
+ledgerline bench reshard --rate 25000 --duration 10s --accounts 100000 --orders 400000 \
+  --account-shards 8 --order-shards 24 --email-shards 4 --merchant-shards 8
+```
+
+| | Seconds, each way | Lookups' p99 over the calm one: doubling | Halving again | Slowest write's p99, ms |
+|---|--:|--:|--:|--:|
+| Calm | | 3.5, 1.8, 1.9 ms | | 12 to 16 |
+| The table of 400,000 orders | 11 to 13 | 1.75, 2.14, 1.54 | 1.29, 1.79, 1.46 | 17 to 31 |
+| Its index of open orders | 8 to 12 | 0.85, 1.65, 1.17 | 0.82, 1.51, 1.04 | 12 to 18 |
+| The unique index of 100,000 accounts | 7 | 0.91, 1.26, 1.00 | 0.80, 1.20, 1.12 | 64 to 94 |
+
+No request failed, and no answer was wrong. The aim is a ratio of at most 2, which one split missed. Requests did fail in [runs on a starved machine](resharding-pace.md).
+
 ## After the merge
 
-[The guide](../../docs/resharding.md#what-clients-feel) has three runs of 7e831c79, with the command. One split of the table reached 2.14 times the calm p99. While the unique index was resharded, the slowest write's p99 was 64 to 94 ms; that was not traced.
+The section above has three runs of 7e831c79, with the command. One split of the table reached 2.14 times the calm p99. While the unique index was resharded, the slowest write's p99 was 64 to 94 ms; that was not traced.
 
 The same command ran three times each, in turn, on the plain merge (69d34de8) and on 70bd108b, which has [the slower pace](resharding-pace.md) among its other changes. Only the end of each output was kept.
 

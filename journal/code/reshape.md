@@ -35,3 +35,52 @@ The work that was to come, on speed and on splitting shards, would have added to
 **The test of it.** An engineer who had seen only the repository explained a sign-up, a close, a page, a login and a restart correctly, and placed a change feed, a DynamoDB front end and an increment.
 They stumbled on a description of the change log that promised too much, on one word for two kinds of lease, and on logins missing from `ARCHITECTURE.md`. Those are mended.
 "Tombstone", "fence", "frame", "lookup" and "session" still have two meanings each.
+
+## The base leader, and four words
+
+**The problem.** Splits, change feeds, transactions, expiry and bulk writes had each added fields and methods to
+`base.leader`. It had 121 methods at 07279f2b and 216 at 4f2335ca. Nothing showed which of them might touch a field such
+as `tending` or `waking`. A standstill made up half a leader in order to read.
+
+| | 4f2335ca | After |
+|---|--:|--:|
+| Methods of `base.leader` | 216 | 81 |
+| Files that have one | 48 | 26 |
+| Its fields | 51 | 40, of which 22 are its parts |
+| Methods of `base.machine` | 123 | 130 |
+| Lines in package `base`, without tests | 9,934 | 9,245 |
+| Packages below it | 3 | 9 |
+| Lines with those | 12,289 | 13,028 |
+| Assertions that a release makes | none | all but the costly ones |
+
+"After" includes `base/primary.go`, which came meanwhile. The methods that went to `machine` read only its state.
+
+**Packages or types.** A job got a package if it needs little of the leader: `aggregate` and `bulkwrite` need only the
+term and at most one function, `expiry` four methods and `backfill` six. `layout` and `captured` read rows, and need
+none. A package for watching changes would have needed about ten, so it stayed a type.
+So did feeds, pushes, leases, summaries, invalidations and the throttle, which all share `feed`.
+
+**What that leaves.** Each such type has its own fields, but most also point to the leader, so the compiler does not
+keep one out of another's. A reach across now shows at least, as in `l.summarizer.epoch`. `replica.replica` (139
+methods) and `catalog.leader` (128) were not split.
+
+**Words.** Only a write is *in doubt*; a replica, a unique index and API keys are *unconfirmed*. Only a disk is *vouched*
+for. An era is a *shard era* or a *catalog era* wherever both could be meant. `api.Era` is public, and kept its name. An
+operator's "word" is a *give-up*. The plain verb "to doubt" is still used of leaders and logs.
+
+**A trap in renaming.** Protobuf sends no names, so renaming a message looked free. But the gate for data format 3 knows
+messages by name, and would have taken a renamed one for new. It now has a list of renamed messages, and a test that
+every type of format 3 can still be found.
+
+**How we knew that nothing changed.** The simulation's digest covers every frame, answer and fault with its time. Seeds 1
+to 60 had the same digests before and after the renames, and before and after each half of the split.
+
+**Assertions** were all off in releases, which we had not expected. `invariant.Check` now always panics, and
+`invariant.On` guards only checks that read the disk or go through a whole message. Their cost was not measured. The
+risk is a false alarm in `Apply`, which would stop every replica of a shard. The checks have been on in every simulated
+schedule, and in builds with failpoints. One in the router stays off, since it runs in applications and guards no answer.
+
+**Logic written twice.** A search for runs of five or more equal lines found mostly declarations and `switch`
+statements. Three copies of syncing a directory became `durable.SyncDir`, and two of taking a background job off its
+lane became `shard.FinishWithin`. DynamoDB's two parsers still share a helper of six lines, and Python's two clients
+mirror each other. One function had no caller. The code that names an older program serves data format 3, and stays.

@@ -62,8 +62,22 @@ not look again. Those and the last six are caught by scripted races.
 ## What it costs
 
 **The goal of 20,000 checkouts a second within 25 ms on 32 cores is missed:** three runs had a p99 of 52, 25.9 and 26.5 ms,
-at 509 to 564 µs of CPU for each. [The guide](../../docs/transactions.md#speed) has them beside PostgreSQL's. That had no commit
+at 509 to 564 µs of CPU for each. The table has them beside PostgreSQL's. That had no commit
 delay, since a busy item's lock is held through the commit. We tried no other settings for it in those runs.
+[Later runs](../speed/data-path-runs.md) met the goal.
+
+| Checkouts offered | System | Made a second | p99, ms | Longest, ms |
+|---|---|--:|--:|--:|
+| 20,000 on skewed items | Ledgerline | 20,000 | 52, 25.9, 26.5 | 171 |
+| | PostgreSQL 15 | 13,467 to 13,924 | The median is over 2 s. | |
+| 500 on one item | Ledgerline | 500 | 12.9, 8.9, 9.2 | 52 |
+| | PostgreSQL 15 | 500 | 4.1, 4.4, 4.2 | 20 |
+
+```sh
+A="--clients 64 --rates 20000 --duration 20s --warmup 2s"
+ledgerline bench checkout --nodes 3 $A
+go run -C bench/peers . postgres-checkout $A --writers 128 --commit-delay 0 --wal-segments 32
+```
 
 In our first turn on such a machine,
 `bench checkout` hung on a mistake of its own, which is fixed. The runs below are single ones, of 5 s, with three nodes

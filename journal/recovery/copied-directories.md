@@ -66,17 +66,36 @@ A write that only the two originals held was lost. `model/copy_and_snapshot.pml`
 
 | Option | Verdict |
 |---|---|
-| No replica in doubt counts a copy's answer | Not built. It alone closes the whole hole, but a power cut while a copy catches up would need an operator, which `TestOneCopyCatchesUpThroughAPowerCut` forbids. |
+| **No replica in doubt counts a copy's answer** | Chosen in the end. It alone closes the whole hole. We had first rejected it, since a power cut while a copy catches up then needs an operator. |
 | The rebooted disks must be a majority without the copies | It can stall after a power cut. The first of two rebooted disks goes on and is current, which leaves the second alone with the copy (`NO_PRESUMING`). |
-| **The same, and one that went on from doubt counts as rebooted until a leader adds to its log** | Chosen. It takes two flags in an answer, which are sent from data format 4 on. |
+| The same, and one that went on from doubt counts as rebooted until a leader adds to its log | Built first, and still in 4f2335ca. It lost the write if the third machine rebooted too (`NO_WAITING_AFTER_CUTS`). |
 
-The price is that a real reboot, just as a copy starts, makes their shards wait for `adopt`. The second flag is not stored, so a restart of that process at the wrong instant can have the same effect.
+These two histories look the same to the three nodes:
+
+1. A directory is moved, and the power fails before the copy has caught up.
+2. Nodes A and B commit a write that C lacks. A is started on an old copy and B on an old snapshot, and C reboots.
+
+We had taken that for a reason to go on. But nothing says that the first must serve unaided, and waiting saves the write in the second, since A's own disk still has it.
+So a reboot or a power cut while a copy catches up makes its shards wait for `adopt`, which `status` offers. Two tests that forbade that wait now demand it.
+
+## A backup of the last seconds
+
+A running node renewed its birthmark only every 5 s. A backup from after the last renewal before a crash, restored over the same inodes, passed for the node's own disk. A tester lost 18 of 43 records so.
+
+| Option | Verdict |
+|---|---|
+| A renewal at every sync | Not built. Each commit would wait for three syncs instead of one. |
+| After a crash, take a later change time for a restore | Not built. A `chown -R` looks the same, and Kubernetes may do one at each mount, so a power cut would need an operator. |
+| Blocks reserved beyond a file's end, which a rewrite frees and a `chown` does not | Not built. It leans on each file system's habits, and a false alarm stops a cluster. |
+| **A renewal whenever the birthmark has been opened, before the log confirms anything more** | Chosen. Only a birthmark that a backup has read needs replacing. `inotify` queues the event before the reader's `open` returns, so one `read` after each sync finds out. It can raise no false alarm. |
+
+`model/copies.pml` already renewed at every write, and a renewal changed its state only after a backup. So it had checked this rule all along.
 
 ## What is left
 
-- **A copy, a snapshot and a reboot of the third machine** look like a power cut while a copy catches up, so the shard goes on. See the first option above.
-- **The window.** A running node renews its birthmark every 5 s. A backup that was taken after the last renewal before a crash, and is restored over the same inodes, passes for the node's own disk.
-  A majority of those loses the writes of those seconds. A renewal at every sync would close that, at two more syncs each. A disk too full for a renewal widens it, and the node logs that.
+- **A backup that the node cannot see** keeps the window of 5 s: one that is read from a snapshot of the volume, or by another machine. Put back over the same inodes, it is that snapshot.
+  A renewal at every sync would still catch it. A node that cannot watch its directory, or is too full for a renewal, has the window too, and logs that.
+- **A backup during which the node crashed** may have read the log before the last writes, and the birthmark after the crash. It is noticed only if it has a later `log.end`.
 - **A directory that was moved** leaves its original behind, whose birthmark still fits.
 - **Block-exact snapshots.** We checked the argument, and it stands. Three nodes lose power at time T. In one history they then start. In the other their volumes were copied at T, they ran on, and the copies start.
   Every byte that they can read is the same, so the second goes on if the first does, and waiting brings no news. A clock does not help, since an outage can be as long.

@@ -31,11 +31,11 @@ The documents counted all of these as out of reach. A case is that only if the n
 | The directories that a move had left behind | 24 of 51 | A limit. They are the very files that the nodes stopped with. The guide's list lacked it. |
 | Backups that were taken under the last release | 96 of 108 | A limit. They look like a cluster that is upgraded while it is off, which must open in place. |
 | Copies on a file system without birth times or lasting inodes | Not tried | A limit. The node warns of it. |
-| Backups from 1.5 s before a crash, put back by `cp -a` | 18 of 43 | A bug. A renewal at each sync would end it, at two more syncs for each commit. |
+| Backups from 1.5 s before a crash, put back by `cp -a` | 18 of 43 | A bug, [since fixed](../recovery/copied-directories.md#a-backup-of-the-last-seconds). |
 | Copies without `log/birthmark` | 68 of 80 | A bug, [since fixed](../recovery/copied-directories.md#a-birthmark-that-is-lost). At data format 4 such a store counts as a copy, though one damaged file and a power cut then need an operator. |
-| One copy and one snapshot, beside a live catalog | In the simulation the shard went on | A bug, [since fixed](../recovery/copied-directories.md#a-copy-beside-a-snapshot) unless the third machine reboots too. |
+| One copy and one snapshot, beside a live catalog | In the simulation the shard went on | A bug, [since fixed](../recovery/copied-directories.md#a-copy-beside-a-snapshot). |
 
-What remains is among the README's known issues. `TestEveryCopyOfFilesIsNoticed` and `TestACopyAndASnapshotWaitBesideAThirdThatReboots` are expected to fail.
+`TestEveryCopyOfFilesIsNoticed` and `TestACopyAndASnapshotWaitBesideAThirdThatReboots` were expected to fail, and now hold the fixes.
 
 The limit on revocations also covers API keys, and stops of under ten seconds. That stands: keys must work while the catalog is down, the node sees the same in both cases, and the revocation fails and names it.
 

@@ -77,3 +77,26 @@ Thirteen bugs were planted in the late changes of the restore rule. One passed t
 
 On `41ec11aa` there were 207, and 205 were caught, two of them by the tests that they came to name just afterwards. `restored-table-ignores-leases` and `forgotten-claim-commits` were **not caught** in the seeds that there was time for, at least 150.
 Both had been on `cbbe2b1c`, and a scenario fails for each. The six that were planted up to `921c2e61` were caught there.
+
+## One build for all
+
+**The problem.** With 378 bugs a hunt no longer ended in the time that anyone had. Nearly all of that went into building the simulation anew for each bug, about 17 s, where most are caught in under a second.
+And five bugs had stopped compiling without any test noticing.
+
+| Option | Verdict |
+|---|---|
+| Build without optimization | Not tried. It would slow the schedules, and still link 378 times. |
+| Switches in the product's own files | No: the product must never hold a planted bug. |
+| **One overlay, in which a function begins with a copy of its body for each bug that changes it** | A variable of the environment turns one on. The few bugs that change more than bodies get a build of their own. The ordinary test now compiles that overlay, and at once found `retry-outlives-its-table` broken. |
+
+**The four that had escaped.** No check had stopped checking. In each case another rule also covers the history that the test plays, so each bug now has a test in which its rule stands alone.
+
+| Bug | Why it escaped | Now |
+|---|---|---|
+| `copy-decides` | Its test has two copies, and the later `leansOnCopy` holds each back for the other's sake. | The story of one copy beside a snapshot |
+| `copy-answers-a-canvass` | Nodes that were given up now return with an absence, which a copy does not end either. | A test of the agent |
+| `only-last-hidden-change-inherited` | Its scenario has two changes of one record, and a mark covers the whole record. | A scenario with two records |
+| `learners-backup-not-fetched` | Probably because former holders are now asked too (`maybeHandedTo`). We read that from the code, and did not trace it. | A scenario of package `rejoin`, in which no plan names the learner |
+
+**Gathered pushes.** Forcing every push to be gathered (`e944e30d`) had not shown [their loss at a split](../bugs/bug-new-data-path.md). The ordinary clients write so few records that a later write probably covers the lost one.
+One seed in a hundred now makes the real load instead (`gathering.go`): sixty orders change in turn, without tokens, and the writes stop at the fence. Its first seed catches the bug, and the product needs no switch.

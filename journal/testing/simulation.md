@@ -49,3 +49,26 @@ and the next 30,000 at b750681. All 26 planted bugs were caught, the slowest by 
 
 **What it does not cover.** Pebble, the transport, the real client, data races, torn writes, a full disk, clocks that run at different
 rates, and anything that needs many records or more than six nodes. Those are left to `ledgerline chaos` and the packages' own tests.
+
+## What a schedule costs
+
+A schedule had grown from about 0.13 s of a core to about 4 s, both on a busy machine. The profile is flat: two thirds are the nodes' own turns, and no function of ours has over 1%.
+These are for the same 16 seeds, run side by side at a load of over 100.
+
+| Change | CPU | Gain |
+|---|--:|--:|
+| None | 62.3 s | |
+| A ballast of 128 MB a core, and the operator no longer decodes every replica's meta for shards that wait for nobody (7% of a profile) | 44.5 s | 29% |
+| Also huge pages | 39.4 s | 11% more |
+
+`GOGC=800` alone gained 27% on 48 seeds. A ballast does the same without multiplying the memory of the tests that keep large worlds.
+
+## Stories that passed by the luck of their seeds
+
+`-shift N` adds to the seed of every directed test. Three were known to fail on seeds that CI does not play.
+
+| Story | Cause | Fix |
+|---|---|---|
+| One very slow disk | [Two faults of elections](../bugs/bug-slow-elections.md#a-healthy-majority-was-held-up-after-all) | The product |
+| A joint group goes back | The newcomer's arrival began the move of another replica than the drained one. The test parted just that one, so the move rightly went through. | The test parts a follower that stays. |
+| An abandoned give-up | Other shards on the abandoned disk had the same documented standoff, and the test's operator ended only one. | It ends each, under the same conditions. |

@@ -47,6 +47,14 @@ func TestSteadyOnItsOwnCluster(t *testing.T) {
 	}
 }
 
+// Beside a cluster that it has not started, the generator has event loops on any machine with two CPUs.
+func TestSteadyByHTTPAndInDynamoDBsProtocol(t *testing.T) {
+	t.Parallel()
+	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")
+	expectRight(t, bench(t, "steady --http"+flags))
+	expectRight(t, bench(t, "steady --dynamodb --loaded"+flags))
+}
+
 func TestAShopThatIsLoadedAsByARestoreTakesAUniqueIndexUnderLoad(t *testing.T) {
 	t.Parallel()
 	flags := small + " --addr " + strings.Join(localtest.Start(t, local.Config{}).Addresses(), ",")

@@ -119,7 +119,9 @@ func paced(perSecond int, call func()) (stop func() (calls int64, longest time.D
 }
 
 func TestNoWriteFailsOrRepeatsWhileNodesDo(t *testing.T) {
-	r := newRig(t, 3, 12)
+	// The writes keep coming however short of CPU the nodes are. So they get the manual's setting for throttled
+	// machines, and any refusal that is left is the faults' doing.
+	r := newRig(t, 3, 12, "--shed-after", "2s")
 	stop := sync.OnceValues(paced(300, r.insert))
 	defer stop()
 	for node, fault := range faults {

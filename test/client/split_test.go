@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
 type visitor struct {
@@ -31,9 +32,21 @@ func TestNoCallFailsWhileATableIsSplitAndMerged(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
+	// P5 has a large entry refused once an earlier one has been on its way for 250 ms, as in a stall of the machine.
+	// TestASplitOrAMergeAloneRefusesNoLargeEntry shows on a simulated clock that resharding does not cause that.
+	update := func(want visitor) (client.Commit, error) {
+		note := strings.Repeat("n", want.ID*4000)
+		set := client.Fields{"email": want.Email, "note": note}
+		for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+			commit, err := table.Update(ctx, client.Fields{"id": want.ID}, set, client.Add("visits", 1))
+			heldBack := errors.Is(err, client.ErrOverloaded) && strings.Contains(err.Error(), "cannot keep up")
+			if !heldBack || len(note) < wire.LargeBytes || time.Now().After(deadline) {
+				return commit, err
+			}
+		}
+	}
 	visit := func(want visitor) error {
-		set := client.Fields{"email": want.Email, "note": strings.Repeat("n", want.ID*4000)}
-		commit, err := table.Update(ctx, client.Fields{"id": want.ID}, set, client.Add("visits", 1))
+		commit, err := update(want)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// getBack follows the operating guide, word for word, but for what it extracts.
+// getBack follows the guide to recovery, word for word, but for what it extracts.
 func (l *lab) getBack(source string) {
 	l.t.Helper()
 	guide, err := os.ReadFile("../../docs/recovery.md")

@@ -1,7 +1,6 @@
 package durability
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +16,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // copyAll takes a backup of every node while the cluster is down.
@@ -154,26 +152,18 @@ func TestEveryCopyOfFilesIsNoticed(t *testing.T) {
 		}
 		return errors.New("an old copy passes for the node's own disk")
 	}
+	l.awaitStatus(healthy)
+	l.Kill(b) // Every write now needs the node that is copied.
+	l.write(1)
 	var backup string
 	eventually(t, func() error {
 		backup = t.TempDir()
-		if err := os.CopyFS(backup, os.DirFS(dir)); err != nil {
-			return err
-		}
-		l.write(1)
-		l.PowerOff(a)
-		then, err := os.ReadFile(birthmarkIn(backup))
-		must(t, err)
-		now, err := os.ReadFile(birthmarkIn(dir))
-		must(t, err)
-		if !bytes.Equal(then, now) {
-			l.restart(a)
-			return errors.New("the birthmark was renewed between the backup and the crash")
-		}
-		return nil
+		return os.CopyFS(backup, os.DirFS(dir)) // This fails if the node deletes a file meanwhile.
 	})
+	l.write(1)
+	l.PowerOff(a)
 	must(t, local.RestoreOver(dir, backup))
-	xfail.Known(t, "a backup of the last seconds is restored over the same files", unnoticed())
+	must(t, unnoticed())
 
 	must(t, local.RestoreAsNewFiles(dir, backup))
 	must(t, unnoticed())

@@ -93,7 +93,7 @@ func (f *File) Read(ctx context.Context, s store.Store) ([]*api.Change, error) {
 		return nil, err
 	}
 	var content api.ChangesReply
-	if data, err = decoder().DecodeAll(data, make([]byte, 0, f.RawBytes)); err == nil {
+	if data, err = decoder().DecodeAll(data, nil); err == nil { // The frame says how much room it needs.
 		err = content.UnmarshalVTUnsafe(data)
 	}
 	if err != nil || int64(len(content.Changes)) != f.Rows {

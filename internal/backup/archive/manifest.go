@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -146,7 +147,7 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 		return nil, damaged(s, manifestName, "its checksum is wrong")
 	}
 	m := &Manifest{stored: sealed}
-	if err := json.Unmarshal(body, m); err != nil || m.Format != format {
+	if err := json.Unmarshal(body, m); err != nil || m.Format != format || slices.Contains(m.Copies, nil) {
 		return nil, errors.Join(fmt.Errorf("the backup at %v is of a format that this version of Ledgerline does not know", s), err)
 	}
 	return m, nil

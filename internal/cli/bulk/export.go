@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -125,9 +126,20 @@ func readSegment(ctx context.Context, cluster Cluster, req *api.ScanRequest, pag
 
 // persist repeats a call for as long as its failure may pass.
 func persist(ctx context.Context, call func() error) error {
-	began := time.Now()
+	return persistBeside(ctx, new(atomic.Int64), call)
+}
+
+// persistBeside is persist for one of many calls, which count their successes. While any of them succeeds the cluster
+// is only slow, perhaps because of those very calls, so the timeout begins anew.
+func persistBeside(ctx context.Context, successes *atomic.Int64, call func() error) error {
+	began, seen := time.Now(), successes.Load()
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := call()
+		if err == nil {
+			successes.Add(1)
+		} else if count := successes.Load(); count != seen {
+			began, seen = time.Now(), count
+		}
 		if !mayPass(err) || time.Since(began) > retryTimeout {
 			return err
 		}

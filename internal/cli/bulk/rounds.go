@@ -320,7 +320,7 @@ func (r *importer) put(ctx context.Context, l *line) error {
 		return err
 	}
 	var outcome error
-	if err := persist(ctx, func() error {
+	if err := persistBeside(ctx, &r.outcomes, func() error {
 		retry := l.mark == sent
 		l.mark = sent
 		if outcome = write(retry); !errors.Is(outcome, client.ErrOutcomeUnknown) {

@@ -210,3 +210,23 @@ func TestAnImportStopsAtAnotherTableOfItsName(t *testing.T) {
 		t.Errorf("ended at %+v with %v, after %d writes", at, err, into.writes)
 	}
 }
+
+// A retry that an overloaded node refuses leaves its line in doubt.
+func TestAnImportGivesUpOnALineOnlyWhenNoOtherGetsThrough(t *testing.T) {
+	for interval, wantsAll := range map[time.Duration]bool{retryTimeout / 2: true, 2 * retryTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			nextAt := time.Now().Add(interval)
+			slow := &table{refuse: func(int64, *api.WriteRequest) error {
+				if time.Now().Before(nextAt) {
+					return api.Errorf(api.Error_OUTCOME_UNKNOWN, "the node is overloaded")
+				}
+				nextAt = time.Now().Add(interval)
+				return nil
+			}}
+			at, _, err := slow.load(t.Context(), "{\"id\":1}\n{\"id\":2}\n{\"id\":3}\n{\"id\":4}\n", Position{})
+			if gotAll := err == nil && at.Imported == 4; gotAll != wantsAll {
+				t.Errorf("with a write in %v, the import ended at %+v with %v", interval, at, err)
+			}
+		})
+	}
+}

@@ -43,6 +43,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -67,6 +68,11 @@ type Backend interface {
 	stream.Feed
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	// These three give their answer to a function. For a call that is on a loop, they do so in a later step of its task.
+	WriteThen(context.Context, *api.WriteRequest, func(*api.WriteReply, error))
+	GetThen(context.Context, *api.GetRequest, func(*api.GetReply, error))
+	QueryThen(context.Context, *api.QueryRequest, func(*api.QueryReply, error))
+
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
 	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
@@ -143,6 +149,15 @@ func IsWrite(r *http.Request) bool { return operations[Operation(r)].writes }
 // IsShort reports whether a call is answered without a wait for the catalog.
 func IsShort(r *http.Request) bool { return operations[Operation(r)].timeout == dataTimeout }
 
+// IsQuick reports whether a call waits only by the rules of package task, and so may run on a loop.
+func IsQuick(r *http.Request) bool {
+	switch Operation(r) {
+	case "GetItem", "PutItem", "UpdateItem", "DeleteItem", "Query":
+		return true
+	}
+	return false
+}
+
 // call is one request, and its reply in the making.
 type call struct {
 	ctx     context.Context
@@ -159,21 +174,25 @@ type call struct {
 	reply []byte
 	// overdrawn says that the reply has outgrown its caller's memory, and so lacks some items.
 	overdrawn bool
+	// failure is the error of an operation's later steps, which may run after it has returned.
+	failure error
 }
 
-// Serve answers a call whose caller has been let in, and whose body has been read. It reports whether the call was bad in itself.
+// Serve answers a call whose caller has been let in, and whose body has been read.
+// If the call was bad in itself, it then calls penalize, which may wait.
 func Serve(
 	ctx context.Context, backend Backend, turns limits.Turns, w http.ResponseWriter, r *http.Request, body []byte,
-) (bad bool) {
+	penalize func(),
+) {
+	t := task.Of(ctx)
 	op, known := operations[Operation(r)]
 	if !known || strings.Count(r.Header.Get(targetHeader), ".") != 1 { // A target has exactly one prefix.
 		Refuse(w, unknownOperation(r.Header.Get(targetHeader)))
-		return true
+		t.Block(penalize)
+		return
 	}
 	limited := deadline.After(ctx, op.timeout)
-	defer limited.Cancel()
 	buffer := bufpool.Pool.Get(usualReplyBytes)
-	defer bufpool.Pool.Put(buffer)
 	c := &call{ctx: limited, backend: backend, turns: turns, request: r, body: body, writes: op.writes, header: w.Header()}
 	c.reply = append((*buffer)[:0], '{')
 	var err error
@@ -183,11 +202,22 @@ func Serve(
 	if err == nil {
 		err = op.serve(c)
 	}
+	t.Then(func() {
+		limited.Cancel()
+		bad := c.end(w, first(err, c.failure))
+		if bufpool.Pool.Put(buffer); bad {
+			t.Block(penalize)
+		}
+	})
+}
+
+// end sends the reply, or else an error. It reports whether the call was bad in itself.
+func (c *call) end(w http.ResponseWriter, err error) (bad bool) {
 	if err == nil && c.overdrawn {
 		err = limits.NoMemory()
 	}
 	if err != nil {
-		refuse(w, turns, err)
+		refuse(w, c.turns, err)
 		name := translate(err).name
 		return name == "ValidationException" || name == "SerializationException"
 	}

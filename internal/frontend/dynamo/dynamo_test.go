@@ -152,7 +152,7 @@ func (f *fake) RequestRetention() time.Duration { return 0 }
 func (f *fake) call(operation, body string) (status int, reply string) {
 	r, w := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 	r.Header.Set(targetHeader, targetPrefix+operation)
-	Serve(r.Context(), f, nil, w, r, []byte(body))
+	Serve(r.Context(), f, nil, w, r, []byte(body), func() {})
 	return w.Code, w.Body.String()
 }
 
@@ -295,4 +295,16 @@ func TestAnIndexThatIgnoresCaseTakesAStartingKeyInAnyCase(t *testing.T) {
 			t.Errorf("after %q: got %d %s", tag, status, reply)
 		}
 	}
+}
+
+func (f *fake) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
+	then(f.Write(ctx, req))
+}
+
+func (f *fake) GetThen(ctx context.Context, req *api.GetRequest, then func(*api.GetReply, error)) {
+	then(f.Get(ctx, req))
+}
+
+func (f *fake) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
+	then(f.Query(ctx, req))
 }

@@ -56,7 +56,15 @@ func (c *call) getItem(r *getItemRequest) error {
 	if err != nil {
 		return err
 	}
-	reply, err := c.backend.Get(c.ctx, &api.GetRequest{Table: t.Name, Key: r.Key.Doc})
+	c.backend.GetThen(c.ctx, &api.GetRequest{Table: t.Name, Key: r.Key.Doc}, func(reply *api.GetReply, err error) {
+		c.failure = c.answerGet(r, t, projection, reply, err)
+	})
+	return nil
+}
+
+func (c *call) answerGet(
+	r *getItemRequest, t table, projection *expression.Projection, reply *api.GetReply, err error,
+) error {
 	if err == nil {
 		c.answerItem("Item", projection.Apply(reply.Record))
 	} else if !absent(asError(err)) {
@@ -158,7 +166,15 @@ func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) e
 		return err
 	}
 	w.Table, w.ReturnOnFailure = t.Name, text(r.ReturnValuesOnConditionCheckFailure) == "ALL_OLD"
-	reply, attributes, err := c.writeReturning(w, text(r.ReturnValues), r.wantsCapacity())
+	askFor(c.identify(w), text(r.ReturnValues), r.wantsCapacity())
+	c.backend.WriteThen(c.ctx, w, func(reply *api.WriteReply, err error) {
+		c.failure = c.answerWrite(r, t, w, reply, err)
+	})
+	return nil
+}
+
+func (c *call) answerWrite(r *writing, t table, w *api.WriteRequest, reply *api.WriteReply, err error) error {
+	attributes, err := c.wrote(w, text(r.ReturnValues), reply, err)
 	if err != nil {
 		return err
 	}
@@ -181,12 +197,18 @@ func (c *call) write(r *writing, w *api.WriteRequest, check func(table) error) e
 // The reply is nil if there was no item to change.
 func (c *call) writeReturning(w *api.WriteRequest, returns string, sized bool) (*api.WriteReply, record.Doc, error) {
 	reply, err := c.backend.Write(c.ctx, c.identify(askFor(w, returns, sized)))
+	attributes, err := c.wrote(w, returns, reply, err)
+	return reply, attributes, err
+}
+
+// wrote takes a write's answer, and returns the attributes that a ReturnValues names.
+func (c *call) wrote(w *api.WriteRequest, returns string, reply *api.WriteReply, err error) (record.Doc, error) {
 	if err == nil {
 		c.header.Set(tokenHeader, reply.Token)
 	} else if !absent(asError(err)) {
-		return nil, nil, err
+		return nil, err
 	}
-	return reply, returned(w, returns, reply), nil
+	return returned(w, returns, reply), nil
 }
 
 // askFor has a write ask for the records that a ReturnValues needs, and for both if their sizes are wanted.

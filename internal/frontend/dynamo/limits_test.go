@@ -30,7 +30,7 @@ func TestLargeTextsTakeTurnsAndSmallOnesDoNot(t *testing.T) {
 			taken <- struct{}{}
 			var sent atomic.Bool
 			go func() {
-				Serve(t.Context(), f, taken, w, newCall(t.Context(), "Scan"), []byte(scanOrders+strings.Repeat(" ", c.body)))
+				Serve(t.Context(), f, taken, w, newCall(t.Context(), "Scan"), []byte(scanOrders+strings.Repeat(" ", c.body)), func() {})
 				sent.Store(true)
 			}()
 			if synctest.Wait(); sent.Load() != (c.body+c.reply < limits.LargeMessage) {
@@ -53,7 +53,7 @@ func TestAReplyThatOutgrowsItsCallersMemoryIsRefused(t *testing.T) {
 		}
 		f, w := newFake(t), httptest.NewRecorder()
 		f.item = f.item.With("note", record.Text(strings.Repeat(character, 400_000)))
-		if Serve(ctx, f, nil, w, newCall(ctx, "Scan"), []byte(scanOrders)); !strings.Contains(w.Body.String(), want) {
+		if Serve(ctx, f, nil, w, newCall(ctx, "Scan"), []byte(scanOrders), func() {}); !strings.Contains(w.Body.String(), want) {
 			t.Errorf("%q: got %.100s", character, w.Body)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -183,13 +184,19 @@ func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
 // nextRows returns the rows that follow those which it returned last.
 type nextRows func(limit, maxBytes uint32) (rows, error)
 
-func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
-	limit := math.MaxInt32
+// limit returns how many rows a page may read.
+func (r *reading) limit() int {
 	if r.Limit != nil {
-		limit = int(*r.Limit)
+		return int(*r.Limit)
 	}
+	return math.MaxInt32
+}
+
+func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
+	limit := r.limit()
 	// A page may end anywhere after its first row, and does so rather than run out of time.
-	enoughAt := time.Now().Add(dataTimeout / 2)
+	end, _ := c.ctx.Deadline()
+	enoughAt := end.Add(-dataTimeout / 2)
 	for pg.lag = new(uint32); ; {
 		part, err := next(uint32(min(limit-pg.scanned, schema.MaxLimit)), uint32(pageBytes-pg.size))
 		if err != nil {
@@ -322,7 +329,37 @@ func (c *call) query(r *queryRequest) error {
 		return err
 	}
 	q.Full = read.whole()
-	return c.answerPage(read, c.rowsOfQuery(q))
+	c.answerQuery(read, q)
+	return nil
+}
+
+// answerQuery asks for the first rows without waiting. As a rule those are the whole page. Only if more must
+// be read, or a filter must be evaluated, which may take milliseconds, does the call need a goroutine.
+func (c *call) answerQuery(r *reading, q *api.QueryRequest) {
+	q.Limit, q.MaxBytes = uint32(min(r.limit(), schema.MaxLimit)), pageBytes
+	c.backend.QueryThen(c.ctx, q, func(reply *api.QueryReply, err error) {
+		if c.failure = err; err != nil {
+			return
+		}
+		if r.filter == nil && (reply.Cursor == "" || len(reply.Records) >= r.limit()) {
+			c.failure = c.answerPage(r, func(_, _ uint32) (rows, error) { return rowsOf(reply), nil })
+			return
+		}
+		task.Of(c.ctx).Block(func() { c.failure = c.answerPage(r, c.rowsFrom(reply, q.CloneVT())) })
+	})
+}
+
+// rowsFrom is rowsOfQuery for a query whose first reply has come.
+func (c *call) rowsFrom(reply *api.QueryReply, q *api.QueryRequest) nextRows {
+	q.Cursor = reply.Cursor
+	rest, begun := c.rowsOfQuery(q), false
+	return func(limit, maxBytes uint32) (rows, error) {
+		if begun {
+			return rest(limit, maxBytes)
+		}
+		begun = true
+		return rowsOf(reply), nil
+	}
 }
 
 func (c *call) rowsOfQuery(q *api.QueryRequest) nextRows {
@@ -334,9 +371,11 @@ func (c *call) rowsOfQuery(q *api.QueryRequest) nextRows {
 			return rows{}, err
 		}
 		q.Cursor = reply.Cursor
-		return rows{reply.Records, reply.Cursor != "", reply.LagMs}, nil
+		return rowsOf(reply), nil
 	}
 }
+
+func rowsOf(reply *api.QueryReply) rows { return rows{reply.Records, reply.Cursor != "", reply.LagMs} }
 
 // takeTokens returns those of the header, and those of the reserved value, which it removes.
 func (c *call) takeTokens(r *queryRequest) (tokens []string) {

@@ -41,7 +41,7 @@ func TestOnlyAPromptChangeTakesTheTimeThatTheCatalogNames(t *testing.T) {
 			f, r := &forgetful{fake: newFake(t), usable: time.Now().Add(c.usable)}, newCall(t.Context(), "DeleteTable")
 			r.Header.Set(invocationHeader, uuid.NewString())
 			r.Header.Set("X-Amz-Date", time.Now().Add(-c.late).UTC().Format("20060102T150405Z"))
-			Serve(t.Context(), f, nil, httptest.NewRecorder(), r, []byte(`{"TableName":"orders"}`))
+			Serve(t.Context(), f, nil, httptest.NewRecorder(), r, []byte(`{"TableName":"orders"}`), func() {})
 			if (f.made != nil) != c.made || c.made && f.made.SeenVersion != f.CatalogVersion() {
 				t.Errorf("%s: the catalog made %v", name, f.made)
 			}

@@ -21,7 +21,7 @@ func TestASelectOfTwoSpellingsOfOneValueReturnsItsRowOnce(t *testing.T) {
 	backend.table.Indexes[0].Definition.CaseInsensitive = true
 	const request = `{"Statement": "SELECT * FROM orders.global WHERE tag IN ['t', 'T']"}`
 	w := httptest.NewRecorder()
-	Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request))
+	Serve(t.Context(), backend, nil, w, newCall(t.Context(), "ExecuteStatement"), []byte(request), func() {})
 	reply := w.Body.String()
 	if strings.Count(reply, `"pk"`) != 1 {
 		t.Errorf("got %s", reply)

@@ -15,6 +15,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -37,18 +38,35 @@ type Config struct {
 	Dialer   *transport.Dialer
 	Memory   *quota.Pool
 	Requests *metrics.Requests
+	// Lanes, unless nil, has the sockets of the host's loops. Those then read the other nodes' answers.
+	Lanes *transport.Transport
 }
 
 // Gateway has the methods Write, Get, Scan and Query, and must be closed. It trusts its caller to have checked the rights.
-type Gateway struct{ *dispatch.Dispatcher }
+type Gateway struct {
+	*dispatch.Dispatcher
+	lanes *transport.Transport
+}
 
 // New returns a gateway, which dials other nodes when it first has something for them.
 func New(cfg Config) *Gateway {
 	node := local{cfg}
-	return &Gateway{dispatch.New(dispatch.Config{
+	config := dispatch.Config{
 		TLS: cfg.Dialer.TLS, Dial: cfg.Dialer.Dial, Local: node, Hold: hold,
 		ReadCatalog: node.readCatalog, NoteProgress: node.noteProgress,
-	})}
+	}
+	if cfg.Lanes != nil {
+		config.LaneOf = func(shard api.ShardID) dispatch.Lane { return cfg.Lanes.SocketsOf(shard) }
+	}
+	return &Gateway{dispatch.New(config), cfg.Lanes}
+}
+
+// NextLoop returns a loop on which a connection's calls can be served without a goroutine, or nil if there is none.
+func (g *Gateway) NextLoop() *poller.Poller {
+	if g == nil || g.lanes == nil {
+		return nil
+	}
+	return g.lanes.NextSockets().Poller
 }
 
 func hold(ctx context.Context, bytes int) error {

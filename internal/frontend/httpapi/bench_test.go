@@ -30,3 +30,7 @@ func BenchmarkUpdate(b *testing.B) {
 		}
 	}
 }
+
+func (e echoing) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
+	then(e.Write(ctx, req))
+}

@@ -19,14 +19,16 @@ import (
 
 // Backend carries out requests. Its errors are *api.Error.
 type Backend interface {
-	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
-	Get(context.Context, *api.GetRequest) (*api.GetReply, error)
+	// These three give their answer to a function. For a call that is on a loop, they do so in a later step of its task.
+	WriteThen(context.Context, *api.WriteRequest, func(*api.WriteReply, error))
+	GetThen(context.Context, *api.GetRequest, func(*api.GetReply, error))
+	QueryThen(context.Context, *api.QueryRequest, func(*api.QueryReply, error))
+
 	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
 	TransactGet(context.Context, *api.TransactGetRequest) (*api.TransactGetReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
-	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 	Changes(context.Context, *api.ChangesRequest) (*api.ChangesReply, error)
 	// Catalog returns the catalog as it is now, or else an error and the last copy.
 	Catalog(context.Context) (*api.Delta, error)
@@ -43,14 +45,14 @@ func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 	const table, index = "/v1/tables/{table}", "/v1/tables/{table}/indexes/{index}"
 	routes := map[string]http.HandlerFunc{"/v1/": noSuchPath}
 	for path, handler := range map[string]methods{
-		table + "/put":    {"POST": endpoint(t, dataTimeout, s.put)},
-		table + "/update": {"POST": endpoint(t, dataTimeout, s.update)},
-		table + "/delete": {"POST": endpoint(t, dataTimeout, s.delete)},
-		table + "/get":    {"POST": endpoint(t, dataTimeout, s.get)},
+		table + "/put":    {"POST": stepwise(t, dataTimeout, s.put)},
+		table + "/update": {"POST": stepwise(t, dataTimeout, s.update)},
+		table + "/delete": {"POST": stepwise(t, dataTimeout, s.delete)},
+		table + "/get":    {"POST": stepwise(t, dataTimeout, s.get)},
 		table + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
-		table + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
+		table + "/query":  {"POST": stepwise(t, dataTimeout, s.query)},
 		index + "/scan":   {"POST": endpoint(t, dataTimeout, s.scan)},
-		index + "/query":  {"POST": endpoint(t, dataTimeout, s.query)},
+		index + "/query":  {"POST": stepwise(t, dataTimeout, s.query)},
 
 		index + "/duplicates": {"POST": endpoint(t, dataTimeout, s.duplicates)},
 
@@ -89,6 +91,16 @@ func Routes(backend Backend, t limits.Turns) map[string]http.HandlerFunc {
 		routes[path] = handler.ServeHTTP
 	}
 	return routes
+}
+
+// IsQuick reports whether a POST request goes to a handler that is written in steps, and so may run on a loop.
+// An escape in its path might take it to any other.
+func IsQuick(r *http.Request) bool {
+	switch path := r.URL.Path; path[strings.LastIndexByte(path, '/')+1:] {
+	case "put", "update", "delete", "get", "query":
+		return r.URL.RawPath == "" && strings.HasPrefix(path, "/v1/tables/")
+	}
+	return false
 }
 
 func noSuchPath(w http.ResponseWriter, _ *http.Request) {

@@ -188,3 +188,11 @@ func newHandler(backend Backend) http.Handler {
 	}
 	return mux
 }
+
+func (f *failing) WriteThen(ctx context.Context, req *api.WriteRequest, then func(*api.WriteReply, error)) {
+	then(f.Write(ctx, req))
+}
+
+func (f *failing) QueryThen(ctx context.Context, req *api.QueryRequest, then func(*api.QueryReply, error)) {
+	then(f.Query(ctx, req))
+}

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"context"
-
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -36,19 +34,22 @@ type sortRange struct {
 	LTE record.Doc `json:"lte"`
 }
 
-func (s server) query(ctx context.Context, t target, b queryBody) (page, error) {
+func (s server) query(c call, t target, b queryBody) {
 	req, err := b.request(t)
 	if err != nil {
-		return page{}, err
+		c.answer(nil, err)
+		return
 	}
-	reply, err := s.backend.Query(ctx, req)
-	if err != nil {
-		return page{}, err
-	}
-	return page{
-		records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
-		count: reply.Count, showCount: b.Count, lag: reply.LagMs, showLag: true, previous: reply.PreviousCursor,
-	}, nil
+	s.backend.QueryThen(c.ctx, req, func(reply *api.QueryReply, err error) {
+		if err != nil {
+			c.answer(nil, err)
+			return
+		}
+		c.answer(page{
+			records: reply.Records, versions: reply.Versions, cursor: reply.Cursor, stoppedEarly: reply.StoppedEarly,
+			count: reply.Count, showCount: req.Count, lag: reply.LagMs, showLag: true, previous: reply.PreviousCursor,
+		}, nil)
+	})
 }
 
 func (b queryBody) request(t target) (*api.QueryRequest, error) {

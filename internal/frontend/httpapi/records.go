@@ -31,9 +31,10 @@ func (r row) appendJSON(dst []byte) []byte {
 	return append(dst, '}')
 }
 
-func (s server) get(ctx context.Context, t target, b getBody) (row, error) {
-	reply, err := s.backend.Get(ctx, &api.GetRequest{Table: t.table, Key: b.Key})
-	return row{reply.GetRecord(), reply.GetVersion()}, err
+func (s server) get(c call, t target, b getBody) {
+	s.backend.GetThen(c.ctx, &api.GetRequest{Table: t.table, Key: b.Key}, func(reply *api.GetReply, err error) {
+		c.answer(row{reply.GetRecord(), reply.GetVersion()}, err)
+	})
 }
 
 type scanBody struct {

@@ -48,6 +48,13 @@ type target struct{ table, index string }
 
 func (t target) indexName() *api.IndexName { return &api.IndexName{Table: t.table, Index: t.index} }
 
+func (t target) check() error {
+	if !utf8.ValidString(t.table) || !utf8.ValidString(t.index) {
+		return invalid("invalid UTF-8 in the path")
+	}
+	return nil
+}
+
 // common is part of every body, and all of some.
 type common struct {
 	TimeoutMS uint32 `json:"timeout_ms"`
@@ -64,34 +71,43 @@ type timed interface {
 	dwell() time.Duration
 }
 
-// endpoint makes a handler from a function of the decoded body.
+// endpoint makes a handler from a function of the decoded body, which may wait.
 func endpoint[Body timed, Reply any](
 	large limits.Turns, usual time.Duration, serve func(context.Context, target, Body) (Reply, error),
 ) http.HandlerFunc {
-	handle := func(r *http.Request) (any, error) {
+	return stepwise(large, usual, func(c call, t target, body Body) { c.answer(serve(c.ctx, t, body)) })
+}
+
+// stepwise is endpoint for a function that answers its call by itself, once, and perhaps after it has returned.
+func stepwise[Body timed](large limits.Turns, usual time.Duration, serve func(call, target, Body)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		var body Body
-		if err := decode(r, large, &body); err != nil {
-			return nil, err
-		}
-		inURL, err := timeoutParameter(r)
-		if err != nil {
-			return nil, err
-		}
 		t := target{r.PathValue("table"), r.PathValue("index")}
-		if !utf8.ValidString(t.table) || !utf8.ValidString(t.index) {
-			return nil, invalid("invalid UTF-8 in the path")
+		inURL, badURL := timeoutParameter(r)
+		if err := cmp.Or(decode(r, large, &body), badURL, t.check()); err != nil {
+			refuse(w, large, err)
+			return
 		}
 		asked := time.Duration(cmp.Or(body.timeoutMS(), inURL)) * time.Millisecond
 		ctx := deadline.After(r.Context(), min(cmp.Or(asked, usual+body.dwell()), maxTimeout))
-		defer ctx.Cancel()
-		return serve(ctx, t, body)
+		serve(call{ctx, w, large}, t, body)
 	}
-	return func(w http.ResponseWriter, r *http.Request) {
-		if reply, err := handle(r); err != nil {
-			refuse(w, large, err)
-		} else {
-			send(w, large, http.StatusOK, reply)
-		}
+}
+
+// call is a request that has been decoded.
+type call struct {
+	ctx   *deadline.Context
+	w     http.ResponseWriter
+	large limits.Turns
+}
+
+// answer ends a call. With an error, the reply is ignored.
+func (c call) answer(reply any, err error) {
+	c.ctx.Cancel()
+	if err != nil {
+		refuse(c.w, c.large, err)
+	} else {
+		send(c.w, c.large, http.StatusOK, reply)
 	}
 }
 

@@ -133,33 +133,35 @@ func (r writeReply) appendJSON(dst []byte) []byte {
 	return append(dst, '}')
 }
 
-func (s server) put(ctx context.Context, t target, b putBody) (writeReply, error) {
+func (s server) put(c call, t target, b putBody) {
 	req, err := b.request(t, b.Retry)
-	return s.write(ctx, req, err)
+	s.write(c, req, err)
 }
 
-func (s server) update(ctx context.Context, t target, b updateBody) (writeReply, error) {
+func (s server) update(c call, t target, b updateBody) {
 	req, err := b.request(t, b.Retry)
-	return s.write(ctx, req, err)
+	s.write(c, req, err)
 }
 
-func (s server) delete(ctx context.Context, t target, b deleteBody) (writeReply, error) {
+func (s server) delete(c call, t target, b deleteBody) {
 	req, err := b.request(t, b.Retry)
-	return s.write(ctx, req, err)
+	s.write(c, req, err)
 }
 
-func (s server) write(ctx context.Context, req *api.WriteRequest, malformed error) (writeReply, error) {
-	if malformed != nil {
-		return writeReply{}, malformed
+func (s server) write(c call, req *api.WriteRequest, err error) {
+	if err == nil {
+		err = reserveParts(c.ctx, partsOf(req), req.Retry)
 	}
-	if err := reserveParts(ctx, partsOf(req), req.Retry); err != nil {
-		return writeReply{}, err
-	}
-	reply, err := s.backend.Write(ctx, req)
 	if err != nil {
-		return writeReply{}, public(err, api.Error_OUTCOME_UNKNOWN)
+		c.answer(nil, err)
+		return
 	}
-	return writeReply{reply}, nil
+	s.backend.WriteThen(c.ctx, req, func(reply *api.WriteReply, err error) {
+		if err != nil {
+			err = public(err, api.Error_OUTCOME_UNKNOWN)
+		}
+		c.answer(writeReply{reply}, err)
+	})
 }
 
 // partsOf counts those parts of a write that take far more memory than their JSON.

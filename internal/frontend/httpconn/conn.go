@@ -17,6 +17,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/network/ingress"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 const (
@@ -45,12 +46,22 @@ type conn struct {
 	// The parser reads a head from source, and never from the connection.
 	source bytes.Reader
 	parser *bufio.Reader
-	// These are those of the request being served. A handler keeps none of them after it has returned.
+	// first is the request at which the connection was taken over.
+	first *http.Request
+	// These are those of the request being served, which is the first `size` unread bytes.
+	// A handler keeps none of them after its call has ended.
+	head     *http.Request
+	size     int
 	request  http.Request
 	body     body
 	response response
+	// completeReply is response.complete, made once.
+	completeReply func()
 	// movedAt is when the deadlines were last moved.
 	movedAt time.Time
+	// loan is nil unless the connection is lent to a loop, and recalledAt is when it last came back.
+	loan       *loan
+	recalledAt time.Time
 }
 
 // body is that of the request being served. It reads from the connection's buffer, until the handler returns.
@@ -61,7 +72,7 @@ func (*body) Close() error { return nil }
 // adopt takes a connection from net/http, with the reader that holds what has been read ahead.
 func (c *conn) adopt(ahead *bufio.Reader) {
 	if c.buffer == nil {
-		c.buffer = make([]byte, maxBytes)
+		c.buffer, c.completeReply = make([]byte, maxBytes), c.response.complete
 		var hangUp context.CancelFunc
 		c.hungUp, hangUp = context.WithCancel(c.ingress.Life)
 		var err error
@@ -132,6 +143,8 @@ func (c *conn) serve(first *http.Request) bool {
 	ctx, cancel := context.WithCancel(first.Context())
 	defer cancel()
 	defer context.AfterFunc(c.hungUp, cancel)()
+	c.first = first
+	defer func() { c.first = nil }()
 	for {
 		if !c.awaitBytes() {
 			return false
@@ -142,21 +155,39 @@ func (c *conn) serve(first *http.Request) bool {
 				return false
 			}
 		}
-		r, size := c.awaitRequest()
-		if r == nil || c.hungUp.Err() != nil {
+		head, size := c.awaitRequest()
+		if head == nil || c.hungUp.Err() != nil {
 			return true
 		}
-		c.body.Reset(c.unread[size-int(r.ContentLength) : size])
-		c.request = *r.WithContext(ctx)
-		c.request.RemoteAddr, c.request.TLS, c.request.Body = first.RemoteAddr, first.TLS, &c.body
-		c.response.begin(c)
-		c.server.handler.ServeHTTP(&c.response, &c.request)
-		c.request = http.Request{} // An idle connection must not keep the headers alive.
-		c.unread = c.unread[size:]
-		if !c.response.end() {
+		c.head, c.size = head, size
+		c.beginCall(ctx, nil)
+		if c.runHandler(); !c.endCall() {
+			return false
+		}
+		if len(c.unread) == 0 && c.server.Loop != nil && c.server.IsQuick(head) && !c.lend(ctx) {
 			return false
 		}
 	}
+}
+
+// beginCall makes the request and the response that the handler gets. The task is nil unless the context has one.
+func (c *conn) beginCall(ctx context.Context, t *task.Task) {
+	c.body.Reset(c.unread[c.size-int(c.head.ContentLength) : c.size])
+	c.request = *c.head.WithContext(ctx)
+	c.request.RemoteAddr, c.request.TLS, c.request.Body = c.first.RemoteAddr, c.first.TLS, &c.body
+	c.response.begin(c, t)
+}
+
+func (c *conn) runHandler() {
+	c.server.handler.ServeHTTP(&c.response, &c.request)
+	c.response.task.Then(c.completeReply)
+}
+
+// endCall reports whether the connection can carry another request.
+func (c *conn) endCall() (open bool) {
+	c.head, c.request = nil, http.Request{} // An idle connection must not keep the headers alive.
+	c.unread = c.unread[c.size:]
+	return !c.response.last && c.response.left == 0
 }
 
 // awaitBytes reports false if none will come, or the server is stopping. It moves the deadlines first, or it might undo Shutdown's.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 const (
@@ -20,7 +21,9 @@ const (
 
 // response is an http.ResponseWriter that keeps nothing back: a reply counts against its caller's memory only while the handler runs.
 type response struct {
-	conn   *conn
+	conn *conn
+	// task is nil unless the call began on a loop.
+	task   *task.Task
 	header http.Header
 	status int
 	// Once the headers are sent, left is how much of the body is not.
@@ -30,12 +33,12 @@ type response struct {
 	last bool
 }
 
-func (r *response) begin(c *conn) {
+func (r *response) begin(c *conn, t *task.Task) {
 	if r.header == nil {
 		r.header = http.Header{}
 	}
 	clear(r.header)
-	*r = response{conn: c, header: r.header}
+	*r = response{conn: c, task: t, header: r.header}
 }
 
 func (r *response) Header() http.Header { return r.header }
@@ -47,6 +50,9 @@ func (r *response) WriteHeader(status int) {
 }
 
 func (r *response) Write(body []byte) (n int, err error) {
+	if r.task.Outcome() != task.Served {
+		return len(body), nil // The call is served anew, or its connection ends.
+	}
 	if !r.sent {
 		if len(body) <= maxJoinedBytes {
 			n = len(body)
@@ -54,11 +60,18 @@ func (r *response) Write(body []byte) (n int, err error) {
 		err = r.sendHeaders(body[:n])
 	}
 	if err == nil && n < len(body) {
-		n, err = r.conn.Write(body)
+		n, err = r.send(body)
 	}
 	r.left -= n
 	r.last = r.last || err != nil
 	return n, err
+}
+
+func (r *response) send(data []byte) (int, error) {
+	if l := r.conn.loan; l != nil {
+		return l.write(r.task, data)
+	}
+	return r.conn.Write(data)
 }
 
 func (r *response) sendHeaders(body []byte) error {
@@ -74,7 +87,7 @@ func (r *response) sendHeaders(body []byte) error {
 	text := strconv.AppendInt(append((*pooled)[:0], "HTTP/1.1 "...), int64(r.status), 10)
 	text = append(append(text, ' '), http.StatusText(r.status)...)
 	text = appendHeaders(append(append(text, "\r\n"...), dateLine()...), r.header)
-	_, err = r.conn.Write(append(append(text, "\r\n"...), body...))
+	_, err = r.send(append(append(text, "\r\n"...), body...))
 	return err
 }
 
@@ -112,11 +125,10 @@ func dateLine() string {
 	return last.line
 }
 
-// end reports whether the connection can carry another request.
-func (r *response) end() bool {
+// complete sends the reply of a handler that has written no body.
+func (r *response) complete() {
 	if !r.sent {
 		r.header.Set("Content-Length", "0")
 		_, _ = r.Write(nil)
 	}
-	return !r.last && r.left == 0
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 // Some requests hold no memory for long, but take the node's time: those that achieve nothing, and
@@ -96,6 +97,7 @@ func (t *Throttle) Charge(account quota.Account, cost time.Duration, now time.Ti
 // Delay makes an HTTP or gRPC call wait for a cost.
 func (t *Throttle) Delay(ctx context.Context, cost time.Duration) {
 	if cost > 0 {
+		task.MayWait(ctx)
 		Sleep(ctx, t.Charge(quota.FromContext(ctx), cost, time.Now()))
 	}
 }

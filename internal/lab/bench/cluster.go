@@ -120,8 +120,8 @@ type Cluster struct {
 	web    *http.Client
 	apiKey string
 
-	lookupPools, writePools httpPools
-	channels                []*grpc.ClientConn
+	pools    []*httpPool
+	channels []*grpc.ClientConn
 }
 
 // Run starts or dials a cluster, loads it, runs a scenario and prints the result.
@@ -251,8 +251,9 @@ func (c *Cluster) dial(ctx context.Context) (err error) {
 }
 
 func (c *Cluster) hangUp() {
-	c.lookupPools.close()
-	c.writePools.close()
+	for _, pool := range c.pools {
+		pool.close()
+	}
 	for _, each := range append(c.others, c.client) {
 		if each != nil {
 			_ = each.Close()
@@ -294,13 +295,12 @@ func (c *Cluster) prepare(ctx context.Context) error {
 		c.garbagePerOperation = garbageByGateway
 	}
 	var shops []traffic.Store
-	// Each request that is under way needs a connection, so the clients share theirs.
 	secure := c.web.Transport.(*http.Transport).TLSClientConfig
-	c.lookupPools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
-	c.writePools = newHTTPPools(c.urls, secure, c.apiKey, c.Timeout)
-	for _, other := range c.others {
+	webs := c.newHTTPClusters(secure)
+	for i, other := range c.others {
 		shop := quillmart.Shop{Cluster: suspending{other}}
-		if web := (httpCluster{other, c.lookupPools, c.writePools}); c.DynamoDB {
+		web := webs[i%len(webs)]
+		if web.Cluster = other; c.DynamoDB {
 			shop.Cluster = dynamoCluster{web}
 		} else if c.HTTP {
 			shop.Cluster = web

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -21,11 +23,32 @@ type httpCluster struct {
 	lookups, writes httpPools
 }
 
-func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
-	op, body := "/put", map[string]record.Doc{"record": req.Fields}
-	if req.Op == api.WriteRequest_UPDATE {
-		op, body = "/update", map[string]record.Doc{"key": req.Key, "set": req.Fields}
+// newHTTPClusters returns one for each loop, or else one in all.
+// Each request that is under way needs a connection, so the clients share theirs.
+func (c *Cluster) newHTTPClusters(secure *tls.Config) (webs []httpCluster) {
+	var web httpCluster
+	web.lookups.shared, web.writes.shared = c.newHTTPPools(secure, nil), c.newHTTPPools(secure, nil)
+	for _, loop := range c.loops {
+		web.lookups.ofLoop, web.writes.ofLoop = c.newHTTPPools(secure, loop.web), c.newHTTPPools(secure, loop.web)
+		webs = append(webs, web)
 	}
+	if len(webs) == 0 {
+		return []httpCluster{web}
+	}
+	return webs
+}
+
+// usualBodyBytes holds a request's JSON, but for the fields of a record.
+const usualBodyBytes = 128
+
+func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.WriteReply, error) {
+	op, body := "/put", make([]byte, 0, usualBodyBytes+len(req.Fields))
+	if req.Op == api.WriteRequest_UPDATE {
+		op, body = "/update", append(record.Doc(req.Key).AppendJSON(append(body, `{"key":`...)), `,"set":`...)
+	} else {
+		body = append(body, `{"record":`...)
+	}
+	body = append(record.Doc(req.Fields).AppendJSON(body), '}')
 	var reply struct {
 		Version api.LSN `json:"version"`
 		Token   string  `json:"token"`
@@ -37,19 +60,21 @@ func (c httpCluster) Write(ctx context.Context, req *api.WriteRequest) (*api.Wri
 }
 
 func (c httpCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	body := map[string]any{"match": record.Doc(req.Match)}
+	body := record.Doc(req.Match).AppendJSON(append(make([]byte, 0, usualBodyBytes), `{"match":`...))
 	if req.Descending {
-		body["order"] = "desc"
+		body = append(body, `,"order":"desc"`...)
 	}
 	if req.Limit != 0 {
-		body["limit"] = req.Limit
+		body = strconv.AppendUint(append(body, `,"limit":`...), uint64(req.Limit), 10)
 	}
 	if req.Upper != nil {
-		body["range"] = map[string]record.Doc{"lte": req.Upper.Fields}
+		body = append(record.Doc(req.Upper.Fields).AppendJSON(append(body, `,"range":{"lte":`...)), '}')
 	}
 	if len(req.Tokens) > 0 {
-		body["tokens"] = req.Tokens
+		tokens, _ := json.Marshal(req.Tokens) // They are base64.
+		body = append(append(body, `,"tokens":`...), tokens...)
 	}
+	body = append(body, '}')
 	var page struct {
 		Rows []struct {
 			Record record.Doc `json:"record"`
@@ -59,19 +84,15 @@ func (c httpCluster) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 	if err := c.lookups.postJSON(ctx, req.Table+"/indexes/"+req.Index+"/query", body, &page); err != nil {
 		return nil, err
 	}
-	reply := &api.QueryReply{LagMs: page.LagMS}
+	reply := &api.QueryReply{LagMs: page.LagMS, Records: make([][]byte, 0, len(page.Rows))}
 	for _, row := range page.Rows {
 		reply.Records = append(reply.Records, row.Record)
 	}
 	return reply, nil
 }
 
-func (pools httpPools) postJSON(ctx context.Context, path string, body, reply any) error {
-	text, err := json.Marshal(body)
-	if err != nil {
-		return err
-	}
-	return pools.post(ctx, "/v1/tables/"+path, "Content-Type: application/json\r\n", text,
+func (pools httpPools) postJSON(ctx context.Context, path string, body []byte, reply any) error {
+	return pools.post(ctx, "/v1/tables/"+path, "Content-Type: application/json\r\n", body,
 		func(resp *http.Response, text []byte) error { return decodeReply(resp, text, reply) })
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
 )
 
 const (
@@ -25,8 +27,8 @@ const (
 	maxIdle = time.Minute
 )
 
-// httpPools has a pool for each node.
-type httpPools []*httpPool
+// httpPools has a pool for each node that goroutines share, and may have another for the tasks of one loop.
+type httpPools struct{ shared, ofLoop []*httpPool }
 
 // httpPool holds the connections to one node. The caller's own goroutine writes a request and reads its reply.
 // net/http's client passes each through two more goroutines, which made the generator dearer than the nodes.
@@ -38,6 +40,9 @@ type httpPool struct {
 	timeout time.Duration
 	// busy has an element for each call that has a connection.
 	busy chan struct{}
+	// loop is nil unless the pool is for the tasks of one loop. Those that wait for a place in busy are then queued.
+	loop   *loopSockets
+	queued []*traffic.Task
 
 	mu   sync.Mutex
 	idle []*httpConn
@@ -45,24 +50,34 @@ type httpPool struct {
 
 type httpConn struct {
 	net.Conn
+	// socket is nil unless the connection is a loop's.
+	socket  *loopSocket
 	replies *bufio.Reader
 	// buffer holds a request, and then the body of its reply.
 	buffer []byte
 	usedAt time.Time
 }
 
-func newHTTPPools(urls []string, secure *tls.Config, apiKey string, timeout time.Duration) (pools httpPools) {
-	for _, url := range urls {
+// newHTTPPools returns a pool for each node, which is for goroutines if the loop is nil.
+func (c *Cluster) newHTTPPools(secure *tls.Config, loop *loopSockets) (pools []*httpPool) {
+	size := connectionsPerNode
+	if loop != nil {
+		size = (size + len(c.loops) - 1) / len(c.loops)
+	}
+	for _, url := range c.urls {
 		scheme, address, _ := strings.Cut(url, "://")
-		p := &httpPool{address: address, timeout: timeout, busy: make(chan struct{}, connectionsPerNode)}
-		if p.headers = "Host: " + address + "\r\n"; apiKey != "" {
-			p.headers += "Authorization: Bearer " + apiKey + "\r\n"
+		p := &httpPool{address: address, timeout: c.Timeout, busy: make(chan struct{}, size), loop: loop}
+		if p.headers = "Host: " + address + "\r\n"; c.apiKey != "" {
+			p.headers += "Authorization: Bearer " + c.apiKey + "\r\n"
 		}
 		if scheme == "https" {
-			p.tls = secure
+			p.tls = secure.Clone()
+			host, _, _ := net.SplitHostPort(address)
+			p.tls.ServerName = cmp.Or(p.tls.ServerName, host)
 		}
 		pools = append(pools, p)
 	}
+	c.pools = append(c.pools, pools...)
 	return pools
 }
 
@@ -70,15 +85,21 @@ func newHTTPPools(urls []string, secure *tls.Config, apiKey string, timeout time
 func (pools httpPools) post(
 	ctx context.Context, path, headers string, body []byte, read func(_ *http.Response, body []byte) error,
 ) error {
-	p := pools[rand.IntN(len(pools))]
+	task, byNode := traffic.TaskOf(ctx), pools.shared
+	if task != nil {
+		byNode = pools.ofLoop
+	}
+	p := byNode[rand.IntN(len(byNode))]
 	deadline := time.Now().Add(p.timeout)
-	p.busy <- struct{}{} // Calls wait in order, and each that is ahead of this one has a timeout.
-	defer func() { <-p.busy }()
+	p.enter(task)
+	defer p.leave()
 	c, err := p.take(ctx, deadline)
 	if err != nil {
 		return api.Errorf(api.Error_UNAVAILABLE, "no connection to %s: %v", p.address, err)
 	}
-	c.buffer = c.buffer[:0]
+	if c.buffer = c.buffer[:0]; task != nil {
+		c.socket.task = task
+	}
 	for _, part := range [...]string{
 		"POST ", path, " HTTP/1.1\r\n", p.headers, headers, "Content-Length: ", strconv.Itoa(len(body)), "\r\n\r\n",
 	} {
@@ -97,6 +118,25 @@ func (pools httpPools) post(
 	return err
 }
 
+// enter waits for a place. Calls wait in order, and each that is ahead of this one has a timeout.
+func (p *httpPool) enter(task *traffic.Task) {
+	if task == nil || len(p.busy) < cap(p.busy) {
+		p.busy <- struct{}{}
+		return
+	}
+	p.queued = append(p.queued, task)
+	task.Suspend()
+}
+
+func (p *httpPool) leave() {
+	if len(p.queued) == 0 {
+		<-p.busy
+		return
+	}
+	p.loop.resumeSoon(p.queued[0])
+	p.queued = p.queued[1:]
+}
+
 // take returns the connection that was used last, or else a new one.
 func (p *httpPool) take(ctx context.Context, deadline time.Time) (*httpConn, error) {
 	now := time.Now()
@@ -106,22 +146,33 @@ func (p *httpPool) take(ctx context.Context, deadline time.Time) (*httpConn, err
 		return nil, context.DeadlineExceeded
 	}
 	for c := p.pop(); c != nil; c = p.pop() {
-		if now.Sub(c.usedAt) < maxIdle {
+		if now.Sub(c.usedAt) < maxIdle && (c.socket == nil || !c.socket.stray) {
 			c.usedAt = now
 			return c, nil
 		}
 		_ = c.Close()
 	}
-	plain := &net.Dialer{Deadline: deadline}
-	dial := plain.DialContext
-	if p.tls != nil {
-		dial = (&tls.Dialer{NetDialer: plain, Config: p.tls}).DialContext
+	return p.dial(ctx, deadline)
+}
+
+// dial leaves the handshake of TLS to the first request.
+func (p *httpPool) dial(ctx context.Context, deadline time.Time) (_ *httpConn, err error) {
+	c := &httpConn{usedAt: time.Now()}
+	dial := func() (net.Conn, error) { return (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", p.address) }
+	if p.loop == nil {
+		c.Conn, err = dial()
+	} else {
+		c.socket, err = p.loop.dial(traffic.TaskOf(ctx), dial)
+		c.Conn = c.socket
 	}
-	conn, err := dial(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, err
 	}
-	return &httpConn{Conn: conn, replies: bufio.NewReaderSize(conn, 16<<10), usedAt: now}, nil
+	if p.tls != nil {
+		c.Conn = tls.Client(c.Conn, p.tls)
+	}
+	c.replies = bufio.NewReaderSize(c.Conn, 16<<10)
+	return c, nil
 }
 
 func (p *httpPool) pop() (c *httpConn) {
@@ -134,11 +185,9 @@ func (p *httpPool) pop() (c *httpConn) {
 }
 
 // close must follow the last call.
-func (pools httpPools) close() {
-	for _, p := range pools {
-		for c := p.pop(); c != nil; c = p.pop() {
-			_ = c.Close()
-		}
+func (p *httpPool) close() {
+	for c := p.pop(); c != nil; c = p.pop() {
+		_ = c.Close()
 	}
 }
 

@@ -30,9 +30,11 @@ func TestManyCallsShareABoundedPool(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	secure := server.Client().Transport.(*http.Transport).TLSClientConfig
-	pools := newHTTPPools([]string{server.URL}, secure, "", time.Minute)
-	defer pools.close()
-	pools[0].busy = make(chan struct{}, bound)
+	c := &Cluster{Runner: &Runner{}, urls: []string{server.URL}}
+	c.Timeout = time.Minute
+	pools := httpPools{shared: c.newHTTPPools(secure, nil)}
+	defer pools.shared[0].close()
+	pools.shared[0].busy = make(chan struct{}, bound)
 	var calls errgroup.Group
 	for i := range 200 {
 		calls.Go(func() error {

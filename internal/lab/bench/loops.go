@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/traffic"
+	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/sys/affinity"
 )
 
@@ -17,6 +18,14 @@ import (
 type pinnedLoop struct {
 	*client.Loop
 	cpu int
+	// web is nil unless the generator calls by HTTP.
+	web *loopSockets
+}
+
+func (l pinnedLoop) Turn(wait time.Duration) {
+	if l.Loop.Turn(wait); l.web != nil {
+		l.web.resume()
+	}
 }
 
 // Enter ignores a failure, which would show in how late the generator sends.
@@ -29,7 +38,7 @@ func (c *Cluster) makeLoops() error {
 	if c.local == nil {
 		cpus = affinity.Usable()
 	}
-	if c.Blocking = c.Blocking || c.byGateway(); c.Blocking {
+	if c.Blocking = c.Blocking || c.GRPC; c.Blocking {
 		return nil
 	}
 	if c.Blocking = len(cpus) < 2; c.Blocking {
@@ -41,7 +50,11 @@ func (c *Cluster) makeLoops() error {
 		if err != nil {
 			return err
 		}
-		c.loops = append(c.loops, pinnedLoop{loop, cpu})
+		pinned := pinnedLoop{Loop: loop, cpu: cpu}
+		if c.byGateway() {
+			pinned.web = &loopSockets{poller: (*dispatch.Loop)(loop).Poller(), open: map[*loopSocket]struct{}{}}
+		}
+		c.loops = append(c.loops, pinned)
 	}
 	return nil
 }

@@ -7,7 +7,9 @@ import (
 	"os"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/lab/chaos/workload"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // The other restores adopt their copies, which then pass for block-exact snapshots. Here nobody does.
@@ -31,9 +33,15 @@ func (n *nemesis) unadoptedCopy() (string, func()) {
 	n.Cluster.PowerOff(i)
 	n.restoreUnadopted(i)
 	n.Revive(i)
-	// If most machines rebooted before the copy has heard the catalog, they would rightly wait for an operator.
+	// If another machine rebooted before the copy has caught up, they would rightly wait for an operator.
 	n.damaged = time.Now()
 	n.beAlone(ctx)
+	n.complain(workload.Await(ctx, func(context.Context) error {
+		if datadir.IsCopy(n.Cluster.Nodes()[i].Dir) {
+			return fmt.Errorf("the copy on %s has not caught up", name(i))
+		}
+		return nil
+	}))
 	return did + ", and rebooted it from that copy without adopting it", func() {}
 }
 

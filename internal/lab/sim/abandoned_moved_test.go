@@ -161,10 +161,7 @@ func (w *lostGiveUp) restoreInAnyOrder(backups map[*machine]*disk) {
 func (w *lostGiveUp) demand(history string) {
 	w.await("the shard to serve", func() bool { return w.termOf(w.id) != 0 })
 	w.sleep(5 * time.Second)
-	standsOff := func(r *wire.Report) bool { return r.Shard == w.id && slices.Contains(r.OtherHistory, w.last.disk.node) }
-	if w.rivals && w.mostMayBeOld(w.id) && slices.ContainsFunc(w.reports(), standsOff) {
-		// Most disks may be old, and none marks the abandoned history as torn, so the shard waits for an operator.
-		w.giveUpReplicas(w.id, func(m *machine) bool { return m == w.last })
+	if w.rivals && w.endStandoffs() {
 		w.sleep(5 * time.Second)
 		w.allCommit(settleTimeout, "after the operator's give-up")
 	}
@@ -174,6 +171,20 @@ func (w *lostGiveUp) demand(history string) {
 			w.fail("%s lacks the writes of %s", m, history)
 		}
 	}
+}
+
+// endStandoffs plays the operator for every shard on the abandoned disk, and reports whether any needed one.
+// That is so where most disks may be old, and none marks the abandoned history as torn.
+func (w *lostGiveUp) endStandoffs() (acted bool) {
+	reports := w.reports()
+	for _, s := range w.view.Shards() {
+		standsOff := func(r *wire.Report) bool { return r.Shard == s.Id && slices.Contains(r.OtherHistory, w.last.disk.node) }
+		if w.mostMayBeOld(s.Id) && slices.ContainsFunc(reports, standsOff) {
+			w.giveUpReplicas(s.Id, func(m *machine) bool { return m == w.last })
+			acted = true
+		}
+	}
+	return acted
 }
 
 // copyOn returns a machine's replica of a shard, as a loss of power would leave it.

@@ -16,7 +16,7 @@ import (
 var calmPlots = map[uint64]func(*workload){
 	7: (*workload).outage, 8: (*workload).brokenLink, 58: (*workload).brokenLink,
 	16: (*workload).brokenLinks, 41: (*workload).brokenLinks, 66: (*workload).brokenLinks, 91: (*workload).brokenLinks,
-	33: (*workload).reshardCalmly, 37: (*workload).reshardTablesCalmly,
+	33: (*workload).reshardCalmly, 37: (*workload).reshardTablesCalmly, 87: (*workload).reshardWhileGathering,
 }
 
 // leasesOver is longer than a base shard waits for a silent index shard.

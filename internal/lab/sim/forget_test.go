@@ -57,7 +57,7 @@ func plainWorld(t *testing.T, seed uint64, adjust ...func(*settings)) *world {
 
 // newPlainWorld is for long searches, since a test keeps its cleanups until all its fellows have ended.
 func newPlainWorld(seed uint64, adjust ...func(*settings)) *world {
-	w := &world{schedule: newSchedule(seed, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
+	w := &world{schedule: newSchedule(seed+*shift, Trace{}), homes: map[api.NodeID]*machine{}, truths: map[api.ShardID]*truth{}, releases: map[uint64]*release{}, calm: true, settings: settings{
 		networkDelay: time.Millisecond, diskDelay: time.Millisecond, awayAfter: time.Minute, giveUpAfter: 4 * time.Second,
 		retainBytes: 1 << 20, snapshotChunkBytes: 256,
 	}}

@@ -136,3 +136,30 @@ func TestOneVerySlowDiskDelaysNoElectionOfAHealthyMajority(t *testing.T) {
 		}
 	}
 }
+
+// While only two replicas run, the slow one wins about every other election. The third returns just after that.
+func TestASlowDiskThatHasWonAnElectionYieldsBeforeItsNextSync(t *testing.T) {
+	t.Parallel()
+	for seed, staged := uint64(0), 0; staged < 3; seed++ {
+		if seed == 100 {
+			t.Fatal("the slow replica hardly ever wins")
+		}
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		w.rest()
+		catalog := w.truths[api.CatalogShard]
+		restarted, term := catalog.leader().machine, catalog.term
+		slow := w.othersThan(restarted)[0]
+		w.syncOnlyEvery(2800*time.Millisecond, []*machine{slow})
+		w.sleep(w.upTo(6 * time.Second))
+		restarted.crash(false)
+		won := func() bool { return slow.process.host.Stats().Elections > 0 }
+		if w.wait(time.Minute, func() bool { return won() || catalog.term > term }); !won() {
+			continue
+		}
+		staged++
+		restarted.boot()
+		if !w.wait(2*time.Second, func() bool { return catalog.term > term }) {
+			w.fail("two healthy replicas wait for the slow one")
+		}
+	}
+}

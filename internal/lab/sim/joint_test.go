@@ -121,6 +121,12 @@ func TestAJointGroupGoesBackToItsOldVoters(t *testing.T) {
 		load.startClients()
 		var newcomer api.NodeID
 		w.atStepOfMove(id, followers[0], 2, func(to *machine) {
+			// The newcomer's arrival may have begun another replica's move before the drain did. The seal is held up
+			// only if the follower that is parted is one that stays.
+			leaves := func(m *api.Member) bool { return m.Leaving && m.Node == followers[1].disk.node }
+			if slices.ContainsFunc(w.view.Shard(id).Members, leaves) {
+				slices.Reverse(followers)
+			}
 			newcomer, followers[1].parted = to.disk.node, id
 			to.crash(true)
 		})

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"cmp"
-	"encoding/json"
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -12,14 +12,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
-// -planted shows that the checks can fail: one hunt found a check that had stopped checking. It is off since it is slow: 103 bugs took
-// five minutes on 11 cores. Turn it on after changing the simulation, the checker or a safety rule. See journal/testing/planted-bugs.md.
+// -planted shows that the checks can fail: one hunt found a check that had stopped checking. It is off since it takes
+// several minutes on a dozen cores. Turn it on after changing the simulation, the checker or a safety rule.
+// See journal/testing/planted-bugs.md.
 var planted = flag.Bool("planted", false, "build each planted bug, and see that the simulation catches it")
 
 // A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.
-const huntSchedules, huntTime = 20_000, "20m"
+const huntSchedules, huntTime = 20_000, 20 * time.Minute
 
 // A bug is a file in testdata/planted. Its lines are
 //
@@ -31,7 +33,7 @@ const huntSchedules, huntTime = 20_000, "20m"
 //	- TEXT            lines that must occur there exactly once, however indented
 //	+ TEXT            lines that take their place
 type bug struct {
-	caught, kind string
+	name, caught, kind string
 	// test is empty unless one is aimed at the bug. It is in the folder testDir.
 	test, testDir string
 	edits         []*edit
@@ -42,24 +44,40 @@ type edit struct {
 	old, new []string
 }
 
-// TestPlantedBugs shows that the checks can fail. The bugs go in through the
-// compiler's overlay, so the product's files never hold them. Without -planted
-// it checks only that each still fits the code.
+// TestPlantedBugs shows that the checks can fail. The bugs go in through the compiler's overlay, so the product's
+// files never hold them. Without -planted it checks only that each still fits the code, and that they compile.
 func TestPlantedBugs(t *testing.T) {
+	t.Parallel()
+	var bugs []bug
 	for _, file := range must(filepath.Glob("testdata/planted/*.txt")) {
-		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
-			b := parseBug(string(must(os.ReadFile(file))))
-			overlay := b.plant(t)
-			if b.test != "" && !slices.ContainsFunc(must(filepath.Glob(b.testDir+"/*_test.go")), func(file string) bool {
-				return strings.Contains(string(must(os.ReadFile(file))), "func "+b.test+"(")
-			}) {
+		b := parseBug(string(must(os.ReadFile(file))))
+		b.name = strings.TrimSuffix(filepath.Base(file), ".txt")
+		bugs = append(bugs, b)
+	}
+	files, switched := plantBehindSwitches(bugs)
+	common := newOverlay(t, files)
+	if err := common.compile(); err != nil {
+		t.Fatalf("a bug no longer compiles, so edit it: %v", err)
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			files, err := b.plant()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if b.test != "" && !b.testExists() {
 				t.Fatalf("the bug names %s, which is gone", b.test)
 			}
-			if *planted {
-				b.hunt(t, overlay)
-			}
 			if *plantedChaos > 0 {
-				huntWithChaos(t, overlay)
+				huntWithChaos(t, newOverlay(t, files).path)
+			}
+			if !*planted {
+				return
+			}
+			if t.Parallel(); switched[b.name] {
+				b.hunt(t, common)
+			} else {
+				b.hunt(t, newOverlay(t, files))
 			}
 		})
 	}
@@ -89,46 +107,55 @@ func parseBug(text string) (b bug) {
 	return b
 }
 
-// plant returns the path of an overlay that has the bug.
-func (b bug) plant(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	write := func(path string, data []byte) {
-		if err := os.WriteFile(path, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for i, e := range b.edits {
-		path := must(filepath.Abs(filepath.Join("../../..", e.path)))
-		if replace[path] == "" {
-			replace[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
-			write(replace[path], must(os.ReadFile(path)))
-		}
-		code, old := must(os.ReadFile(replace[path])), regexp.MustCompile(strings.Join(e.old, `\s*`))
-		if n := len(old.FindAll(code, -1)); n != 1 {
-			t.Fatalf("the bug no longer fits, so edit it: %s has %d places that match\n%s", e.path, n, old)
-		}
-		write(replace[path], old.ReplaceAllLiteral(code, []byte(strings.Join(e.new, "\n"))))
-	}
-	overlay := filepath.Join(dir, "overlay.json")
-	write(overlay, must(json.Marshal(map[string]any{"Replace": replace})))
-	return overlay
+func (b bug) testExists() bool {
+	return slices.ContainsFunc(must(filepath.Glob(b.testDir+"/*_test.go")), func(file string) bool {
+		return strings.Contains(string(must(os.ReadFile(file))), "func "+b.test+"(")
+	})
 }
 
-func (b bug) hunt(t *testing.T, overlay string) {
-	if b.test != "" {
-		output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-run", "^"+b.test+"$", b.testDir).CombinedOutput()
-		said := regexp.MustCompile(`(?s)--- FAIL: ` + b.test + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
-		if err == nil || said == nil {
-			t.Fatalf("not caught:\n%s", output)
+// plant returns the files that the bug changes.
+func (b bug) plant() (sources, error) {
+	files := sources{}
+	for _, e := range b.edits {
+		path := must(filepath.Abs(filepath.Join("../../..", e.path)))
+		if files[path] == "" {
+			code, err := os.ReadFile(path)
+			if err != nil {
+				return nil, fmt.Errorf("the bug no longer fits, so edit it: %w", err)
+			}
+			files[path] = string(code)
 		}
-		t.Logf("caught by %s: %s", b.test, said[1])
-		return
+		old := regexp.MustCompile(strings.Join(e.old, `\s*`))
+		if n := len(old.FindAllString(files[path], -1)); n != 1 {
+			return nil, fmt.Errorf("the bug no longer fits, so edit it: %s has %d places that match\n%s", e.path, n, old)
+		}
+		files[path] = old.ReplaceAllLiteralString(files[path], strings.Join(e.new, "\n"))
 	}
-	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "^TestSchedules$", ".",
-		"-schedules", fmt.Sprint(huntSchedules), "-kind", b.kind, "-failures", "1", "-only", b.caught).CombinedOutput()
-	seed := regexp.MustCompile(`(seed \d+) \(replay`).FindSubmatchIndex(output)
-	if seed == nil {
-		t.Fatalf("not caught:\n%s", output)
+	return files, nil
+}
+
+// hunt runs the test that is aimed at the bug, or else schedules, in a build that has it.
+func (b bug) hunt(t *testing.T, in *overlay) {
+	dir := cmp.Or(b.testDir, ".")
+	binary, err := in.testBinary(dir)
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Logf("caught by %s: %s", output[seed[2]:seed[3]], regexp.MustCompile(`(`+b.caught+`).*`).Find(output[seed[1]:]))
+	ctx, cancel := context.WithTimeout(t.Context(), huntTime)
+	defer cancel()
+	run := exec.CommandContext(ctx, binary, "-test.run", "^"+cmp.Or(b.test, "TestSchedules")+"$")
+	// Many hunts run side by side, so each takes only two cores.
+	run.Dir, run.Env = dir, append(os.Environ(), switchVariable+"="+b.name, "GOMAXPROCS=2")
+	catcher := `--- FAIL: (` + b.test + `)`
+	if b.test == "" {
+		catcher = `(seed \d+) \(replay`
+		run.Args = append(run.Args, "-schedules", fmt.Sprint(huntSchedules), "-kind", b.kind)
+		run.Args = append(run.Args, "-failures", "1", "-only", b.caught)
+	}
+	output, err := run.CombinedOutput()
+	said := regexp.MustCompile(`(?s)` + catcher + `.*?((?-s:(` + b.caught + `).*))`).FindSubmatch(output)
+	if err == nil || said == nil {
+		t.Fatalf("not caught (%v):\n%.5000s", err, output)
+	}
+	t.Logf("caught by %s: %s", said[1], said[2])
 }

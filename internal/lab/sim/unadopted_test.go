@@ -9,7 +9,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -90,21 +89,28 @@ func TestACopyMakesNoMajorityWithASnapshot(t *testing.T) {
 	w.serves("on the own disks")
 }
 
-// This looks like a power cut while a copy catches up. No client writes here, so that only the verdict fails.
+// This looks like a power cut while a copy catches up.
 func TestACopyAndASnapshotWaitBesideAThirdThatReboots(t *testing.T) {
 	t.Parallel()
-	w, _, id := idleAndApartFromTheCatalog(t)
+	w, id := apartFromTheCatalog(t)
 	holders := w.holders(id)
 	disks := map[*machine]*disk{holders[0]: holders[0].copyFiles(), holders[1]: holders[1].copyDisk()}
 	w.sleep(time.Second)
-	w.runOn(disks)
+	undo := w.runOn(disks)
 	holders[2].reboot()
-	var wentOn error
-	led := func(r *wire.Report) bool { return r.Shard == id && r.Term != 0 }
-	if w.wait(10*time.Second, func() bool { return slices.ContainsFunc(w.reports(), led) }) {
-		wentOn = fmt.Errorf("shard %d has gone on", id)
+	w.staysDown(id)
+	undo()
+	w.serves("on the own disks")
+}
+
+// adoptAsAdvised demands that status advises to adopt a copy, and does so.
+func (w *world) adoptAsAdvised(m *machine) {
+	if said := w.problems(); !strings.Contains(said, "ledgerline adopt") || strings.Contains(said, "ledgerline give-up") {
+		w.fail("status does not advise to adopt the copy, and only that:\n%s", said)
 	}
-	xfail.Known(t, "a copy and a snapshot go on if the third machine reboots too", wentOn)
+	m.crash(false)
+	m.disk.origin = birthmark.Own
+	m.boot()
 }
 
 // To the nodes this looks the same as a copy beside a snapshot.
@@ -116,17 +122,12 @@ func TestACopyBesideARebootWaitsToBeAdopted(t *testing.T) {
 	w.runOn(filesOf(moved))
 	rebooted.reboot()
 	w.staysDown(id)
-	if said := w.problems(); !strings.Contains(said, "ledgerline adopt") || strings.Contains(said, "ledgerline give-up") {
-		w.fail("status does not advise to adopt the copy, and only that:\n%s", said)
-	}
-	moved.crash(false)
-	moved.disk.origin = birthmark.Own
-	moved.boot()
+	w.adoptAsAdvised(moved)
 	w.serves("once the copy is adopted")
 }
 
-// The power fails before the copy's replicas have heard from anyone. The two others go on one after the other.
-func TestTwoRebootedDisksGoOnBesideACopy(t *testing.T) {
+// The power fails before the copy's replicas have heard from anyone. Either of the other disks could be a snapshot.
+func TestTwoRebootedDisksWaitUntilACopyIsAdopted(t *testing.T) {
 	t.Parallel()
 	for copied := range 3 {
 		w, id := apartFromTheCatalog(t)
@@ -135,6 +136,8 @@ func TestTwoRebootedDisksGoOnBesideACopy(t *testing.T) {
 		for _, m := range holders {
 			m.reboot()
 		}
+		w.staysDown(id)
+		w.adoptAsAdvised(holders[copied])
 		w.serves("after the power cut")
 	}
 }
@@ -164,7 +167,7 @@ func TestACopyDoesNotVouchForAPairThatWasGivenUp(t *testing.T) {
 }
 
 // The power fails at many instants from when the copy has saved the live catalog's view.
-func TestOneCopyCatchesUpThroughAPowerCut(t *testing.T) {
+func TestAPowerCutNeedsAnOperatorOnlyUntilACopyHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	for seed := *first; seed < *first+*restores; seed++ {
 		w, load := worldWithTables(t, seed, 3+int(seed%3))
@@ -174,13 +177,14 @@ func TestOneCopyCatchesUpThroughAPowerCut(t *testing.T) {
 		w.sleep(time.Second)
 		w.runOn(copies)
 		w.await("the copy to hear the catalog", func() bool { return m.disk.origin != birthmark.Copied })
-		w.sleep(oneOf(w.schedule, 0, w.upTo(500*time.Millisecond)))
+		w.sleep(oneOf(w.schedule, 0, w.upTo(500*time.Millisecond), 3*time.Second))
 		for _, m := range w.machines {
 			m.reboot()
 		}
-		w.sleep(time.Second)
+		if w.sleep(10 * time.Second); m.disk.origin != birthmark.Own {
+			w.adoptAsAdvised(m)
+		}
 		w.serves("after the power cut")
-		w.await("the copy to become the node's own", func() bool { return m.disk.origin == birthmark.Own })
 	}
 }
 

@@ -1,11 +1,11 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 // Nearly every call is one try and its reply. An asynchronous call needs no goroutine for that: its caller sends the
@@ -15,9 +15,25 @@ import (
 // maxStarted bounds a dispatcher's asynchronous calls, and with them their goroutines and a loop's queue.
 const maxStarted = 1 << 16
 
-// StartWrite is Write without waiting. A timeout of 0 is the default one. The callback is called once,
-// and never from within StartWrite. Until then the request must not change.
-func (d *Dispatcher) StartWrite(req *api.WriteRequest, timeout time.Duration, callback func(*api.WriteReply, error)) error {
+// Caller is who starts an asynchronous call.
+type Caller struct {
+	// Context has the call's account. If Timeout is 0, it also gives the deadline as it does to a blocking call.
+	Context context.Context
+	Timeout time.Duration
+	// Task, unless nil, tells the call when the context ends.
+	Task *task.Task
+}
+
+func (d *Dispatcher) deadlineOf(c Caller, now time.Time) time.Time {
+	if c.Timeout != 0 {
+		return now.Add(c.Timeout)
+	}
+	return d.Deadline(c.Context, now)
+}
+
+// StartWrite is Write without waiting. The callback is called once, and never from within StartWrite.
+// Until then the request must not change.
+func (d *Dispatcher) StartWrite(c Caller, req *api.WriteRequest, callback func(*api.WriteReply, error)) error {
 	if err := d.admit(); err != nil && req.Retry {
 		return err.InDoubt()
 	} else if err != nil {
@@ -29,9 +45,9 @@ func (d *Dispatcher) StartWrite(req *api.WriteRequest, timeout time.Duration, ca
 		id = k.id[:]
 	}
 	k.setWrite(req, id)
-	k.begin(writeLocator(req), now, timeout, func(reply *api.NativeReply, lent *loan, err error) {
+	k.begin(c, writeLocator(req), now, func(reply *api.NativeReply, lent *loan, err error) {
 		if err != nil && len(req.RequestId) == 0 && d.heedClock(err) {
-			go callAside(d, d.Write, req, now, timeout, callback)
+			go callAside(d, c, d.Write, req, now, callback)
 		} else {
 			d.callBack(lent, func() { callback(reply.GetWrite(), err) })
 		}
@@ -40,30 +56,30 @@ func (d *Dispatcher) StartWrite(req *api.WriteRequest, timeout time.Duration, ca
 }
 
 // StartGet is to Get as StartWrite is to Write.
-func (d *Dispatcher) StartGet(req *api.GetRequest, timeout time.Duration, callback func(*api.GetReply, error)) error {
+func (d *Dispatcher) StartGet(c Caller, req *api.GetRequest, callback func(*api.GetReply, error)) error {
 	if err := d.admit(); err != nil {
 		return err
 	}
 	k := d.newCall()
 	k.request.Get = req
-	k.begin(getLocator(req), time.Now(), timeout, func(reply *api.NativeReply, lent *loan, err error) {
+	k.begin(c, getLocator(req), time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
 		d.callBack(lent, func() { callback(reply.GetGet(), err) })
 	})
 	return nil
 }
 
 // StartQuery is to Query as StartWrite is to Write.
-func (d *Dispatcher) StartQuery(req *api.QueryRequest, timeout time.Duration, callback func(*api.QueryReply, error)) error {
+func (d *Dispatcher) StartQuery(c Caller, req *api.QueryRequest, callback func(*api.QueryReply, error)) error {
 	if err := d.admit(); err != nil {
 		return err
 	}
 	if countsAllPages(req) {
-		go callAside(d, d.Query, req, time.Now(), timeout, callback)
+		go callAside(d, c, d.Query, req, time.Now(), callback)
 		return nil
 	}
 	k, q := d.newCall(), &query{owner: d, request: req}
 	k.request.Query = req
-	k.begin(q.locate, time.Now(), timeout, func(reply *api.NativeReply, lent *loan, err error) {
+	k.begin(c, q.locate, time.Now(), func(reply *api.NativeReply, lent *loan, err error) {
 		d.callBack(lent, func() { callback(q.answered(reply, err)) })
 	})
 	return nil
@@ -101,21 +117,21 @@ func (d *Dispatcher) callBack(lent *loan, callback func()) {
 
 // callAside makes a blocking call in place of an asynchronous one that began at some time.
 func callAside[Request, Reply any](
-	d *Dispatcher, call func(context.Context, Request) (Reply, error), req Request,
-	began time.Time, timeout time.Duration, callback func(Reply, error),
+	d *Dispatcher, c Caller, call func(context.Context, Request) (Reply, error), req Request,
+	began time.Time, callback func(Reply, error),
 ) {
-	ctx, cancel := context.WithDeadline(context.Background(), began.Add(cmp.Or(timeout, d.config.Timeout)))
+	// This goroutine may wait, and must leave the caller's task alone.
+	ctx, cancel := context.WithDeadline(task.NewContext(c.Context, nil), d.deadlineOf(c, began))
 	defer cancel()
 	reply, err := call(ctx, req)
 	d.callBack(nil, func() { callback(reply, err) })
 }
 
 // begin is do without waiting. The goroutines that it may start, here or later, belong to the call and end with it.
-func (k *call) begin(
-	locate locator, now time.Time, timeout time.Duration, callback func(*api.NativeReply, *loan, error),
-) {
-	ctx, d := context.Background(), k.owner
-	k.prepare(locate, now, cmp.Or(timeout, d.config.Timeout))
+func (k *call) begin(c Caller, locate locator, now time.Time, callback func(*api.NativeReply, *loan, error)) {
+	ctx, d := c.Context, k.owner
+	k.caller = c
+	k.prepare(ctx, locate, now, d.deadlineOf(c, now))
 	view := d.View()
 	found, err := k.locateBy(view)
 	if err != nil || k.tooLarge() {
@@ -124,11 +140,15 @@ func (k *call) begin(
 	}
 	k.callback = callback
 	defer k.lockAndStart(ctx, found, k.request.Write.GetRetry()).unlock()
+	c.Task.Watch(k) // Nobody can end the call before the stripe is unlocked.
 	// A copy that was adopted before the router had this call has not woken it.
 	if k.done || view != d.catalog.view.Load() {
 		k.nudge()
 	}
 }
+
+// ContextEnded gives the call a goroutine, which finds that out.
+func (k *call) ContextEnded() { k.nudge() }
 
 // tell passes an event to the call's goroutine, and starts that if there is none. It may be called under any lock.
 func (k *call) tell(e event) {
@@ -152,7 +172,7 @@ func (k *call) replied(e event) {
 }
 
 // attend sees an asynchronous call to its end.
-func (k *call) attend(done bool) { k.conclude(k.await(context.Background(), done), k.callback) }
+func (k *call) attend(done bool) { k.conclude(k.await(k.caller.Context, done), k.callback) }
 
 // conclude releases an asynchronous call that has ended, and passes its result on.
 func (k *call) conclude(failure *api.Error, callback func(*api.NativeReply, *loan, error)) {
@@ -160,6 +180,7 @@ func (k *call) conclude(failure *api.Error, callback func(*api.NativeReply, *loa
 	if failure == nil { // An error may point into the last reply, and callers keep errors.
 		lent = k.lent
 	}
-	reply, err := k.result(context.Background(), failure)
+	k.caller.Task.Watch(nil)
+	reply, err := k.result(k.caller.Context, failure)
 	callback(reply, lent, err)
 }

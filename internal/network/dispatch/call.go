@@ -14,6 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
 
 const (
@@ -53,7 +54,7 @@ type event struct {
 }
 
 // inbox is where a call hears of its tries. Nobody waits at one: it has room for the
-// end of every try that is out, for as many that were withdrawn too late, and for a nudge.
+// end of every try that is out, for as many that were withdrawn too late, and for two nudges.
 type inbox chan event
 
 // call is the router.Request of one request. Its caller's goroutine sleeps at the inbox, and takes
@@ -75,6 +76,7 @@ type call struct {
 	// callback is nil unless the call is asynchronous. Whoever clears unattended takes the caller's part.
 	callback   func(*api.NativeReply, *loan, error)
 	unattended atomic.Bool
+	caller     Caller
 
 	// While a router has the call, these are under its stripe's lock.
 	routed  router.Call
@@ -96,7 +98,7 @@ type call struct {
 	awaited [router.MaxTries]atomic.Uint64
 }
 
-var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*router.MaxTries+1)} }}
+var idleCalls = sync.Pool{New: func() any { return &call{events: make(inbox, 2*router.MaxTries+2)} }}
 
 // newCall returns a call whose request the caller fills in before it calls do.
 func (d *Dispatcher) newCall() *call {
@@ -107,14 +109,15 @@ func (d *Dispatcher) newCall() *call {
 
 // do returns the call's answer. The call must not be used again.
 func (k *call) do(ctx context.Context, locate locator) (*api.NativeReply, error) {
+	task.MayWait(ctx)
 	now := time.Now()
-	k.prepare(locate, now, k.owner.Deadline(ctx, now).Sub(now))
-	k.request.Account = uint64(quota.FromContext(ctx))
+	k.prepare(ctx, locate, now, k.owner.Deadline(ctx, now))
 	return k.result(ctx, k.run(ctx))
 }
 
-func (k *call) prepare(locate locator, now time.Time, timeout time.Duration) {
-	timeout = min(timeout, MaxDuration)
+func (k *call) prepare(ctx context.Context, locate locator, now, deadline time.Time) {
+	timeout := min(deadline.Sub(now), MaxDuration)
+	k.request.Account = uint64(quota.FromContext(ctx))
 	k.locator, k.deadline = locate, now.Add(timeout)
 	k.lastSend = k.deadline.Add(-min(timeout/5, maxMargin))
 }

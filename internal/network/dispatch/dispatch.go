@@ -66,6 +66,8 @@ type Config struct {
 	NoteProgress func(context.Context, *api.Progress) error
 	// Local, unless nil, is the node that this process runs. The dispatcher is then a gateway, whose calls are on others' accounts.
 	Local Local
+	// LaneOf, unless nil, returns the lane of that node which has a shard. The lanes then read the connections.
+	LaneOf func(api.ShardID) Lane
 	// Hold, unless nil, charges a call for so many more bytes that it keeps while it waits, or refuses it.
 	Hold func(ctx context.Context, bytes int) error
 }

@@ -236,6 +236,8 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	read := func(context.Context) error { return l.receive(replies) }
 	if loop := l.owner.config.Loop; loop != nil {
 		read, err = loop.poller.Serve(conn.Socket(), func() error { return l.receive(replies) })
+	} else if laneOf := l.owner.config.LaneOf; laneOf != nil {
+		read, err = laneOf(hello.Shard).Serve(conn.Socket(), func() error { return l.receive(replies) })
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)

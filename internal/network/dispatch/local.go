@@ -1,11 +1,13 @@
 package dispatch
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/poller"
 )
 
 // Local is the node in the dispatcher's own process. Its requests take no connection, and are not serialized.
@@ -22,6 +24,14 @@ type Local interface {
 	Detoured(node api.NodeID) bool
 }
 
+// Lane is the loop of one of that node's lanes.
+type Lane interface {
+	// Serve is as a poller's.
+	Serve(c *poller.Conn, read func() error) (wait func(context.Context) error, err error)
+	// Soon has the loop run a function, which must not block, under no lock.
+	Soon(func())
+}
+
 func (d *Dispatcher) isLocal(node api.NodeID) bool {
 	return d.config.Local != nil && node == d.config.Local.ID()
 }
@@ -31,11 +41,24 @@ func (k *call) submit(node api.NodeID) (id uint64) {
 	k.localTries++
 	id, slot := k.localTries, k.localSlot(0)
 	slot.Store(id)
-	k.owner.config.Local.Submit(k.request.CloneVT(), k.cancelled.Load, func(reply *api.NativeReply) {
+	respond := func(reply *api.NativeReply) {
 		if slot.CompareAndSwap(id, 0) {
 			k.tell(event{node: node, id: id, reply: reply})
 		}
-	})
+	}
+	if laneOf := k.owner.config.LaneOf; laneOf != nil && k.callback != nil {
+		// The node may respond under the stripe's lock, or in the middle of a shard's work. So the
+		// call ends a moment later, when the lane writes its replies, and needs no goroutine for that.
+		lane := laneOf(k.request.Shard)
+		respond = func(reply *api.NativeReply) {
+			lane.Soon(func() {
+				if slot.CompareAndSwap(id, 0) {
+					k.replied(event{node: node, id: id, reply: reply})
+				}
+			})
+		}
+	}
+	k.owner.config.Local.Submit(k.request.CloneVT(), k.cancelled.Load, respond)
 	return id
 }
 

@@ -40,6 +40,9 @@ func NewLoop() (*Loop, error) {
 // Close must follow that of the loop's dispatchers, and its last turn.
 func (l *Loop) Close() { l.poller.Close() }
 
+// Poller lets the loop's turns read other sockets too.
+func (l *Loop) Poller() *poller.Poller { return l.poller }
+
 // Turn waits until something has come, for some time at most. It then reads the replies, and runs the callbacks that are due.
 func (l *Loop) Turn(wait time.Duration) {
 	if wait > 0 {

@@ -15,6 +15,7 @@ import (
 
 // Conn is a connection that somebody else has made. It has one reader and one writer at a time.
 type Conn struct {
+	// Conn is the socket as it was accepted. Once the connection has been lent, only its addresses are of use.
 	net.Conn
 	// Life ends when the connection is closed.
 	Life context.Context
@@ -23,7 +24,11 @@ type Conn struct {
 
 	// quiet reads and writes the socket without telling the runtime of its system calls, none of which blocks.
 	// A write takes long enough for the runtime to give the processor to another thread otherwise.
-	quiet    *poller.Conn
+	quiet atomic.Pointer[poller.Conn]
+	// lent and unsent are the writer's: see lend.go.
+	lent   bool
+	unsent []byte
+
 	listener *Listener
 	origin   *origin
 	end      context.CancelFunc
@@ -148,7 +153,7 @@ func (c *Conn) Read(into []byte) (int, error) {
 		}
 	}
 	if !c.Stranger() {
-		return c.quiet.Read(into)
+		return c.quiet.Load().Read(into)
 	}
 	c.yield()
 	// Half is left for Spend, so that such a caller is not cut off for its first few calls. What it has
@@ -175,11 +180,15 @@ func (c *Conn) Write(data []byte) (int, error) {
 	if _, isSocket := c.Conn.(*net.TCPConn); !isSocket {
 		return c.Conn.Write(data)
 	}
-	n, err := c.quiet.TryWrite(data)
+	if c.lent {
+		return c.writeLent(data)
+	}
+	quiet := c.quiet.Load()
+	n, err := quiet.TryWrite(data)
 	if err != nil || n == len(data) {
 		return n, err
 	}
-	rest, err := c.Conn.Write(data[n:])
+	rest, err := quiet.Write(data[n:])
 	return n + rest, err
 }
 
@@ -224,7 +233,7 @@ func (c *Conn) Close() error {
 	}
 	delete(r.valid, c)
 	r.mu.Unlock()
-	err := c.Conn.Close()
+	err := c.quiet.Load().Close()
 	c.end()
 	return err
 }

@@ -120,7 +120,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: raw, quiet: poller.Wrap(raw), listener: l, known: make(chan struct{})}
+	c := &Conn{Conn: raw, listener: l, known: make(chan struct{})}
+	c.quiet.Store(poller.Wrap(raw))
 	from, _ := netip.ParseAddrPort(raw.RemoteAddr().String()) // Callers without an IP address are all one.
 	c.Address = quota.OfAddress(from.Addr())
 	c.Life, c.end = context.WithCancel(context.Background())

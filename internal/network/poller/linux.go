@@ -52,6 +52,8 @@ type Conn struct {
 	fd      int
 	writing sync.Mutex
 	closed  bool
+	// borrowed says that the socket stays open when the poller lets go of it.
+	borrowed bool
 
 	reads int // left in this poll
 	read  func() error
@@ -163,7 +165,7 @@ func (p *Poller) Poll() {
 func (p *Poller) resume(c *Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if c.closed {
+	if !p.serves(c) {
 		return
 	}
 	c.resuming = true
@@ -196,11 +198,7 @@ func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) e
 		case err := <-c.ended:
 			return err
 		case <-ctx.Done():
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			if !c.closed {
-				p.remove(c)
-			}
+			p.stop(c)
 			return ctx.Err()
 		}
 	}, p.add(c, read)
@@ -228,9 +226,22 @@ func (p *Poller) add(c *Conn, read func() error) error {
 	return nil
 }
 
+func (p *Poller) serves(c *Conn) bool { return p.conns[int32(c.fd)] == c }
+
+func (p *Poller) stop(c *Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.serves(c) {
+		p.remove(c)
+	}
+}
+
 func (p *Poller) remove(c *Conn) {
 	delete(p.conns, int32(c.fd))
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, c.fd, nil)
+	if c.borrowed {
+		return
+	}
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.closed = true

@@ -72,6 +72,14 @@ func (p *Poller) Serve(c *Conn, read func() error) (wait func(context.Context) e
 	}, nil
 }
 
+// Borrow always fails here.
+func (*Poller) Borrow(*Conn, func() error) (stop func(), err error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Restore always fails here.
+func (*Conn) Restore() (net.Conn, error) { return nil, errors.ErrUnsupported }
+
 // Read first wakes the loop, since the last read's frames may have left answers to flush.
 func (c *Conn) Read(into []byte) (int, error) {
 	select {

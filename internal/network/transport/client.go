@@ -36,8 +36,7 @@ func (t *Transport) acceptClient(in *ingress.Conn, serving *tls.Config, serve fu
 		return
 	}
 	t.heedRevocations(conn)
-	reader := t.sockets[t.clients.Add(1)%uint64(len(t.sockets))]
-	serve(&ClientConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t, reader: reader})
+	serve(&ClientConn{Conn: conn, TLS: state, Outbox: outbox.New(), Ingress: in, t: t, reader: t.NextSockets()})
 }
 
 // Near has the connection read by the lane of a shard, unless that is 0. It must precede Serve.
@@ -47,7 +46,7 @@ func (c *ClientConn) socketsOf(shard api.ShardID) *Sockets {
 	if shard == 0 {
 		return c.reader
 	}
-	return c.t.sockets[api.LaneOf(shard, len(c.t.sockets))]
+	return c.t.SocketsOf(shard)
 }
 
 // Serve follows the handshake. It has the loop call read, as a poller does, until

@@ -30,6 +30,8 @@ type Sockets struct {
 	// These have had something queued since they were last written.
 	waitingClients []*ClientConn
 	waitingRoutes  []*route
+	// waitingCalls is bounded by the calls that the node's gateway has under way.
+	waitingCalls []flusher
 }
 
 // route is one lane's way to one peer. It is under the lock of the lane's Sockets.
@@ -42,8 +44,12 @@ type route struct {
 	demand           framed.Demand
 }
 
-// A flusher is a client, a peer's main link or a side link.
+// A flusher is a client, a call by HTTP, a peer's main link or a side link.
 type flusher interface{ flush() }
+
+type flushFunc func()
+
+func (f flushFunc) flush() { f() }
 
 var epoch = time.Now()
 
@@ -101,6 +107,14 @@ func (s *Sockets) flushSoon(c *ClientConn) {
 	}
 }
 
+// Soon has the next Flush run a function, which writes a caller's reply and must not block.
+func (s *Sockets) Soon(reply func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waitingCalls = append(s.waitingCalls, flushFunc(reply))
+	s.queued()
+}
+
 // Flush sends what is due, and never blocks. It returns how soon more will be due.
 func (s *Sockets) Flush() time.Duration {
 	var space [64]flusher
@@ -127,6 +141,9 @@ func (s *Sockets) takeDue(due []flusher) (_ []flusher, clients int, next time.Du
 		due = append(due, c)
 	}
 	clear(s.waitingClients)
+	due = append(due, s.waitingCalls...)
+	clear(s.waitingCalls)
+	s.waitingCalls = s.waitingCalls[:0]
 	s.waitingClients, clients, next = s.waitingClients[:0], len(due), time.Hour
 	if len(s.waitingRoutes) == 0 {
 		return due, clients, next

@@ -90,6 +90,14 @@ func (t *Transport) Lanes() int { return len(t.sockets) }
 // Sockets returns a lane's part of the transport.
 func (t *Transport) Sockets(lane int) *Sockets { return t.sockets[lane] }
 
+// SocketsOf returns those of a shard's lane.
+func (t *Transport) SocketsOf(shard api.ShardID) *Sockets {
+	return t.sockets[api.LaneOf(shard, len(t.sockets))]
+}
+
+// NextSockets deals the lanes out to the connections that have no lane of their own.
+func (t *Transport) NextSockets() *Sockets { return t.sockets[t.clients.Add(1)%uint64(len(t.sockets))] }
+
 // Queued returns how many bytes wait to be sent to a peer.
 func (t *Transport) Queued(to api.NodeID) int { return t.peer(to).queued() }
 

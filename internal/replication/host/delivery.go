@@ -8,6 +8,10 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
+// A stall queues thousands of deliveries. If all were kept, the next collection would have to scan them, and so would
+// stall the lanes again. So only the last ones of such a burst are kept: this many for each lane.
+const keptDeliveries = 16
+
 // delivery is one frame on its way to the lanes. It is used again once the last lane has taken
 // its part, and so are its envelopes of Raft (see wire.FrameReader). No lane may keep those.
 type delivery struct {
@@ -40,15 +44,19 @@ func (h *Host) newDelivery(from api.NodeID) *delivery {
 			d.parts[i] = part{to: h.endpoints[i/2], urgent: i%2 == 1, take: func() { d.take(&d.parts[i]) }}
 		}
 	}
+	h.deliveriesInUse.Add(1)
 	d.from = from
 	d.holders.Store(1)
 	return d
 }
 
 func (d *delivery) release() {
-	if d.holders.Add(-1) == 0 {
-		d.Reset()
-		d.host.deliveries.Put(d)
+	if d.holders.Add(-1) > 0 {
+		return
+	}
+	d.Reset()
+	if h := d.host; int(h.deliveriesInUse.Add(-1)) < keptDeliveries*len(h.endpoints) {
+		h.deliveries.Put(d)
 	}
 }
 

@@ -50,7 +50,7 @@ func (m *Machine) answerTo(q *wire.RejoinQuery, votes bool) *wire.RejoinAnswer {
 		Term: m.log.Term(), Group: m.log.Applied().Group, Promoted: changes.Promoted, Removed: changes.Removed,
 	}
 	if !version.Behind(m.node.View().Format) {
-		answer.Copied, answer.Presumed = m.node.Copied(), m.presumed(last)
+		answer.Copied = m.node.Copied()
 	}
 	answer.ForBothVoters = m.speaksForBothVoters(changes)
 	if !q.Lineage.GetTrusted() && !livedThrough(q.From, q.Lineage.GetNonces(), m.record.LoggedUnder()) {

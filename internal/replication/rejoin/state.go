@@ -43,9 +43,6 @@ type State struct {
 	hash, givenUps uint64
 	// recovery is nil unless the phase is Recovering or CatchingUp.
 	recovery *recovery
-	// presumedAt is the end of the furthest log when this process last went on from an unwitnessed recovery, or nil if
-	// it never did.
-	presumedAt *Position
 	// tieBrokenAt is the index of the group whose demoted voter this replica counts, or 0.
 	tieBrokenAt uint64
 	// lastCopy holds this replica, if its last recovery found that it is to lead a group with no voter left.

@@ -228,8 +228,9 @@ func (r *replica) receiveVote(w *wire.RaftMessage) {
 	r.step(r.decode(w))
 	if !candidate.Before(r.lastEntry()) {
 		r.campaignAt = max(r.campaignAt, now+r.set.Lane.Jitter(r.backoff)) // Give it time to win.
-	} else if preVote && r.backoff == campaignWait {
-		r.campaign() // It cannot win, and this replica can.
+	} else if preVote && (r.backoff == campaignWait || r.set.Peer(r.nodeOf(w.From)).Since > r.campaignedAt) {
+		// It cannot win, and this replica can. Campaigns that failed while its node was down are no reason to wait.
+		r.campaign()
 	}
 }
 

@@ -38,7 +38,7 @@ func (r *replica) goOnAlone() {
 	if r.log.LastIndex() <= 1 {
 		loss = "all that it held is lost"
 	}
-	r.noteDamage("the only replica of a shard goes on by the operator's word; "+loss,
+	r.noteDamage("the only replica of a shard goes on with the operator's consent; "+loss,
 		"kind", plan.Kind, "table", r.set.View().Table(plan.Table).GetName(), "kept_through", r.log.LastIndex())
 	if derived, ok := r.machine.(shard.Derived); ok {
 		derived.MarkIncomplete()

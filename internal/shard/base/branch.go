@@ -238,7 +238,7 @@ func (b *branch) Announce(released []*wire.Mutation, done func(refusal *wire.Txn
 		w.commit.Attempt, w.released = b.whole.commit.Attempt, released
 		left += len(w.leaves) + 1
 		for _, leave := range w.leaves {
-			b.mark(w, leave.mutation, leave.feed, ended)
+			b.lessor.mark(w, leave.mutation, leave.feed, ended)
 		}
 		b.claim(w, func(err *api.Error) {
 			if item := b.step.Parts[i].Item; err != nil && (refusal == nil || item < refusal.Item) {
@@ -337,9 +337,9 @@ func (b *branch) end(applied *wire.TxnBranch) {
 	}
 	b.watchers.wakeAll()
 	if b.step != nil { // An earlier leader's spreads are not this one's to count on.
-		b.noteSpreads(mutations)
+		b.spreader.noteSpreads(mutations)
 	}
-	b.push(mutations, marked)
+	b.pusher.push(mutations, marked)
 }
 
 func (b *branch) resultsOf(applied *wire.TxnBranch) (results []*wire.TxnOutcome) {
@@ -391,7 +391,7 @@ func (b *branch) logAbort(done func(logged bool), results ...*wire.Commit) {
 		for _, part := range applied.GetParts() {
 			b.remember(part)
 		}
-		b.push(applied.GetChange().GetMutations(), true)
+		b.pusher.push(applied.GetChange().GetMutations(), true)
 		done(tookEffect)
 	})
 }

@@ -25,7 +25,7 @@ func (d *definer) followCatalog() {
 	view := l.term.View()
 	table := view.Table(view.Shard(l.id).GetTable())
 	l.fencing = l.fenced || l.disowned(view)
-	if d.proposed || table.GetVersion() <= l.table.GetVersion() || l.leasesOutlive(table) ||
+	if d.proposed || table.GetVersion() <= l.table.GetVersion() || l.lessor.leasesOutlive(table) ||
 		l.contradicts(table) || d.putsOff(table) {
 		return
 	}
@@ -43,7 +43,7 @@ func (d *definer) followCatalog() {
 			l.fencing = true
 			l.announceFence()
 		}
-		l.forgetRemovedBuilds()
+		l.feeder.forgetRemovedBuilds()
 		l.expirer.Defined()
 		l.watchers.wakeAll()
 		l.serveEarly()

@@ -53,7 +53,7 @@ func (d *fullDisks) hear(f *feed, full *wire.FullDisk) {
 
 func (d *fullDisks) ofIndexShard(shard api.ShardID) *wire.FullDisk {
 	l := d.leader
-	if f := l.feeds[shard]; f != nil && l.term.Now() < f.fullUntil {
+	if f := l.feeder.feeds[shard]; f != nil && l.term.Now() < f.fullUntil {
 		return f.fullDisk
 	}
 	return nil

@@ -57,6 +57,7 @@
 // Retries:
 //
 //	idempotency.go   the results of recent requests
+//	retries.go       telling what has become of a request id
 //	packs.go         storing many results in one row
 //	recent.go        telling that a request is new, without a read
 //	undo.go          the earlier versions that retries are answered with
@@ -90,6 +91,7 @@
 //	rows.go          which rows go to a child, and in what form
 //	fence.go         giving the records up to those children for good
 //	child.go         filling a new shard from its parents, until it can serve
+//	fill.go          applying what it has pulled
 //	earlyreads.go    answering reads while a merge waits for some other parent
 //	heirs.go         telling whether other shards have all of a replica's writes
 //	ancestors.go     judging the tokens of the shards that this one came from

@@ -64,7 +64,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 		l.addCapture(w, old.Record, whole)
 	}
 	if !l.options.MarkFirst && !w.inTransaction {
-		l.preferInvalidation(w)
+		l.invalidator.preferInvalidation(w)
 	}
 	return nil
 }

@@ -71,25 +71,33 @@ func (m *machine) fetchForToken(req *shard.Request, fetch *wire.Fetch) bool {
 	return true
 }
 
-func (l *leader) fetch(req *shard.Request, fetch *wire.Fetch) {
+// feeder answers the fetches of index shards, and keeps what the leader knows of each of them.
+type feeder struct {
+	leader *leader
+	feeds  map[api.ShardID]*feed // by index shard
+}
+
+func (fd *feeder) fetch(req *shard.Request, fetch *wire.Fetch) {
+	l := fd.leader
 	if b := l.build(fetch.Build); b != nil {
-		l.hear(b, req.From.Shard, fetch)
+		fd.hear(b, req.From.Shard, fetch)
 		if fetch.Needed != 0 || b.Definition.Unique {
-			l.feedOf(b, req.From.Shard).promptUntil = l.term.Now() + promptFor
+			fd.feedOf(b, req.From.Shard).promptUntil = l.term.Now() + promptFor
 		}
 	}
 	if fetch.Needed != 0 && fetch.Needed <= l.state.Lsn && l.hasAllOf(fetch) {
-		l.answerFetch(req, fetch, false)
+		fd.answerFetch(req, fetch, false)
 		return
 	}
-	l.term.Barrier(req, func() { l.answerFetch(req, fetch, true) })
+	l.term.Barrier(req, func() { fd.answerFetch(req, fetch, true) })
 }
 
 // hear takes in what a fetch tells of its index shard. None of it needs a barrier.
-func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
-	f := l.feedOf(b, from)
+func (fd *feeder) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
+	l := fd.leader
+	f := fd.feedOf(b, from)
 	if len(fetch.Spreads) > 0 {
-		l.hearSpreads(b, fetch.Spreads)
+		l.spreader.hearSpreads(b, fetch.Spreads)
 		f.heardWidths = wire.SumOfWidths(fetch.Spreads)
 	}
 	l.fullDisks.hear(f, fetch.FullDisk)
@@ -103,7 +111,8 @@ func (l *leader) hear(b *build, from api.ShardID, fetch *wire.Fetch) {
 	f.heardAt, f.readRate = l.term.Now(), fetch.ReadRate
 }
 
-func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
+func (fd *feeder) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier bool) {
+	l := fd.leader
 	switch b := l.build(fetch.Build); {
 	case b == nil:
 		req.Fail(api.Errorf(api.Error_INDEX_NOT_READY, "shard %d does not keep build %d", l.id, fetch.Build))
@@ -115,16 +124,16 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: &wire.Feed{Diverged: true}}})
 	case afterBarrier && !l.txns.Quiet() && l.delaysFetch(req, fetch):
 	default:
-		f := l.feedOf(b, req.From.Shard)
+		f := fd.feedOf(b, req.From.Shard)
 		moved := f.subscriber != req.From
-		feed := l.subscribe(b, req.From, fetch, afterBarrier, &wire.Feed{})
+		feed := fd.subscribe(b, req.From, fetch, afterBarrier, &wire.Feed{})
 		feed.Resolved = feed.Resolved.CloneVT()
 		req.Reply(&wire.Reply{Result: &wire.Reply_Feed{Feed: feed}})
 		if r := l.reconciling; r != nil && len(feed.Eras) > 0 {
 			r.asking[f.shard] = false // It is about to log the era, so it is worth asking again without a pause.
 		}
 		if moved {
-			l.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
+			l.invalidator.callForUnacknowledged(func(u unacknowledged) bool { return u.invalidation.feed == f })
 		}
 		if f.unlogged.queued { // Any sooner, and the answer would repeat what was pushed.
 			l.throttle.giveTurns()
@@ -133,45 +142,50 @@ func (l *leader) answerFetch(req *shard.Request, fetch *wire.Fetch, afterBarrier
 }
 
 // answerRefreshes takes an aggregator's fetches, after a barrier. It answers those that only renew a subscription.
-func (l *leader) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
+func (fd *feeder) answerRefreshes(req *shard.Request, all *wire.Refreshes) {
+	l := fd.leader
 	if !l.txns.Quiet() && l.delaysRefreshes(req, all) {
 		return
 	}
 	var feeds wire.Pieces
 	var fetch wire.Fetch
 	now, summarizes := l.term.Now(), len(all.Summarized) > 0
-	mayJoin := summarizes && l.mayHaveEpoch(now)
+	mayJoin := summarizes && l.summarizer.mayHaveEpoch(now)
 	for i, encoded := range all.Fetches {
 		fetch = wire.Fetch{}
 		wire.MustReread(&fetch, encoded)
 		from, b := shard.Address{Node: all.Nodes[i], Shard: all.Shards[i]}, l.build(fetch.Build)
 		if b != nil {
-			l.sendGathered(l.feedOf(b, from.Shard)) // That may end the subscription.
+			l.pusher.sendGathered(fd.feedOf(b, from.Shard)) // That may end the subscription.
 		}
-		if b == nil || l.inLimbo() || !fetch.InStep || l.feedOf(b, from.Shard).subscriber != from || !l.hasAllOf(&fetch) ||
+		if b == nil || l.inLimbo() || !fetch.InStep || fd.feedOf(b, from.Shard).subscriber != from ||
+			!l.hasAllOf(&fetch) ||
 			l.txns.Unsettled(from.Shard) {
 			feeds.Add((*wire.Feed)(nil))
 			continue
 		}
-		l.hear(b, from.Shard, &fetch)
-		feed := l.subscribe(b, from, &fetch, true, &l.outgoing.feed)
+		fd.hear(b, from.Shard, &fetch)
+		feed := fd.subscribe(b, from, &fetch, true, &l.pusher.outgoing.feed)
 		if mayJoin && fetch.WantsSummaries && feed.Current && (feed.Lease || b.Definition.CheckOnRead) {
-			feed.Epoch = l.join(l.feedOf(b, from.Shard), now)
+			feed.Epoch = l.summarizer.join(fd.feedOf(b, from.Shard), now)
 		}
 		feeds.Add(feed)
 	}
 	reply := &wire.RefreshesReply{Feeds: feeds.All}
 	if summarizes {
-		reply.Summaries = l.summarize(now)
+		reply.Summaries = l.summarizer.summarize(now)
 	}
 	req.Reply(&wire.Reply{Result: &wire.Reply_Refreshes{Refreshes: reply}})
 }
 
 // subscribe returns the answer to a fetch, and has later changes pushed if that leaves none out.
 // An answer that only renews a subscription is made in the given memory, and has the watermark itself and no copy.
-func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed) *wire.Feed {
-	f, now := l.feedOf(b, from.Shard), l.term.Now()
-	l.sendGathered(f)
+func (fd *feeder) subscribe(
+	b *build, from shard.Address, fetch *wire.Fetch, afterBarrier bool, renewal *wire.Feed,
+) *wire.Feed {
+	l := fd.leader
+	f, now := fd.feedOf(b, from.Shard), l.term.Now()
+	l.pusher.sendGathered(f)
 	f.decideOnGathering(fetch, now-f.fetchedAt)
 	var reply *wire.Feed
 	if fetch.InStep && f.subscriber == from {
@@ -188,7 +202,7 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 		f.sent = reply.Through
 	}
 	l.nameTimeline(reply)
-	l.listHidden(f, reply)
+	l.invalidator.listHidden(f, reply)
 	reply.HeardWidths = f.heardWidths
 	reply.Scanned = b.State == api.Index_READY || b.scan.Done && len(b.scan.Unindexable) == 0
 	f.subscriber = shard.Address{}
@@ -211,17 +225,18 @@ func (l *leader) subscribe(b *build, from shard.Address, fetch *wire.Fetch, afte
 			reply.Current, reply.Leader = true, l.timeline
 		}
 		if afterBarrier && fetch.WantsLease {
-			reply.Lease = l.grant(b, f, fetch.Leader, now)
+			reply.Lease = l.lessor.grant(b, f, fetch.Leader, now)
 		}
 	}
 	return reply
 }
 
-func (l *leader) feedOf(b *build, to api.ShardID) *feed {
-	f := l.feeds[to]
+func (fd *feeder) feedOf(b *build, to api.ShardID) *feed {
+	l := fd.leader
+	f := fd.feeds[to]
 	if f == nil {
 		f = &feed{shard: to, build: b.Build, logEnd: l.state.LogEnd, lease: lease{markUntil: l.electedAt + leaseWait}}
-		l.feeds[to] = f
+		fd.feeds[to] = f
 	}
 	return f
 }
@@ -231,13 +246,24 @@ func (m *machine) watermarkFor(index api.ShardID) *wire.Attempt {
 	return m.ledger.Watermark(index, m.state.Resolved)
 }
 
-func (l *leader) forgetRemovedBuilds() {
-	maps.DeleteFunc(l.feeds, func(_ api.ShardID, f *feed) bool {
+func (fd *feeder) forgetRemovedBuilds() {
+	l := fd.leader
+	maps.DeleteFunc(fd.feeds, func(_ api.ShardID, f *feed) bool {
 		removed := l.build(f.build) == nil
 		if removed {
 			f.unlogged.forget()
 		}
 		return removed
 	})
-	maps.DeleteFunc(l.widths, func(build api.BuildID, _ map[string]uint32) bool { return l.build(build) == nil })
+	maps.DeleteFunc(l.spreader.widths, func(id api.BuildID, _ map[string]uint32) bool { return l.build(id) == nil })
+}
+
+// feedTo returns the feed of an index shard, or nil if its build is gone.
+func (fd *feeder) feedTo(id api.ShardID) *feed {
+	for _, b := range fd.leader.builds {
+		if topology.Has(b.Ranges, id) {
+			return fd.feedOf(b, id)
+		}
+	}
+	return nil
 }

@@ -66,10 +66,10 @@ func (m *machine) cutsOverAgain(table *api.Table) bool {
 // since writes to these records stand still until both know.
 func (l *leader) announceFence() {
 	failpoint.Hit("parent-fenced")
-	l.sendAllGathered() // The feeds below say that no change has been left out.
+	l.pusher.sendAllGathered() // The feeds below say that no change has been left out.
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
-			if f := l.feeds[r.Shard]; f != nil && f.subscriber.Node != 0 {
+			if f := l.feeder.feeds[r.Shard]; f != nil && f.subscriber.Node != 0 {
 				feed := &wire.Feed{After: f.sent, Through: l.state.Lsn, Fence: topology.ParentIn(l.table, l.id), Prompt: true}
 				l.nameTimeline(feed)
 				l.term.Tell(f.subscriber, &wire.Request{Op: &wire.Request_Feed{Feed: feed}})

@@ -13,13 +13,13 @@ func (l *leader) Idle() bool {
 	for range l.locks.All() {
 		return false
 	}
-	for _, f := range l.feeds {
+	for _, f := range l.feeder.feeds {
 		if len(f.unlogged.entries) > 0 {
 			return false
 		}
 	}
-	unsent := len(l.unacknowledged) + len(l.wakes.refused) + len(l.outgoing.gathering)
-	if unsent > 0 || l.wakes.logEnd != l.state.LogEnd || l.hasAbandonedMarks() {
+	unsent := len(l.invalidator.unacknowledged) + len(l.wakes.refused) + len(l.pusher.outgoing.gathering)
+	if unsent > 0 || l.wakes.logEnd != l.state.LogEnd || l.standing.hasAbandonedMarks() {
 		return false
 	}
 	waiting := len(l.early) + len(l.throttle.awaitingTurn) + len(l.watchers.waiting) + len(l.parent.pulls)

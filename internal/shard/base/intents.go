@@ -42,7 +42,7 @@ func (l *leader) placeIntents(w *write) {
 		}
 	}
 	for _, leave := range w.leaves {
-		l.mark(w, leave.mutation, leave.feed, ended)
+		l.lessor.mark(w, leave.mutation, leave.feed, ended)
 	}
 	l.claim(w, func(err *api.Error) {
 		refusal = err

@@ -35,13 +35,23 @@ type hidden struct {
 	revealed func()
 }
 
+// invalidator hides the changes that commit before their marks, and reveals each once that is safe.
+type invalidator struct {
+	leader *leader
+	// unacknowledged is in order of LSN. Each of its changes holds a latch.
+	unacknowledged []unacknowledged
+	// lastRevealed is the latest change that was hidden and no longer is, until the log says so.
+	lastRevealed api.LSN
+	revealedAt   time.Duration
+}
+
 // preferInvalidation puts an attempt's mark after its commit, if it may be, unless it is to be a standing one.
-func (l *leader) preferInvalidation(w *write) {
-	if len(w.leaves) != 1 || l.sharesMark(w, w.leaves[0].feed) {
+func (iv *invalidator) preferInvalidation(w *write) {
+	if len(w.leaves) != 1 || iv.leader.standing.sharesMark(w, w.leaves[0].feed) {
 		return
 	}
 	leave := w.leaves[0].mutation
-	showsElsewhere := func(m *wire.Mutation) bool { return m.Shard != leave.Shard && !l.showsNothingYet(m.Shard) }
+	showsElsewhere := func(m *wire.Mutation) bool { return m.Shard != leave.Shard && !iv.showsNothingYet(m.Shard) }
 	if !slices.ContainsFunc(w.commit.Mutations, showsElsewhere) {
 		leave.Invalidates = true
 		w.invalidation, w.leaves = w.leaves[0], w.leaves[:0]
@@ -50,24 +60,27 @@ func (l *leader) preferInvalidation(w *write) {
 
 // showsNothingYet reports whether an index shard is of a shadow that is being built, and will get no clients without a lease.
 // A unique one could show a change by refusing a claim. A new index answers as soon as it is ready, whatever is hidden then.
-func (l *leader) showsNothingYet(id api.ShardID) bool {
-	return slices.ContainsFunc(l.builds, func(b *build) bool {
+func (iv *invalidator) showsNothingYet(id api.ShardID) bool {
+	return slices.ContainsFunc(iv.leader.builds, func(b *build) bool {
 		return b.Replaces != 0 && b.State == api.Index_BUILDING && !b.Definition.Unique && !b.Definition.CheckOnRead && topology.Has(b.Ranges, id)
 	})
 }
 
 // mayLeaseShadow reports whether every change from before the present definition has been revealed.
-func (l *leader) mayLeaseShadow() bool { return l.revealed() >= l.definedAt }
+func (iv *invalidator) mayLeaseShadow() bool {
+	return iv.revealed() >= iv.leader.definedAt
+}
 
 // hide takes a change that has been applied, and keeps it from being seen until its invalidation has ended.
-func (l *leader) hide(h *hidden) {
+func (iv *invalidator) hide(h *hidden) {
+	l := iv.leader
 	lsn := h.invalidation.mutation.Version
 	l.locks.Hide(h.guard, lsn)
 	if h.invalidation.feed.invalidating == lsn {
-		l.unacknowledged = append(l.unacknowledged, unacknowledged{h, lsn, l.term.Now()})
+		iv.unacknowledged = append(iv.unacknowledged, unacknowledged{h, lsn, l.term.Now()})
 		return
 	}
-	l.invalidate(h)
+	iv.invalidate(h)
 }
 
 // As a rule the push of a change is also its invalidation, and the index shard tells when it has that. Either message
@@ -84,38 +97,39 @@ type unacknowledged struct {
 
 // acknowledged takes an index shard's answer to a push. One that was meant for an
 // earlier leader on this node may name a change that has been lost, and whose LSN another has now.
-func (l *leader) acknowledged(change *wire.Position) {
-	at := slices.IndexFunc(l.unacknowledged, func(u unacknowledged) bool { return u.lsn == change.Lsn })
-	if at >= 0 && change.Timeline == l.timeline {
-		h := l.unacknowledged[at].hidden
-		l.unacknowledged = slices.Delete(l.unacknowledged, at, at+1)
-		l.invalidated(h)
+func (iv *invalidator) acknowledged(change *wire.Position) {
+	at := slices.IndexFunc(iv.unacknowledged, func(u unacknowledged) bool { return u.lsn == change.Lsn })
+	if at >= 0 && change.Timeline == iv.leader.timeline {
+		h := iv.unacknowledged[at].hidden
+		iv.unacknowledged = slices.Delete(iv.unacknowledged, at, at+1)
+		iv.invalidated(h)
 	}
 }
 
-func (l *leader) callForOverdue(now time.Duration) {
-	l.callForUnacknowledged(func(u unacknowledged) bool { return now-u.pushedAt >= acknowledgeWithin })
+func (iv *invalidator) callForOverdue(now time.Duration) {
+	iv.callForUnacknowledged(func(u unacknowledged) bool { return now-u.pushedAt >= acknowledgeWithin })
 }
 
-func (l *leader) callForUnacknowledged(due func(unacknowledged) bool) {
+func (iv *invalidator) callForUnacknowledged(due func(unacknowledged) bool) {
 	var calls []*hidden
-	l.unacknowledged = slices.DeleteFunc(l.unacknowledged, func(u unacknowledged) bool {
+	iv.unacknowledged = slices.DeleteFunc(iv.unacknowledged, func(u unacknowledged) bool {
 		if due(u) {
 			calls = append(calls, u.hidden)
 		}
 		return due(u)
 	})
 	for _, h := range calls {
-		l.invalidate(h)
+		iv.invalidate(h)
 	}
 }
 
 // invalidate needs to know nothing of the index shard's terms. The acknowledgement follows a barrier,
 // so any later leader there was elected after the commit, and its first lease comes with the change.
-func (l *leader) invalidate(h *hidden) {
+func (iv *invalidator) invalidate(h *hidden) {
+	l := iv.leader
 	e, f := h.invalidation.mutation, h.invalidation.feed
 	if l.term.Now() >= f.marksUntil() {
-		l.reveal(h)
+		iv.reveal(h)
 		return
 	}
 	req := l.intentRequest(e, e.Attempt)
@@ -123,31 +137,33 @@ func (l *leader) invalidate(h *hidden) {
 	mark.Mark, mark.Committed, mark.Timeline = true, e.Version, l.timelineOf(e.Version)
 	// An inherited change has its own leader's term. An index shard takes two leaders of one term for a restore.
 	mark.Leader = mark.Timeline
-	l.callWithMark(f, req, func(reply *wire.Reply) {
+	l.lessor.callWithMark(f, req, func(reply *wire.Reply) {
 		if reply.Error != nil {
-			l.term.After(markRetry, func() { l.invalidate(h) })
+			l.term.After(markRetry, func() { iv.invalidate(h) })
 			return
 		}
-		l.invalidated(h)
+		iv.invalidated(h)
 	})
 }
 
-func (l *leader) invalidated(h *hidden) {
+func (iv *invalidator) invalidated(h *hidden) {
 	failpoint.Hit("mark-placed")
-	l.resumeGranting(h.invalidation.feed)
-	l.reveal(h)
+	iv.leader.lessor.resumeGranting(h.invalidation.feed)
+	iv.reveal(h)
 }
 
-func (l *leader) reveal(h *hidden) {
-	l.lastRevealed, l.revealedAt = max(l.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
-	l.revealElsewhere(h.elsewhere)
+func (iv *invalidator) reveal(h *hidden) {
+	l := iv.leader
+	iv.lastRevealed, iv.revealedAt = max(iv.lastRevealed, h.invalidation.mutation.Version), l.term.Now()
+	iv.revealElsewhere(h.elsewhere)
 	l.locks.Reveal(h.guard)
 	h.revealed()
 	l.parent.releasePulls()
 }
 
 // revealed returns the LSN up to which no change is hidden.
-func (l *leader) revealed() api.LSN {
+func (iv *invalidator) revealed() api.LSN {
+	l := iv.leader
 	if oldest := l.locks.OldestHidden(); oldest != 0 {
 		return oldest - 1
 	}
@@ -158,16 +174,18 @@ func (l *leader) revealed() api.LSN {
 const idleAfter = time.Second
 
 // logRevealed keeps the next leader of an idle shard from hiding its last changes again.
-func (l *leader) logRevealed(now time.Duration) {
-	if l.lastRevealed > l.state.Revealed && l.lastRevealed <= l.revealed() && now >= l.revealedAt+idleAfter {
-		l.lastRevealed = 0
-		l.propose(&wire.BaseCommand{Revealed: l.revealed()}, func(any) {})
+func (iv *invalidator) logRevealed(now time.Duration) {
+	l := iv.leader
+	if iv.lastRevealed > l.state.Revealed && iv.lastRevealed <= iv.revealed() && now >= iv.revealedAt+idleAfter {
+		iv.lastRevealed = 0
+		l.propose(&wire.BaseCommand{Revealed: iv.revealed()}, func(any) {})
 	}
 }
 
 // hideInherited hides again the changes that an earlier leader may not have got round to revealing.
 // They are all in the change log, which is never trimmed beyond a hidden one.
-func (l *leader) hideInherited() {
+func (iv *invalidator) hideInherited() {
+	l := iv.leader
 	var inherited []*wire.Mutation
 	elsewhere := map[api.LSN][]*wire.Mutation{}
 	l.scanChanges(max(l.state.Revealed, l.state.Trimmed), func(e *wire.Mutation) {
@@ -178,28 +196,18 @@ func (l *leader) hideInherited() {
 		}
 	})
 	for _, e := range inherited {
-		primary := l.feedTo(e.Shard)
+		primary := l.feeder.feedTo(e.Shard)
 		if primary == nil { // The leases of a build that is gone were waited out.
 			continue
 		}
 		g := &locks.Guard{Key: e.Key[e.RecordAt:]}
 		h := &hidden{guard: g, invalidation: leaving{e, primary}, revealed: func() { l.locks.Release(g) }}
 		for _, other := range elsewhere[e.Version] {
-			if f := l.feedTo(other.Shard); f != nil {
+			if f := l.feeder.feedTo(other.Shard); f != nil {
 				h.elsewhere = append(h.elsewhere, hideAt(f, other))
 			}
 		}
 		l.locks.Restore(g)
-		l.hide(h)
+		iv.hide(h)
 	}
-}
-
-// feedTo returns the feed of an index shard, or nil if its build is gone.
-func (l *leader) feedTo(id api.ShardID) *feed {
-	for _, b := range l.builds {
-		if topology.Has(b.Ranges, id) {
-			return l.feedOf(b, id)
-		}
-	}
-	return nil
 }

@@ -27,7 +27,8 @@ type lapses struct {
 }
 
 // inheritLapses must be called at the election, before any change is hidden again.
-func (l *leader) inheritLapses() {
+func (ls *lessor) inheritLapses() {
+	l := ls.leader
 	logged := l.state.Lapses
 	if logged == nil || l.state.EraDue || l.term.MayHaveForgotten(l.state.LoggedVector) {
 		return
@@ -35,43 +36,46 @@ func (l *leader) inheritLapses() {
 	for i, id := range logged.Shards {
 		for _, b := range l.builds {
 			if topology.Has(b.Ranges, id) {
-				f := l.feedOf(b, id)
+				f := l.feeder.feedOf(b, id)
 				f.markUntil = l.electedAt + time.Duration(logged.WithinMs[i])*time.Millisecond
-				l.lapses.feeds = append(l.lapses.feeds, f)
+				ls.lapses.feeds = append(ls.lapses.feeds, f)
 			}
 		}
 	}
 }
 
 // stopGranting is called when a mark has failed, so that the index shard's lease runs out.
-func (l *leader) stopGranting(f *feed) {
+func (ls *lessor) stopGranting(f *feed) {
+	l := ls.leader
 	f.noGrantUntil = l.term.Now() + noGrantTime
-	if f.epoch == l.epoch {
-		l.epoch = nil
+	if f.epoch == l.summarizer.epoch {
+		l.summarizer.epoch = nil
 	}
-	if !slices.Contains(l.lapses.feeds, f) {
-		l.lapses.feeds = append(l.lapses.feeds, f)
+	if !slices.Contains(ls.lapses.feeds, f) {
+		ls.lapses.feeds = append(ls.lapses.feeds, f)
 	}
 }
 
 // resumeGranting is called when an index shard is back. It gets a lease once the end of its lapse has been applied.
-func (l *leader) resumeGranting(f *feed) {
+func (ls *lessor) resumeGranting(f *feed) {
 	f.noGrantUntil = 0
-	if at := slices.Index(l.lapses.feeds, f); at >= 0 {
-		l.lapses.feeds, l.lapses.dueAt = slices.Delete(l.lapses.feeds, at, at+1), 0
-		l.logLapses(l.term.Now())
+	if at := slices.Index(ls.lapses.feeds, f); at >= 0 {
+		ls.lapses.feeds, ls.lapses.dueAt = slices.Delete(ls.lapses.feeds, at, at+1), 0
+		ls.logLapses(ls.leader.term.Now())
 	}
 }
 
 // hasLapse reports whether a later leader may find a lapse of an index shard in the log.
-func (l *leader) hasLapse(f *feed) bool {
-	return slices.Contains(l.state.Lapses.GetShards(), f.shard) || slices.Contains(l.lapses.proposed.GetShards(), f.shard)
+func (ls *lessor) hasLapse(f *feed) bool {
+	return slices.Contains(ls.leader.state.Lapses.GetShards(), f.shard) ||
+		slices.Contains(ls.lapses.proposed.GetShards(), f.shard)
 }
 
 // logLapses brings the log up to date. One command has all the lapses, and follows the last by as long as a mark
 // takes to fail. So a node that is overloaded, and whose marks fail for that reason, gets little more to do.
-func (l *leader) logLapses(now time.Duration) {
-	s := &l.lapses
+func (ls *lessor) logLapses(now time.Duration) {
+	l := ls.leader
+	s := &ls.lapses
 	if len(s.feeds) == 0 && l.state.Lapses == nil {
 		return
 	}

@@ -83,7 +83,7 @@ func (t *throttle) awaited(e *wire.Mutation) *feed {
 	if !e.Large() {
 		return nil
 	}
-	if f := t.leader.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !t.absent(f) {
+	if f := t.leader.feeder.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !t.absent(f) {
 		return f
 	}
 	return nil
@@ -192,7 +192,7 @@ func (t *throttle) absent(f *feed) bool {
 // all large entries, whoever they are for. One that takes much longer is recovering from an outage, and is not waited for.
 func (t *throttle) longestChase() (longest time.Duration) {
 	l := t.leader
-	for _, f := range l.feeds {
+	for _, f := range l.feeder.feeds {
 		if chase := l.term.Now() - f.behindSince; f.behindSince != 0 && chase < 2*stalledAfter && !t.absent(f) {
 			longest = max(longest, chase)
 		}
@@ -231,7 +231,7 @@ func (t *throttle) forgetAbsent(now time.Duration) {
 	if t.largeBytes == 0 {
 		return
 	}
-	for _, f := range t.leader.feeds {
+	for _, f := range t.leader.feeder.feeds {
 		u := &f.unlogged
 		if len(u.entries) == 0 {
 			continue

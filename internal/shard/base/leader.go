@@ -13,8 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// leader is one term's memory. It takes writes and keeps the index shards fed, and gives every other job to a part
-// that has that job's state.
+// leader is one term's memory. It takes writes, and gives every other job to a part that has that job's state.
 type leader struct {
 	*machine
 	cachedRecords
@@ -33,17 +32,13 @@ type leader struct {
 	// No change after definedAt was made under an earlier definition.
 	definedAt api.LSN
 
-	feeds  map[api.ShardID]*feed             // by index shard
-	widths map[api.BuildID]map[string]uint32 // by build and value, as first buckets have announced them
-	epoch  *summaryEpoch                     // nil unless summaries renew some leases
-	lapses lapses
-	wakes  wakes
-	// unacknowledged is in order of LSN. Each of its changes holds a latch.
-	unacknowledged []unacknowledged
-	outgoing       outgoing
-	// lastRevealed is the latest change that was hidden and no longer is, until the log says so. That was at revealedAt.
-	lastRevealed api.LSN
-	revealedAt   time.Duration
+	feeder      feeder
+	pusher      pusher
+	lessor      lessor
+	summarizer  summarizer
+	invalidator invalidator
+	spreader    spreader
+	wakes       wakes
 
 	reads       reads
 	throttle    throttle
@@ -85,12 +80,17 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l := &leader{
 		machine: m, term: term, electedAt: term.Now(),
 		cachedRecords: newCachedRecords(m, m.options.CacheBytes), resultFinder: newResultFinder(m, term),
-		feeds:  map[api.ShardID]*feed{},
-		widths: map[api.BuildID]map[string]uint32{},
 		agedAt: term.Now(), timeline: term.Rand().Uint64() | 1, fencing: m.fenced,
 		filled: term.WatchCopies(), definedAt: m.state.Lsn,
 	}
 	l.reads = reads{cachedRecords: &l.cachedRecords, term: term, locks: &l.locks, send: l.replyOnceRevealed}
+	l.standing = standingMarks{leader: l}
+	l.feeder = feeder{leader: l, feeds: map[api.ShardID]*feed{}}
+	l.pusher = pusher{leader: l}
+	l.lessor = lessor{leader: l}
+	l.summarizer = summarizer{leader: l}
+	l.invalidator = invalidator{leader: l}
+	l.spreader = spreader{leader: l, widths: map[api.BuildID]map[string]uint32{}}
 	l.throttle = throttle{leader: l}
 	l.fullDisks = fullDisks{leader: l, own: term.FullDisk()}
 	l.wakes = wakes{leader: l, logEnd: m.state.LogEnd}
@@ -106,8 +106,8 @@ func newLeader(m *machine, term shard.Term) *leader {
 		l.beginReconciling()
 	}
 	l.resumeIfRebooted()
-	l.inheritLapses()
-	l.hideInherited()
+	l.lessor.inheritLapses()
+	l.invalidator.hideInherited()
 	l.inheritTransactions()
 	l.trimmer.schedule()
 	l.definer.followCatalog()
@@ -117,7 +117,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 func (l *leader) Serve(req *shard.Request) {
 	switch {
 	case req.GetInvalidated() != nil:
-		l.acknowledged(req.GetInvalidated())
+		l.invalidator.acknowledged(req.GetInvalidated())
 		req.Reply(nil)
 		return
 	case l.table == nil:
@@ -150,13 +150,13 @@ func (l *leader) Serve(req *shard.Request) {
 		req.NoLeaderLease = true // It reads records, so it leans on no clock.
 		l.serveRead(req)
 	case *wire.Request_Fetch:
-		l.fetch(req, op.Fetch)
+		l.feeder.fetch(req, op.Fetch)
 	case *wire.Request_AwaitIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
 	case *wire.Request_Aggregate:
 		l.aggregator.Add(l.term, req, op.Aggregate)
 	case *wire.Request_Refreshes:
-		l.term.Barrier(req, func() { l.answerRefreshes(req, op.Refreshes) })
+		l.term.Barrier(req, func() { l.feeder.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
 		l.term.Barrier(req, func() { l.reads.expect(req, op.Expect) })
 	case *wire.Request_Repair:
@@ -177,7 +177,7 @@ func (l *leader) Serve(req *shard.Request) {
 func (l *leader) Tick() {
 	now := l.term.Now()
 	l.fullDisks.own = l.term.FullDisk()
-	l.sendAllGathered()
+	l.pusher.sendAllGathered()
 	l.resumeIfRebooted()
 	if l.reconciling != nil {
 		l.reconciling.tick()
@@ -188,10 +188,10 @@ func (l *leader) Tick() {
 	l.throttle.forgetAbsent(now)
 	l.throttle.giveTurns()
 	l.sweep()
-	l.logRevealed(now)
-	l.endAbandonedMarks()
-	l.callForOverdue(now)
-	l.logLapses(now)
+	l.invalidator.logRevealed(now)
+	l.standing.endAbandonedMarks()
+	l.invalidator.callForOverdue(now)
+	l.lessor.logLapses(now)
 	l.wakes.tick(now)
 	l.expireIdempotencyRecords(now)
 	l.purger.tick(now)

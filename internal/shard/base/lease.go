@@ -80,8 +80,15 @@ func (b *build) usesMarks() bool {
 	return b.State != api.Index_BUILDING && !b.Definition.CheckOnRead
 }
 
+// lessor grants source leases, and places the marks that they promise.
+type lessor struct {
+	leader *leader
+	lapses lapses
+}
+
 // mayLease reports whether any of a build's shards may get a lease now.
-func (l *leader) mayLease(b *build) bool {
+func (ls *lessor) mayLease(b *build) bool {
+	l := ls.leader
 	listed := topology.Build(l.term.View().Table(l.table.Id), b.Build)
 	if !b.usesMarks() || listed.GetState() != api.Index_READY || l.definer.proposed {
 		return false
@@ -89,7 +96,7 @@ func (l *leader) mayLease(b *build) bool {
 	if !l.reconciling.allowsLease(b) {
 		return false
 	}
-	if b.Replaces != 0 && !l.mayLeaseShadow() {
+	if b.Replaces != 0 && !l.invalidator.mayLeaseShadow() {
 		return false
 	}
 	return true
@@ -97,14 +104,15 @@ func (l *leader) mayLease(b *build) bool {
 
 // grant reports whether a fetch that has passed a barrier gets a lease. Asking turns marking on
 // either way, so that the unmarked attempts drain and the next fetch gets one.
-func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
-	if !l.mayLease(b) {
+func (ls *lessor) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bool {
+	l := ls.leader
+	if !ls.mayLease(b) {
 		return false
 	}
 	if now >= f.noGrantUntil {
-		l.resumeGranting(f)
+		ls.resumeGranting(f)
 	}
-	if now < f.noGrantUntil || l.hasLapse(f) {
+	if now < f.noGrantUntil || ls.hasLapse(f) {
 		l.wakes.refuseForNow(f)
 		return false
 	}
@@ -119,13 +127,14 @@ func (l *leader) grant(b *build, f *feed, to api.LeaderID, now time.Duration) bo
 
 // leasesOutlive reports whether a definition removes a build whose shards may still trust unmarked rows. It must
 // then wait. A build that is replaced by a rebuild is removed before its shards have logged their fences.
-func (l *leader) leasesOutlive(table *api.Table) bool {
+func (ls *lessor) leasesOutlive(table *api.Table) bool {
+	l := ls.leader
 	for _, b := range l.builds {
 		if table.Dropping || !b.usesMarks() || kept(topology.Build(table, b.Build)) {
 			continue
 		}
 		for _, r := range b.Ranges {
-			if l.term.Now() < l.feedOf(b, r.Shard).marksUntil() {
+			if l.term.Now() < l.feeder.feedOf(b, r.Shard).marksUntil() {
 				return true
 			}
 		}
@@ -137,7 +146,8 @@ func (l *leader) leasesOutlive(table *api.Table) bool {
 //
 // The leader that acknowledges a mark has passed a barrier since it was sent, so any other that had been heard
 // of by then can answer no page. One that was first heard of meanwhile may be the later, and have a lease.
-func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
+func (ls *lessor) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
+	l := ls.leader
 	if l.term.Now() >= f.marksUntil() || w.req.Answered() {
 		w.noteRemoval(f, nil)
 		done()
@@ -151,18 +161,18 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 		done()
 		return
 	}
-	l.callWithMark(f, l.intentFor(leave, w, true), func(reply *wire.Reply) {
+	ls.callWithMark(f, l.intentFor(leave, w, true), func(reply *wire.Reply) {
 		if reply.Error != nil {
-			l.term.After(markRetry, func() { l.mark(w, leave, f, done) })
+			l.term.After(markRetry, func() { ls.mark(w, leave, f, done) })
 			return
 		}
 		if f.holder != holder {
-			l.mark(w, leave, f, done)
+			ls.mark(w, leave, f, done)
 			return
 		}
 		f.hearOf(reply.GetMarkedBy())
 		failpoint.Hit("mark-placed")
-		l.resumeGranting(f)
+		ls.resumeGranting(f)
 		w.noteRemoval(f, f.holder)
 		done()
 	})
@@ -170,11 +180,12 @@ func (l *leader) mark(w *write, leave *wire.Mutation, f *feed, done func()) {
 
 // callWithMark sends a mark, and stops granting if that fails. It waits no longer than the lease lasts, for after
 // that the write needs no mark. A call that was cut short for this reason says nothing against the index shard.
-func (l *leader) callWithMark(f *feed, mark *wire.Request, done func(*wire.Reply)) {
+func (ls *lessor) callWithMark(f *feed, mark *wire.Request, done func(*wire.Reply)) {
+	l := ls.leader
 	timeout := min(markTimeout, f.marksUntil()-l.term.Now())
 	l.term.Call(f.shard, mark, timeout, func(reply *wire.Reply) {
 		if reply.Error != nil && timeout == markTimeout {
-			l.stopGranting(f)
+			ls.stopGranting(f)
 		}
 		done(reply)
 	})

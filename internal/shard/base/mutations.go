@@ -106,7 +106,7 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 	if before.Key != nil {
 		width = b.widthOf(old, value)
 	} else {
-		width = l.chooseWidth(c, b, after)
+		width = l.spreader.chooseWidth(c, b, after)
 	}
 	if width != b.frozenWidth(value) {
 		c.Widths = append(c.Widths, &wire.Width{Build: b.Build, Width: width, Value: bytes.Clone(b.widthName(value))})
@@ -124,7 +124,7 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 	}
 	c.Mutations = append(c.Mutations, put)
 	if put.Large() {
-		l.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.
+		l.feeder.feedOf(b, put.Shard) // Its index shard may have yet to find this leader.
 	}
 	if stays && carried {
 		l.needMark(w, b, put)
@@ -137,7 +137,7 @@ func (l *leader) addPut(w *write, b *build, old *wire.Stored, before, after sche
 // needMark notes that a mutation outdates an entry which its index shard may be trusting.
 func (l *leader) needMark(w *write, b *build, m *wire.Mutation) {
 	if b.usesMarks() {
-		w.leaves = append(w.leaves, leaving{m, l.feedOf(b, m.Shard)})
+		w.leaves = append(w.leaves, leaving{m, l.feeder.feedOf(b, m.Shard)})
 	}
 }
 

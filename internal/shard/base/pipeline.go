@@ -155,7 +155,7 @@ func (l *leader) readProposed(stored *wire.Stored, w *write) (unpatched []byte) 
 // wouldShowHidden reports whether a commit would tell an index shard of a change that is hidden for another's sake.
 func (l *leader) wouldShowHidden(c *wire.Commit, a ahead) bool {
 	return a.hiddenFrom != 0 && slices.ContainsFunc(c.Mutations, func(m *wire.Mutation) bool {
-		return m.Shard != a.hiddenFrom && !l.showsNothingYet(m.Shard)
+		return m.Shard != a.hiddenFrom && !l.invalidator.showsNothingYet(m.Shard)
 	})
 }
 

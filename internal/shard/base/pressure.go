@@ -37,7 +37,7 @@ func (t *throttle) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	}
 	var backlog time.Duration
 	for _, e := range c.Mutations {
-		backlog = max(backlog, t.backlogOf(l.feeds[e.Shard]))
+		backlog = max(backlog, t.backlogOf(l.feeder.feeds[e.Shard]))
 		if f := t.awaited(e); f != nil {
 			backlog = max(backlog, f.unlogged.age(l.term.Now()))
 		}

@@ -43,7 +43,8 @@ type hiddenEntries struct {
 
 // choosePrimary takes an attempt that is about to place its intents, and puts one of its marks after the commit if it may.
 // The writes of a busy key mark first, since they could not follow each other otherwise (pipeline.go).
-func (l *leader) choosePrimary(w *write) {
+func (iv *invalidator) choosePrimary(w *write) {
+	l := iv.leader
 	alone := w.guard.Before() == nil && w.guard.Behind() == nil && w.standing == nil
 	if len(w.leaves) == 0 || len(w.commit.Mutations) > maxHiddenEntries || !alone || w.repair != nil ||
 		l.options.MarkFirst || version.Behind(l.term.View().Format) {
@@ -51,8 +52,8 @@ func (l *leader) choosePrimary(w *write) {
 	}
 	primary := slices.MaxFunc(w.leaves, func(a, b leaving) int { return cmp.Compare(a.feed.readRate, b.feed.readRate) })
 	// A shard that nobody reads has nothing to gain, and one whose marks fail would keep the change hidden for long.
-	stalled := l.term.Now() < primary.feed.noGrantUntil || l.state.Lsn-l.revealed() > maxHiddenLSNs
-	if primary.feed.readRate == 0 || stalled || !l.mayBePrimary(w, primary) {
+	stalled := l.term.Now() < primary.feed.noGrantUntil || l.state.Lsn-iv.revealed() > maxHiddenLSNs
+	if primary.feed.readRate == 0 || stalled || !iv.mayBePrimary(w, primary) {
 		return
 	}
 	failpoint.Hit("primary-chosen")
@@ -62,17 +63,18 @@ func (l *leader) choosePrimary(w *write) {
 	for _, e := range w.commit.Mutations {
 		if e.Shard != primary.feed.shard && e.ChangesEntry() {
 			e.Hidden = true
-			w.elsewhere = append(w.elsewhere, hideAt(l.feeds[e.Shard], e))
+			w.elsewhere = append(w.elsewhere, hideAt(l.feeder.feeds[e.Shard], e))
 		}
 	}
 }
 
 // mayBePrimary reports whether one invalidation would do for a leave's shard, and all the others can hide the change.
 // A unique index cannot, since it shows a change by the claims that it grants and refuses.
-func (l *leader) mayBePrimary(w *write, primary leaving) bool {
+func (iv *invalidator) mayBePrimary(w *write, primary leaving) bool {
+	l := iv.leader
 	needsSecondMark := func(other leaving) bool { return other != primary && other.feed == primary.feed }
 	cannotHide := func(e *wire.Mutation) bool {
-		f := l.feeds[e.Shard]
+		f := l.feeder.feeds[e.Shard]
 		return f != primary.feed && (f == nil || l.build(f.build).Definition.Unique || len(f.hidden) >= maxHiddenEntries)
 	}
 	return !slices.ContainsFunc(w.leaves, needsSecondMark) && !slices.ContainsFunc(w.commit.Mutations, cannotHide)
@@ -93,7 +95,8 @@ func unlist(elsewhere []leaving) {
 
 // revealElsewhere tells the other shards of a change that is no longer hidden. One that has been sent the change already
 // gets a push without it on the list, unless it has no pages to spare a check.
-func (l *leader) revealElsewhere(elsewhere []leaving) {
+func (iv *invalidator) revealElsewhere(elsewhere []leaving) {
+	l := iv.leader
 	unlist(elsewhere)
 	for i, at := range elsewhere {
 		f, now := at.feed, l.term.Now()
@@ -105,8 +108,8 @@ func (l *leader) revealElsewhere(elsewhere []leaving) {
 		prompt := now < f.promptUntil || f.awaitsEndOfMark(at.mutation)
 		wasListed := f.sent >= at.mutation.Version
 		if prompt || wasListed && f.readRate > 0 || !wasListed && !f.gathers {
-			l.outgoing.feed = wire.Feed{Prompt: prompt}
-			l.send(f, &l.outgoing.feed, now)
+			l.pusher.outgoing.feed = wire.Feed{Prompt: prompt}
+			l.pusher.send(f, &l.pusher.outgoing.feed, now)
 		}
 	}
 }
@@ -115,7 +118,8 @@ func (l *leader) revealElsewhere(elsewhere []leaving) {
 func (f *feed) awaitsEndOfMark(e *wire.Mutation) bool { return f.readRate > 0 && mayEndMark(e) }
 
 // listHidden makes a feed say which of all the changes so far are hidden. The feed shares no memory with their writes.
-func (l *leader) listHidden(f *feed, feed *wire.Feed) {
+func (iv *invalidator) listHidden(f *feed, feed *wire.Feed) {
+	l := iv.leader
 	if version.Behind(l.term.View().Format) && !f.hasHadHidden {
 		return
 	}

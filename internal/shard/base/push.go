@@ -40,14 +40,21 @@ type outgoing struct {
 	gathering []*feed
 }
 
+// pusher sends changes to the index shards that have subscribed.
+type pusher struct {
+	leader   *leader
+	outgoing outgoing
+}
+
 // push sends the change that was just applied to its subscribers. It keeps nothing of the mutations.
-func (l *leader) push(mutations []*wire.Mutation, marked bool) {
+func (ps *pusher) push(mutations []*wire.Mutation, marked bool) {
+	l := ps.leader
 	if len(mutations) == 0 {
 		return
 	}
-	out, now := &l.outgoing, l.term.Now()
+	out, now := &ps.outgoing, l.term.Now()
 	for i, first := range mutations {
-		f := l.feeds[first.Shard]
+		f := l.feeder.feeds[first.Shard]
 		if f == nil || f.lastChange == l.state.Lsn {
 			continue
 		}
@@ -71,9 +78,9 @@ func (l *leader) push(mutations []*wire.Mutation, marked bool) {
 		own := feed.Mutations
 		mayWait := f.gathers && !feed.Prompt && !feed.Invalidates || hidden && !large // See revealElsewhere.
 		if mayWait && len(f.gathered) < maxGatheredBytes {
-			l.gather(f, feed)
+			ps.gather(f, feed)
 		} else {
-			l.send(f, feed, now)
+			ps.send(f, feed, now)
 		}
 		clear(own)
 		out.mutations = own[:0]
@@ -86,16 +93,17 @@ func mayEndMark(e *wire.Mutation) bool {
 }
 
 // gather takes a feed that has nothing but mutations.
-func (l *leader) gather(f *feed, feed *wire.Feed) {
+func (ps *pusher) gather(f *feed, feed *wire.Feed) {
 	if len(f.gathered) == 0 {
-		l.outgoing.gathering = append(l.outgoing.gathering, f)
+		ps.outgoing.gathering = append(ps.outgoing.gathering, f)
 	}
 	f.gathered = wire.Append(f.gathered, feed)
 }
 
 // send completes a feed that has the latest change, if any, and pushes it with all that has been gathered before that.
-func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
-	out, to := &l.outgoing, f.subscriber
+func (ps *pusher) send(f *feed, feed *wire.Feed, now time.Duration) {
+	l := ps.leader
+	out, to := &ps.outgoing, f.subscriber
 	if len(f.gathered) > 0 {
 		feed.Mutations = append(out.decoder.Decode(f.gathered).Mutations, feed.Mutations...)
 		f.gathered = f.gathered[:0] // Its bytes stay as they are until Tell has copied them.
@@ -107,7 +115,7 @@ func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
 	}
 	l.nameTimeline(feed)
 	if f.hasHadHidden {
-		l.listHidden(f, feed)
+		l.invalidator.listHidden(f, feed)
 	}
 	f.sent = l.state.Lsn
 	f.pushed += feed.SizeVT()
@@ -121,18 +129,18 @@ func (l *leader) send(f *feed, feed *wire.Feed, now time.Duration) {
 }
 
 // sendGathered must be called before an index shard is told that it has been sent everything.
-func (l *leader) sendGathered(f *feed) {
+func (ps *pusher) sendGathered(f *feed) {
 	if len(f.gathered) > 0 {
-		l.outgoing.feed = wire.Feed{}
-		l.send(f, &l.outgoing.feed, l.term.Now())
+		ps.outgoing.feed = wire.Feed{}
+		ps.send(f, &ps.outgoing.feed, ps.leader.term.Now())
 	}
 }
 
 // sendAllGathered is called at each tick.
-func (l *leader) sendAllGathered() {
-	out := &l.outgoing
+func (ps *pusher) sendAllGathered() {
+	out := &ps.outgoing
 	for _, f := range out.gathering {
-		l.sendGathered(f)
+		ps.sendGathered(f)
 	}
 	clear(out.gathering)
 	out.gathering = out.gathering[:0]

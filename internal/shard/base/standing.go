@@ -32,6 +32,7 @@ type standing struct {
 
 // standingMarks is what a leader knows of all of them.
 type standingMarks struct {
+	leader *leader
 	// all is bounded by the open requests.
 	all []*standing
 	// abandoned is the latest sequence of any that no commit has ended, because the write that had them made none.
@@ -43,14 +44,15 @@ func (s *standing) covers(f *feed) bool { return s != nil && slices.Contains(s.h
 
 // sharesMark reports whether a write that could commit first had better mark first. That is so if its mark is standing
 // already, or if so many writes wait behind it that one mark saves the lane as many acknowledgements.
-func (l *leader) sharesMark(w *write, f *feed) bool {
+func (st *standingMarks) sharesMark(w *write, f *feed) bool {
 	waiters, _ := w.guard.Waiters()
-	return w.standing.covers(f) || waiters >= minWaiters && !version.Behind(l.term.View().Format)
+	return w.standing.covers(f) || waiters >= minWaiters && !version.Behind(st.leader.term.View().Format)
 }
 
 // heir returns the write that is to have the marks next, or nil. It must be the very next in the line, since
 // the change of anything in between would end them.
-func (l *leader) heir(w *write) *write {
+func (st *standingMarks) heir(w *write) *write {
+	l := st.leader
 	behind := w.guard.Behind()
 	if behind == nil || version.Behind(l.term.View().Format) || w.standing != nil && l.term.Now() >= w.standing.until {
 		return nil
@@ -61,19 +63,20 @@ func (l *leader) heir(w *write) *write {
 
 // handOnMarks takes a write that is about to be proposed. One that a new definition may overtake hands nothing on,
 // since its next attempt would come between it and its heir.
-func (l *leader) handOnMarks(w *write) {
+func (st *standingMarks) handOnMarks(w *write) {
+	l := st.leader
 	s := w.standing
 	if s == nil && len(w.removals) == 0 {
 		return
 	}
-	next := l.heir(w)
+	next := st.heir(w)
 	if next == nil || l.forecast.distance(w.ticket) == 0 {
-		l.endStanding(w)
+		st.endStanding(w)
 		return
 	}
 	if s == nil {
 		s = &standing{sequence: w.commit.Attempt.Sequence, until: l.term.Now() + maxStandingTime}
-		l.standing.all = append(l.standing.all, s)
+		st.all = append(st.all, s)
 	}
 	for _, r := range w.removals {
 		if r.markedAt != nil && !slices.Contains(s.holders, r.markedAt) {
@@ -87,20 +90,20 @@ func (l *leader) handOnMarks(w *write) {
 }
 
 // handOnUnusedMarks takes a write that is about to pass its latch on or to leave, and may have proposed nothing.
-func (l *leader) handOnUnusedMarks(w *write) {
+func (st *standingMarks) handOnUnusedMarks(w *write) {
 	if w.standing == nil {
 		return
 	}
-	if next := l.heir(w); next != nil {
+	if next := st.heir(w); next != nil {
 		w.standing, next.standing = nil, w.standing
 		return
 	}
-	l.standing.abandoned = max(l.standing.abandoned, w.standing.sequence)
-	l.endStanding(w)
+	st.abandoned = max(st.abandoned, w.standing.sequence)
+	st.endStanding(w)
 }
 
-func (l *leader) endStanding(w *write) {
-	l.standing.all = slices.DeleteFunc(l.standing.all, func(s *standing) bool { return s == w.standing })
+func (st *standingMarks) endStanding(w *write) {
+	st.all = slices.DeleteFunc(st.all, func(s *standing) bool { return s == w.standing })
 	w.standing = nil
 }
 
@@ -112,17 +115,18 @@ func (m *standingMarks) holdBack(sequence uint64) uint64 {
 	return sequence
 }
 
-func (l *leader) hasAbandonedMarks() bool {
-	return l.standing.abandoned != 0 && l.standing.abandoned >= l.state.Resolved.Sequence
+func (st *standingMarks) hasAbandonedMarks() bool {
+	return st.abandoned != 0 && st.abandoned >= st.leader.state.Resolved.Sequence
 }
 
 // endAbandonedMarks raises the watermark past them, if no write has done so. It proposes an attempt under no
 // definition of the table, which therefore has no other effect.
-func (l *leader) endAbandonedMarks() {
-	if !l.hasAbandonedMarks() || l.resolvable() <= l.standing.abandoned {
+func (st *standingMarks) endAbandonedMarks() {
+	l := st.leader
+	if !st.hasAbandonedMarks() || l.resolvable() <= st.abandoned {
 		return
 	}
-	l.standing.abandoned = 0
+	st.abandoned = 0
 	w := &write{attempt: attempt{commit: &wire.Commit{}}}
 	l.openAttempt(w)
 	l.closeAttempt(w)

@@ -68,37 +68,46 @@ func (f *feed) noteChange(lsn api.LSN) {
 	f.lastChange = lsn
 }
 
+// summarizer renews many leases by one answer.
+type summarizer struct {
+	leader *leader
+	epoch  *summaryEpoch // nil unless summaries renew some leases
+}
+
 // mayHaveEpoch must be called after the barrier of each round of refreshes. It ends an epoch that cannot go on.
-func (l *leader) mayHaveEpoch(now time.Duration) bool {
+func (sm *summarizer) mayHaveEpoch(now time.Duration) bool {
+	l := sm.leader
 	crowded := l.logBytes() > max(uint64(l.options.MaxLogBytes)/crowdedLogPart, uncrowdedLogBytes)
-	withholdsLease := func(b *build) bool { return b.usesMarks() && !l.mayLease(b) }
+	withholdsLease := func(b *build) bool { return b.usesMarks() && !l.lessor.mayLease(b) }
 	may := !l.fenced && !l.inLimbo() && !crowded && !slices.ContainsFunc(l.builds, withholdsLease)
-	if e := l.epoch; e != nil {
+	if e := sm.epoch; e != nil {
 		span := wire.Feed{After: e.past[0].lsn, Through: l.state.Lsn}
 		l.nameTimeline(&span)
 		unbroken := now < e.renewedAt+leaseWait
 		if !may || !unbroken || e.tableVersion != l.table.Version || span.Timeline != 0 || len(span.Eras) > 0 {
-			l.epoch = nil
+			sm.epoch = nil
 		}
 	}
 	return may
 }
 
 // join takes an index shard that is being told that it is current, and has got a lease if it uses any.
-func (l *leader) join(f *feed, now time.Duration) (epoch uint64) {
-	if l.epoch == nil {
-		l.epoch = &summaryEpoch{
+func (sm *summarizer) join(f *feed, now time.Duration) (epoch uint64) {
+	l := sm.leader
+	if sm.epoch == nil {
+		sm.epoch = &summaryEpoch{
 			id: max(l.term.Rand().Uint64(), wire.NoEpoch+1), tableVersion: l.table.Version,
 			renewedAt: now, past: []lsnAt{{l.state.Lsn, now}},
 		}
 	}
-	f.epoch = l.epoch
+	f.epoch = sm.epoch
 	return f.epoch.id
 }
 
 // summarize renews the epoch, if there is one.
-func (l *leader) summarize(now time.Duration) *wire.Summaries {
-	e := l.epoch
+func (sm *summarizer) summarize(now time.Duration) *wire.Summaries {
+	l := sm.leader
+	e := sm.epoch
 	if e == nil {
 		return &wire.Summaries{Words: []uint64{wire.NoEpoch, 0, 0}}
 	}
@@ -117,13 +126,14 @@ func (l *leader) summarize(now time.Duration) *wire.Summaries {
 		return false
 	})
 	if !l.txns.Quiet() {
-		l.listUnsettled(summary)
+		sm.listUnsettled(summary)
 	}
 	return summary
 }
 
 // listUnsettled keeps a summary from proving anything to the index shards that a prepared branch concerns.
-func (l *leader) listUnsettled(summary *wire.Summaries) {
+func (sm *summarizer) listUnsettled(summary *wire.Summaries) {
+	l := sm.leader
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
 			if l.txns.Unsettled(r.Shard) {

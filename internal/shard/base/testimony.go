@@ -9,6 +9,7 @@ import (
 )
 
 // Testify makes a base shard a shard.Testifier. See index/unique/stalled.go for its use.
+// model/testimony_log.pml checks which definitions it may read past.
 func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (values [][]byte, ok bool) {
 	b, feed := m.build(q.Build), &wire.Feed{}
 	if m.fenced {

@@ -34,3 +34,34 @@ func TestATestimonyListsTheValuesOfPreparedBranches(t *testing.T) {
 		t.Errorf("the testimony is %s (%t)", got, ok)
 	}
 }
+
+// These are the rules of model/testimony_log.pml.
+func TestWhichLoggedDefinitionsATestimonyReadsPast(t *testing.T) {
+	index := &api.Index{
+		Build: 1, State: api.Index_READY, Ranges: []*api.Range{{Shard: 9}},
+		Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true},
+	}
+	define := func(version uint64, owner api.ShardID, indexes ...*api.Index) []byte {
+		table := &api.Table{Name: "t", Version: version, Ranges: []*api.Range{{Shard: owner}}, Indexes: indexes}
+		return wire.Encode(&wire.BaseCommand{Define: table})
+	}
+	for name, c := range map[string]struct {
+		// Only the first command of the log is applied.
+		log       [][]byte
+		testifies bool
+	}{
+		"keeps the build":                {[][]byte{define(2, 1, index), define(3, 1, index)}, true},
+		"adds the build":                 {[][]byte{define(2, 1), define(3, 1), define(4, 1, index)}, true},
+		"lacks the build":                {[][]byte{define(2, 1), define(3, 1)}, false},
+		"is outdated, and has the build": {[][]byte{define(3, 1), define(2, 1, index)}, false},
+		"removes the build for a while":  {[][]byte{define(2, 1, index), define(3, 1), define(4, 1, index)}, false},
+		"gives the records to a child":   {[][]byte{define(2, 1, index), define(3, 5, index)}, false},
+	} {
+		m := Open(1, memkv.New().Space(1), nil, Options{}).(*machine)
+		m.Begin(2)
+		m.Apply(c.log[0])
+		if _, ok := m.Testify(9, &wire.Testify{Build: 1}, c.log[1:]); ok != c.testifies {
+			t.Errorf("past a definition that %s, the replica testifies: %t", name, ok)
+		}
+	}
+}

@@ -160,12 +160,12 @@ func (l *leader) keysOfTransaction(req *shard.Request, found func(key []byte, _ 
 }
 
 func (l *leader) delaysFetch(req *shard.Request, fetch *wire.Fetch) bool {
-	again := func() { l.answerFetch(req, fetch, true) }
+	again := func() { l.feeder.answerFetch(req, fetch, true) }
 	return l.txns.DelaysFetch(req, []api.ShardID{req.From.Shard}, fetchPatience, again)
 }
 
 func (l *leader) delaysRefreshes(req *shard.Request, all *wire.Refreshes) bool {
-	return l.txns.DelaysFetch(req, all.Shards, refreshPatience, func() { l.answerRefreshes(req, all) })
+	return l.txns.DelaysFetch(req, all.Shards, refreshPatience, func() { l.feeder.answerRefreshes(req, all) })
 }
 
 func showsAll([]byte) bool { return true }

@@ -42,13 +42,13 @@ func (t *trimmer) tick(now time.Duration) {
 	through := l.state.Lsn
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
-			through = min(through, max(l.feedOf(b, r.Shard).checkpoint, b.scan.Start))
+			through = min(through, max(l.feeder.feedOf(b, r.Shard).checkpoint, b.scan.Start))
 		}
 	}
 	if size > limit {
 		through = max(through, l.lsnAtByte(l.state.LogStart+(size+7)/8))
 	}
-	if through = min(through, l.revealed()); through > l.state.Trimmed {
+	if through = min(through, l.invalidator.revealed()); through > l.state.Trimmed {
 		t.proposed = true
 		l.propose(&wire.BaseCommand{Trim: through}, func(any) { t.proposed = false })
 	}

@@ -33,7 +33,7 @@ type wakes struct {
 func (s *wakes) tick(now time.Duration) {
 	l := s.leader
 	s.refused = slices.DeleteFunc(s.refused, func(f *feed) bool {
-		mayGrant := now >= f.noGrantUntil && l.lapses.proposed == nil
+		mayGrant := now >= f.noGrantUntil && l.lessor.lapses.proposed == nil
 		if mayGrant {
 			s.wake(f)
 		}
@@ -43,14 +43,15 @@ func (s *wakes) tick(now time.Duration) {
 		return
 	}
 	// After a rest, every source of a large table would call every index shard at once. One call wakes a shard for all.
-	if s.staggered = l.epoch != nil && now-l.epoch.renewedAt >= wakeInterval && !s.staggered; s.staggered {
+	epoch := l.summarizer.epoch
+	if s.staggered = epoch != nil && now-epoch.renewedAt >= wakeInterval && !s.staggered; s.staggered {
 		s.dueAt = now + wakeInterval/4 + time.Duration(l.term.Rand().Int64N(int64(wakeInterval)))
 		return
 	}
 	s.logEnd, s.dueAt = l.state.LogEnd, now+wakeInterval
 	for _, b := range l.builds {
 		for _, r := range b.Ranges {
-			if f := l.feedOf(b, r.Shard); f.heardAt == 0 || now-max(f.heardAt, f.summarizedAt()) >= wakeInterval {
+			if f := l.feeder.feedOf(b, r.Shard); f.heardAt == 0 || now-max(f.heardAt, f.summarizedAt()) >= wakeInterval {
 				s.wake(f)
 			}
 		}

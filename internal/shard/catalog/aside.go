@@ -25,7 +25,7 @@ func forkProblems(status *api.StatusReply) []string {
 	}
 	return []string{fmt.Sprintf("The cluster has forked, as after a restore: the history of %s is not that of %s, and each may have acknowledged writes. "+
 		"The smaller side sets its stores aside once the larger has a catalog. If this lasts, stop the nodes whose history is not wanted, keep their directories, "+
-		"and see \"Two histories\" in the operating guide.", listOf("node", ours), listOf("node", theirs))}
+		"and see \"Two histories\" in docs/recovery.md.", listOf("node", ours), listOf("node", theirs))}
 }
 
 // shelfProblems names the nodes that may never have room beside what they have shelved. A copy that fills a disk is deleted and begun again, so the disk is not full all the time.
@@ -43,7 +43,7 @@ func shelfProblems(status *api.StatusReply) []string {
 
 // asideNotes tell of what may be the only copy of acknowledged writes. The cluster is healthy without it.
 func asideNotes(status *api.StatusReply) []string {
-	const advice = " Some acknowledged writes may be nowhere else. `ledgerline extract` gets the records out: see \"A store that was set aside\" in the operating guide."
+	const advice = " Some acknowledged writes may be nowhere else. `ledgerline extract` gets the records out: see \"A store that was set aside\" in docs/recovery.md."
 	var notes []string
 	for _, n := range status.Nodes {
 		notes = note(notes, "Set aside, and kept until you delete it: %s."+advice, "store", onNode(n.OtherHistories.GetSetAside(), n.Node.Name))

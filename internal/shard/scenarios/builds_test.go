@@ -195,6 +195,29 @@ func TestAClaimGrantedBeforeTheScanFoundItsRivalHoldsUpTheBuild(t *testing.T) {
 	s.RunUntil(func() bool { return len(emails.shard().Report().Index.Duplicates) == 1 })
 }
 
+// The walk finds one entry, and by the time that it is back on the lane there is no claim any more.
+func TestAClaimThatBecomesAnEntryDuringTheWalkFailsTheBuild(t *testing.T) {
+	s := begin(t)
+	s.signUp("ann", "a@x").succeeds()
+	unscanned := s.Hold(sent(chunk))
+	emails := s.startBuild(unique("email"))
+	s.Run(time.Second)
+	undecided := s.Hold(commits(s.home("bob")))
+	rival := s.signUp("bob", "a@x")
+	undecided.Await()
+	walks := s.Hold(of(emails.shard(), func(s *shardtest.Step) bool { return s.Kind == shardtest.Aside }))
+	unscanned.Release()
+	s.Run(time.Second)
+	walks.Await()
+
+	undecided.Release()
+	rival.succeeds()
+	s.Run(time.Second)
+	walks.Release()
+	s.Run(time.Second)
+	s.expect(len(emails.shard().Report().Index.Duplicates) == 1, "the walk has missed the duplicate")
+}
+
 func TestAnIndexThatFallsOffTheChangeLogSaysSoAndIsRebuilt(t *testing.T) {
 	s := begin(t, func(s *scenario) { s.baseOptions.MaxLogBytes = 500 })
 	orders := s.ready(openOrders())

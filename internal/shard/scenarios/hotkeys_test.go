@@ -123,6 +123,29 @@ func TestANewLeaderHidesEveryChangeOfAKeyThatWasHidden(t *testing.T) {
 	orders.list().shows("bob")
 }
 
+// A mark covers all the entries of its record, so it takes two records to show that each hidden change gets one.
+func TestANewLeaderHidesTheChangesOfEveryKeyThatWasHidden(t *testing.T) {
+	if markFirst {
+		t.Skip("no change is hidden")
+	}
+	s := begin(t)
+	ids := s.neighbours("ann", 3)
+	for i, id := range ids {
+		s.open(id, i).succeeds()
+	}
+	orders := s.ready(openOrders())
+	s.Hold(changes)
+	marks := s.Hold(sent(intent))
+	s.closeOrder(ids[0]).waits(moment)
+	s.closeOrder(ids[1]).waits(moment)
+	s.home("ann").Crash()
+	marks.Steal()
+	s.home("ann").Elect()
+	s.get(ids[0]).succeedsAtOnce()
+	s.get(ids[1]).succeedsAtOnce()
+	orders.list().shows(ids[2])
+}
+
 func TestAKeyThatIsOfferedTooMuchRefusesTheExcessAtOnce(t *testing.T) {
 	s := begin(t)
 	s.put("ann", `"n":0`).succeeds()

@@ -397,3 +397,29 @@ func TestLargeEntriesAreHeldBackForAnIndexThatIsBeingBuilt(t *testing.T) {
 	s.Run(time.Second)
 	s.putBody("ann", 1, 400_000).succeedsAtOnce()
 }
+
+// Real processes can stall, and large entries are then rightly refused. Here nothing but the resharding could cause that.
+func TestASplitOrAMergeAloneRefusesNoLargeEntry(t *testing.T) {
+	s := begin(t)
+	s.including(2)
+	var writes []*call
+	write := func() {
+		for end := s.Now() + time.Second; s.Now() < end; s.Run(50 * time.Millisecond) {
+			for i, id := range []string{"ann", "bob", "cat", "dan", "eve"} {
+				writes = append(writes, s.putBody(id, len(writes), 20_000+4000*i))
+			}
+		}
+	}
+	for _, begin := range []func() step{func() step { return s.split("ann") }, s.mergeAll} {
+		resharding := begin()
+		write()
+		resharding.catchesUp().cutsOver()
+		write()
+		resharding.ends()
+		write()
+	}
+	for _, w := range writes {
+		s.expect(w.code() != api.Error_OVERLOADED, "a write was refused")
+	}
+	writes[len(writes)-1].succeeds()
+}

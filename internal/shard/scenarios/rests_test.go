@@ -111,3 +111,22 @@ func TestANewIndexLeaderChecksNoRowsWhileItsSourcesKeepAnswering(t *testing.T) {
 	}
 	page.shows("ann", "bob")
 }
+
+func TestANewIndexLeaderWaitsForSourcesThatAreSlowButHealthy(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	answers := s.Hold(answered(fetch))
+	orders.shard().FailOver()
+	page := orders.list().waits(700 * time.Millisecond)
+	answers.Release()
+	lag := page.succeeds().shows("ann", "bob").lag()
+	s.expect(lag < 2*time.Second, "the page shows a lag of %v", lag)
+}
+
+func TestANewIndexLeaderWaitsOnlyBrieflyForASourceThatIsDown(t *testing.T) {
+	s, orders := twoOrders(t, openOrders())
+	s.home("cat").Crash()
+	orders.shard().FailOver()
+	page := orders.list()
+	s.Run(50 * time.Millisecond)
+	page.succeedsAtOnce().shows("ann", "bob")
+}

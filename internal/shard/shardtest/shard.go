@@ -415,6 +415,11 @@ func (t *term) GivenUpBy() uint64 { return 0 }
 
 func (t *term) MajorityGivenUp() bool { return t.Shard.MajorityGivenUp }
 
+func (t *term) HasReplicaDown(id api.ShardID) bool {
+	other := t.stage.shards[id]
+	return other != nil && other.leader == nil
+}
+
 func (t *term) tick() {
 	t.After(shard.TickInterval-t.Now()%shard.TickInterval, func() {
 		t.tick()
@@ -473,5 +478,5 @@ func (t *term) Spare() float64 { return 1 }
 
 func (t *term) ReadAside(read func(kv.Reader), done func()) {
 	read(t.leader.space)
-	t.After(0, done)
+	t.After(0, func() { t.queueIfLeading(&Step{Kind: Aside, take: done}) })
 }

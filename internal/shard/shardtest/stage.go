@@ -32,6 +32,8 @@ const (
 	Commit
 	// Barrier completes a ReadIndex round.
 	Barrier
+	// Aside brings back to the lane what has been read beside it.
+	Aside
 )
 
 // Step is one thing that is about to happen.
@@ -44,7 +46,7 @@ type Step struct {
 	Reply   *wire.Reply
 	Command []byte
 
-	leader *term // for Commit and Barrier
+	leader *term // for Commit, Barrier and Aside
 	take   func()
 }
 

@@ -4,8 +4,9 @@
 // inode. Copying keeps the content but not those, so the birthmark of a copy does not fit its file.
 //
 // A restore over the existing files keeps their inodes. So the node replaces its birthmark by a new file at each start
-// and stop, and every few seconds in between. A backup's content then describes a file that is gone. The replacement is
-// one rename, so that after a crash there is either the old birthmark or the new one, and both fit.
+// and stop, every few seconds in between, and whenever a backup has opened it (Watch). A backup's content then
+// describes a file that is gone. The replacement is one rename, so that after a crash there is either the old birthmark
+// or the new one, and both fit.
 //
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
 // of its own. Programs that know nothing of birthmarks ignore it. model/copies.pml checks how a node uses it.

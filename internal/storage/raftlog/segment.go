@@ -1,12 +1,14 @@
 package raftlog
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -38,6 +40,7 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 	g.sealFrame(frame)
 	// Filling the last page spares the kernel from reading its stale bytes in.
 	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
+	kind:="sync"; if offset+len(frame)>g.size {kind+="Grow"}; if time.Now().UnixNano()-xx.Wrote.Load()<50e6 {kind+="Tbl"}; defer func(t time.Time){xx.H(kind,time.Since(t))}(time.Now())
 	_, err := g.file.WriteAt(frame, int64(offset))
 	if end := offset + len(frame); end > g.size {
 		padded := min(end+min(end, maxPadding), segmentBytes)
@@ -115,6 +118,7 @@ func (f directory) open(number uint32) (*segment, error) {
 // begin turns a spare file into a segment. The header is durable before the
 // file gets its name, so a segment with a bad header is always a damaged one.
 func (f directory) begin(spare, number uint32, previousEnd int) (*segment, error) {
+	defer func(t time.Time){xx.H("begin",time.Since(t))}(time.Now())
 	g, err := f.open(spare)
 	if err != nil {
 		return nil, err
@@ -153,3 +157,5 @@ func (f directory) markFirst(number uint32) error {
 
 // IsSegment reports whether a file in a log's directory is named like one of its segments.
 func IsSegment(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
+
+var _ = xx.N

@@ -73,7 +73,7 @@ type Store struct {
 	syncer struct {
 		sync.Mutex
 		active *segment
-		onSync func(durable uint64)
+		onSync []func(durable uint64)
 		idle   frame // buffers for the frame after next
 	}
 
@@ -147,11 +147,11 @@ func (s *Store) Backlog() int64 { return s.backlog.Load() }
 // Durable returns the position up to which the log is synced. It only grows, also from one Open to the next.
 func (s *Store) Durable() uint64 { return s.durable.Load() }
 
-// OnSync has f told of each new Durable, before anybody else is.
+// OnSync adds f to the functions that are told of each new Durable, before anybody who waits for it is.
 func (s *Store) OnSync(f func(durable uint64)) {
 	s.syncer.Lock()
 	defer s.syncer.Unlock()
-	s.syncer.onSync = f
+	s.syncer.onSync = append(s.syncer.onSync, f)
 }
 
 // Stats returns the counters.
@@ -259,8 +259,8 @@ func (s *Store) write(f *frame) (err error) {
 			return err
 		}
 	}
-	if s.syncer.onSync != nil {
-		s.syncer.onSync(uint64(reached.durable))
+	for _, tell := range s.syncer.onSync {
+		tell(uint64(reached.durable))
 	}
 	s.durable.Store(uint64(reached.durable))
 	s.backlog.Add(int64(-size))

@@ -60,13 +60,13 @@ func Pin(cpu int) error {
 	return unix.SchedSetaffinity(0, setOf([]int{cpu}))
 }
 
-// Confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
+// confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
 // number, until it calls release. Goroutines with different numbers then never wait for each other's CPU. That is
 // also safe if other processes use the same CPUs, since every CPU is in some part. With too few CPUs it does nothing.
 //
 // The thread also gets a short time slice. That gives it no more CPU, but lets it go ahead of the
 // collector's workers and of compactions when it wakes.
-func Confine(part, parts int) (release func()) {
+func confine(part, parts int) (release func()) {
 	cpus := Usable()
 	if len(cpus) < max(parts, 2) {
 		return func() {}

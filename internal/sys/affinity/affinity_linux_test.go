@@ -35,7 +35,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 	for parts := 1; parts <= len(all); parts++ {
 		var together []int
 		for part := range parts {
-			release := Confine(part, parts)
+			release := confine(part, parts)
 			together = append(together, Usable()...)
 			release()
 		}
@@ -43,7 +43,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 			t.Errorf("%d parts have %v together, want %v", parts, together, all)
 		}
 	}
-	defer Confine(0, len(all)+1)()
+	defer confine(0, len(all)+1)()
 	if got := Usable(); !slices.Equal(got, all) {
 		t.Errorf("with more parts than CPUs a goroutine may run on %v, want %v", got, all)
 	}
@@ -51,7 +51,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 
 func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
 	all := Usable()
-	defer Confine(0, 2)()
+	defer confine(0, 2)()
 	if BeforeExec(); !slices.Equal(Usable(), all) {
 		t.Errorf("it would inherit %v, want %v", Usable(), all)
 	}

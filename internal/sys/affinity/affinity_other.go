@@ -13,8 +13,8 @@ func Keep([]int) error { return errors.ErrUnsupported }
 // Pin always fails here.
 func Pin(int) error { return errors.ErrUnsupported }
 
-// Confine does nothing here.
-func Confine(_, _ int) (release func()) { return func() {} }
+// confine does nothing here.
+func confine(_, _ int) (release func()) { return func() {} }
 
 // BeforeExec does nothing here.
 func BeforeExec() {}

@@ -43,7 +43,7 @@ func untouched(size int) []byte {
 // can take 5 ms for a page, which no lane can afford. It goes from the start each
 // time, for the runtime gives idle pages back. Those that are there cost next to nothing.
 func (p hugePages) touch(bytes int64) {
-	var release func()
+	release := func() {}
 	for at := int64(0); at < min(bytes, p.size); at += hugePage {
 		start := time.Now()
 		supply(p.start + uintptr(at))
@@ -51,16 +51,12 @@ func (p hugePages) touch(bytes int64) {
 		if took < time.Millisecond {
 			continue
 		}
-		if slowPages.Add(1); release == nil {
-			// The last CPU is in the largest of the loops' shares, so if any loop has another to go to, that one has.
-			cpus := len(affinity.Usable())
-			release = affinity.Confine(cpus-1, cpus)
-		}
+		slowPages.Add(1)
+		release() // A loop may have moved since the last slow page.
+		release = affinity.KeepOffLoops()
 		time.Sleep(took) // Let whoever waited for this CPU catch up.
 	}
-	if release != nil {
-		release()
-	}
+	release()
 }
 
 // supply covers the length of a huge page from an address on, and changes no contents.

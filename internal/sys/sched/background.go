@@ -1,6 +1,10 @@
 package sched
 
-import "time"
+import (
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
+)
 
 // Background work gets what clients leave over, and the measure of that is how many of their requests are open.
 // By Little's law this is their rate times their wait. So it is below one under a trickle, whatever the machine, and it
@@ -131,8 +135,7 @@ type jobs struct {
 // so that the place is in use for only a share of the time.
 func (l *Lane) start(q *jobs, atOnce func(*Lane) int, share func(*Lane) float64) {
 	for !q.held && len(q.waiting) > 0 && q.running < atOnce(l) {
-		job, began := q.waiting[0], l.Now()
-		q.waiting = q.waiting[1:]
+		job, began := fifo.Pop(&q.waiting), l.Now()
 		q.running++
 		job(func() {
 			rest := time.Duration(float64(l.Now()-began) * max(1/share(l)-1, 0))

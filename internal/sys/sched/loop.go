@@ -52,6 +52,9 @@ type Loop struct {
 	// Confine, unless nil, keeps the calling goroutine off the CPUs of the node's other loops until it calls release.
 	// Left to itself, the kernel may queue two loops on one CPU for milliseconds while other CPUs are idle.
 	Confine func() (release func())
+	// MustMove, unless nil, is told the loop's load now and then while it is confined. If it says so, the loop is
+	// confined anew.
+	MustMove func(load float64) bool
 
 	clock Clock
 	lanes []*Lane
@@ -134,9 +137,7 @@ func (p *Loop) drive(ctx context.Context) {
 		now := p.clock.Now()
 		busy, cycle := pace.count(start, now, worked), pace.cycle()
 		p.slice.Store(int64(cycle + napSlack))
-		if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || pace.load > lightLoad) {
-			d.release = p.Confine()
-		}
+		p.takePlace(&d, pace.load, now)
 		if busy {
 			if left := start + cycle - now; left > 0 {
 				Nap(left)
@@ -144,6 +145,18 @@ func (p *Loop) drive(ctx context.Context) {
 		} else if timeout := min(p.nextTimer(now)-now, held); timeout > 0 && !p.anyDue(now) && ctx.Err() == nil {
 			p.sleep(&d, now, timeout)
 		}
+	}
+}
+
+// takePlace confines a loop that has become busy, and moves one that must.
+func (p *Loop) takePlace(d *driver, load float64, now time.Duration) {
+	if d.release != nil && p.MustMove != nil && now-d.reportedAt >= loadWindow/5 {
+		if d.reportedAt = now; p.MustMove(load) {
+			d.roam()
+		}
+	}
+	if d.release == nil && p.Confine != nil && (d.sleepsAreShort() || load > lightLoad) {
+		d.release = p.Confine()
 	}
 }
 

@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
+"time"
+)
 
 // Each cycle has a fixed cost: a wake-up, a poll, and a packet for each peer that it has anything for. So a loop whose
 // cycles come thick and fast naps between them. While it has time to spare the naps are short, since every lookup
@@ -8,9 +11,12 @@ import "time"
 
 const (
 	// A busy loop starts a cycle at most this often: by the first while it works for less than
-	// lightLoad of the time, by the second beyond heavyLoad, and in proportion in between.
+	// lightLoad of the time, by the second at heavyLoad, and in proportion in between.
 	shortCycle, longCycle = 100 * time.Microsecond, 500 * time.Microsecond
 	lightLoad, heavyLoad  = 0.55, 0.85
+	// A loop that is fuller still is about to fall behind, as it does during a collection or on a slow CPU. Its cycles
+	// then grow further, since a millisecond more for its lookups is far less than a queue would cost them.
+	longestCycle, fullLoad = 1500 * time.Microsecond, 0.95
 	// The load is averaged over about this long.
 	loadWindow = 50 * time.Millisecond
 	// The kernel makes a nap longer by about this much.
@@ -30,9 +36,11 @@ type pace struct {
 }
 
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
-func (p *pace) cycle() time.Duration {
-	full := min(max((p.load-lightLoad)/(heavyLoad-lightLoad), 0), 1)
-	return shortCycle + time.Duration(full*float64(longCycle-shortCycle))
+func (p *pace) cycle() time.Duration { if xx.Phase.Load()%2==1 {return max(p.cycle0(),400*time.Microsecond)}; return p.cycle0()}
+func (p *pace) cycle0() time.Duration {
+	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
+	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
+		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
 }
 
 // count takes a cycle that has ended, and reports whether the loop is busy.
@@ -48,3 +56,5 @@ func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	}
 	return end < p.busyUntil && p.empty < emptyCycles
 }
+
+var _ = xx.N

@@ -13,7 +13,7 @@ func TestALoopNapsOnlyWhenBusyAndLongerWhenFull(t *testing.T) {
 	}{
 		"a trickle":         {every: 1000 * µs, work: 30 * µs, cycle: shortCycle},
 		"many short cycles": {every: 150 * µs, work: 30 * µs, cycle: shortCycle, busy: true},
-		"nearly full":       {every: 550 * µs, work: 500 * µs, cycle: longCycle, busy: true},
+		"full":              {every: 510 * µs, work: 500 * µs, cycle: longestCycle, busy: true},
 	} {
 		var p pace
 		now, busy := time.Duration(0), false
@@ -28,6 +28,14 @@ func TestALoopNapsOnlyWhenBusyAndLongerWhenFull(t *testing.T) {
 		}
 		if busy {
 			t.Errorf("%s: the loop goes on napping with nothing to do", name)
+		}
+	}
+}
+
+func TestCyclesGrowWithTheLoad(t *testing.T) {
+	for load, want := range map[float64]time.Duration{lightLoad: shortCycle, heavyLoad: longCycle, 1: longestCycle} {
+		if got := (&pace{load: load}).cycle(); got != want {
+			t.Errorf("at a load of %v a cycle takes %v, want %v", load, got, want)
 		}
 	}
 }

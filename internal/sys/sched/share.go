@@ -3,6 +3,8 @@ package sched
 import (
 	"slices"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
 // One request can cost a lane a thousand times what another does, so a count of requests bounds nothing: a
@@ -122,8 +124,7 @@ func (s *Share) drain() {
 			s.wake()
 			return
 		}
-		job := f.jobs[0]
-		f.jobs[0], f.jobs = waitingJob{}, f.jobs[1:]
+		job := fifo.Pop(&f.jobs)
 		s.clock, f.behind = max(s.clock, f.used), len(f.jobs) > 0
 		f.used += s.run(job.Run)
 	}

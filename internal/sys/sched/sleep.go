@@ -32,6 +32,8 @@ type driver struct {
 	usualSleep time.Duration
 	// release is nil unless the goroutine is confined.
 	release func()
+	// reportedAt is when MustMove was last asked.
+	reportedAt time.Duration
 }
 
 func (d *driver) sleepsAreShort() bool { return d.usualSleep < shortSleep/2 }

@@ -20,11 +20,12 @@ func init(){ if len(os.Args)<2||os.Args[1]!="node"{return}; go func(){ var g0,a0
 var hs=map[string][]time.Duration{}
 func H(n string,d time.Duration){mu.Lock();hs[n]=append(hs[n],d);mu.Unlock()}
 func hist() (o string){mu.Lock();h:=hs;hs=map[string][]time.Duration{};mu.Unlock()
- for _,k:=range slices.Sorted(maps.Keys(h)){l:=h[k];slices.Sort(l);o+=fmt.Sprintf(" %s(%d)=%d/%d/%d",k,len(l)/5,l[len(l)/2].Microseconds(),l[len(l)*9/10].Microseconds(),l[len(l)*99/100].Microseconds())};return}
+ for _,k:=range slices.Sorted(maps.Keys(h)){l:=h[k];slices.Sort(l);o+=fmt.Sprintf(" %s(%d)=%d/%d/%d/%d",k,len(l)/5,l[len(l)/2].Microseconds(),l[len(l)*9/10].Microseconds(),l[len(l)*99/100].Microseconds(),l[len(l)-1].Microseconds())};return}
 var Phase atomic.Int64
 var r0,w0 int64
 func sched() string { ds,_:=os.ReadDir("/proc/self/task"); var r,w int64
  for _,d:=range ds { b,_:=os.ReadFile("/proc/self/task/"+d.Name()+"/schedstat"); var x,y int64; fmt.Sscan(string(b),&x,&y); r+=x;w+=y}
  o:=fmt.Sprintf(" ph=%d P=%d cpu=%.1f rq=%.1f",Phase.Load()%4,runtime.GOMAXPROCS(0),float64(r-r0)/5e9,float64(w-w0)/5e9); r0,w0=r,w
- if N("PHASES",0)==1 { runtime.GOMAXPROCS(10+10*int(Phase.Add(1)%2)) }
+ if N("PHASES",0)==1 { Phase.Add(1) }
  return o}
+var Wrote atomic.Int64

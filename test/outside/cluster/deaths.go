@@ -91,8 +91,8 @@ type status struct {
 		ID   int
 		Name string
 	}
-	Shards []shard
-	Notes  []string
+	Shards          []shard
+	Notes, Problems []string
 }
 
 type shard struct {

@@ -45,6 +45,7 @@ var faults = []fault{
 	{"death in a planned reboot", 2, true, deathInAPlannedReboot},
 	{"death in an outage", 0, true, deathInAnOutage},
 	{"dark machine", 0, true, darkMachine},
+	{"backup from before a re-imaging", 0, true, backupFromBeforeAReImaging},
 }
 
 // Shake makes the nodes fail for so long, in an order that the seed fixes. It fails if the cluster does not heal.

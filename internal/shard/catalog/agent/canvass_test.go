@@ -51,3 +51,19 @@ func TestANodeThatIsBoundTakesOnlyTheEraThatItIsBoundFor(t *testing.T) {
 		}
 	}
 }
+
+// The simulation cannot show this rule alone. Nodes that were given up come back with an absence, and a copy does not
+// end that either.
+func TestACopyAnswersNoCanvass(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		node := &teller{}
+		node.view = new(topology.View).Apply(&api.Delta{Version: 1, Nodes: []*api.Node{{Id: 1}, {Id: 2}}})
+		a := New(node, Config{Node: &api.Node{Id: 1}, ViewIsCopied: func() bool { return copied }}).(*agent)
+		a.hearCanvass(2, &wire.History{Asks: 7})
+		if copied && node.told != nil {
+			t.Error("a copy answers")
+		} else if !copied && node.told == nil {
+			t.Error("a node on its own disk is silent")
+		}
+	}
+}

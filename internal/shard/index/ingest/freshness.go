@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
@@ -54,6 +55,16 @@ func (in *Ingester) prove(s *source, fetched *fetchTime) {
 
 // FirstAnswerAt returns when a source last gave its first answer of this term.
 func (in *Ingester) FirstAnswerAt() time.Duration { return in.firstAnswerAt }
+
+// FirstUnheard returns the first source that has proved nothing in this term, or 0.
+func (in *Ingester) FirstUnheard() api.ShardID {
+	for s := range in.active() {
+		if !s.proven.current.Happened() {
+			return s.shard
+		}
+	}
+	return 0
+}
 
 // provenForAll returns what holds for every source.
 func (in *Ingester) provenForAll() *proven {

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/freshness"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -189,8 +190,7 @@ func (in *Ingester) Flush(req *shard.Request, done func()) {
 
 func (in *Ingester) endFlushes() {
 	for len(in.flushes) > 0 && in.flushes[0].batches <= in.queue.left {
-		f := in.flushes[0]
-		in.flushes = in.flushes[1:]
+		f := fifo.Pop(&in.flushes)
 		f.arrive()
 	}
 }
@@ -213,13 +213,11 @@ func (in *Ingester) advance(s *source, lsn api.LSN, fetched *fetchTime) {
 		in.prove(s, fetched)
 	}
 	for len(s.waiters) > 0 && s.waiters[0].lsn <= s.visible {
-		w := s.waiters[0]
-		s.waiters = s.waiters[1:]
+		w := fifo.Pop(&s.waiters)
 		w.arrive()
 	}
 	for len(s.catchUps) > 0 && s.catchUps[0].since < s.proven.current.Monotonic {
-		c := s.catchUps[0]
-		s.catchUps = s.catchUps[1:]
+		c := fifo.Pop(&s.catchUps)
 		c.arrive()
 	}
 	if len(s.catchUps) > 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
 // An account's pages of large records are read one at a time. Side by side they would finish no sooner,
@@ -70,9 +71,7 @@ func (s *Server) joinLarge(req *shard.Request, p plan, done func(page)) bool {
 func (s *Server) startNextLarge(account uint64) {
 	queue := s.large[account]
 	for len(queue.waiting) > 0 {
-		next := queue.waiting[0]
-		queue.waiting[0] = largeScan{}
-		queue.waiting = queue.waiting[1:]
+		next := fifo.Pop(&queue.waiting)
 		if !next.req.Abandoned() {
 			s.takeTurn(account, next)
 			return

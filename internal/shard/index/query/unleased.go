@@ -6,6 +6,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/sys/fifo"
 )
 
 // A page whose sources' leases have run out makes a call for nearly every row, which is fifty times its usual work.
@@ -59,8 +60,7 @@ func (s *Server) needsTurn(p plan) bool {
 
 func (s *Server) startUnleased() {
 	for u := &s.unleased; len(u.waiting) > 0 && u.turns < unleasedTurns; {
-		next := u.waiting[0]
-		u.waiting[0], u.waiting = unleasedScan{}, u.waiting[1:]
+		next := fifo.Pop(&u.waiting)
 		switch {
 		case next.req.Abandoned():
 			next.req.Fail(api.Errorf(api.Error_UNAVAILABLE, "the request was cancelled"))

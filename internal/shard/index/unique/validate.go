@@ -18,7 +18,7 @@ import (
 // is enough, though it goes in steps and writes go on meanwhile.
 //
 // A step looks at the claims on the lane, and then at the entries beside it. That order matters: a claim can turn
-// into an entry between the two looks, and the second then sees it.
+// into an entry between the two looks, and the second then sees it. model/validation.pml checks this.
 
 // validateStep is how many entries are walked in one job of the lane.
 const validateStep = 1024

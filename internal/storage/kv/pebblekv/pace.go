@@ -1,6 +1,7 @@
 package pebblekv
 
 import (
+"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"bufio"
 	"errors"
 	"strings"
@@ -62,6 +63,7 @@ func (f *pacedFile) Write(p []byte) (int, error) {
 		sleep(rest)
 		f.restedAt = time.Now()
 	}
+	xx.Wrote.Store(time.Now().UnixNano())
 	return f.buffer.Write(p)
 }
 
@@ -75,3 +77,5 @@ func (f *pacedFile) SyncTo(length int64) (fullSync bool, err error) {
 	}
 	return f.File.SyncTo(length)
 }
+
+var _ = xx.N

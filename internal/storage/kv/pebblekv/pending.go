@@ -30,10 +30,6 @@ func (r keyRange) contains(key []byte) bool {
 
 func (r keyRange) empty() bool { return bytes.Compare(r.lower, r.upper) >= 0 }
 
-func (r keyRange) overlaps(o keyRange) bool {
-	return bytes.Compare(r.lower, o.upper) < 0 && bytes.Compare(o.lower, r.upper) < 0
-}
-
 func (r keyRange) adjoins(next keyRange) bool { return bytes.Equal(r.upper, next.lower) }
 
 func (p *pending) key(w write) []byte   { return p.keys[w.keyAt:w.keyEnd:w.keyEnd] }
@@ -153,11 +149,6 @@ func (p *pending) get(key []byte) (value []byte, decided bool) {
 		return append([]byte(nil), p.value(p.writes[i])...), true
 	}
 	return nil, p.isCleared(key)
-}
-
-func (p *pending) touches(r keyRange) bool {
-	from, to := p.span(r)
-	return from < to || slices.ContainsFunc(p.cleared, r.overlaps)
 }
 
 // empty forgets the writes, and keeps their buffers.

@@ -16,13 +16,13 @@ const (
 
 // A run is what one commit, or several in a row, did to a space: the last write of each key, in key order.
 // It never changes, and its memory is never used again, so any goroutine may read it for as long as it likes.
-// Its keys and entries hold no pointers, so the collector has only a few objects to visit for each commit.
+// Its keys and entries hold no pointers, so the collector has only a few objects to visit for each run.
 type run struct {
 	// keys lie back to back and apart from the values, so that a search or a merge touches little memory.
 	keys    []byte
 	entries []entry
-	// values are those of each commit. They stay where they are when runs are merged.
-	values [][]byte
+	// slabs hold the values, the oldest first. Values stay where they are when runs are merged.
+	slabs []slab
 	// cleared are deleted ranges, in order and apart. They are older than any of the entries in them.
 	cleared []keyRange
 	// bytes is how much memory the run keeps alive.
@@ -30,75 +30,68 @@ type run struct {
 }
 
 // An entry's key begins where that of the one before ends. An entry with an empty value deletes its key.
-type entry struct{ keyEnd, commit, valueAt, valueEnd uint32 }
+type entry struct{ keyEnd, slab, valueAt, valueEnd uint32 }
 
-// newRun copies pending writes. If keep is set, it takes their buffer instead of copying the values from it.
-func newRun(p *pending, keep bool) *run {
+// newRun copies pending writes, which follow some earlier runs of their space. If keep is set, it takes their buffer
+// instead of copying the values from it.
+func newRun(earlier []*run, p *pending, keep bool) *run {
 	p.settle()
 	var keyBytes, valueBytes uint32
 	for _, w := range p.writes {
 		keyBytes, valueBytes = keyBytes+w.keyEnd-w.keyAt, valueBytes+w.valueEnd-w.valueAt
 	}
 	r := &run{keys: make([]byte, 0, keyBytes), entries: make([]entry, len(p.writes))}
-	values := p.values
+	s := slab{p.values, cap(p.values)}
 	if !keep {
-		values = make([]byte, 0, valueBytes)
+		s = slabAfter(earlier, int(valueBytes))
 	}
 	for i, w := range p.writes {
 		r.keys = append(r.keys, p.key(w)...)
 		e := entry{keyEnd: uint32(len(r.keys)), valueAt: w.valueAt, valueEnd: w.valueEnd}
 		if !keep {
-			e.valueAt = uint32(len(values))
-			values = append(values, p.value(w)...)
-			e.valueEnd = uint32(len(values))
+			e.valueAt = uint32(len(s.values))
+			s.values = append(s.values, p.value(w)...)
+			e.valueEnd = uint32(len(s.values))
 		}
 		r.entries[i] = e
 	}
 	for _, c := range union(p.cleared) {
 		r.cleared = append(r.cleared, keyRange{bytes.Clone(c.lower), bytes.Clone(c.upper)})
 	}
-	r.values = [][]byte{values}
+	r.slabs = []slab{s}
 	r.weigh()
 	return r
 }
 
 // mergeRuns returns one run that does what several do in turn. It calls pause now and then.
 func mergeRuns(runs []*run, pause func()) *run {
-	var keyBytes, entries, commits int
-	firstCommit := make([]int, len(runs))
-	for i, r := range runs {
-		firstCommit[i] = commits
-		keyBytes, entries, commits = keyBytes+len(r.keys), entries+len(r.entries), commits+len(r.values)
+	var keyBytes, entries int
+	for _, r := range runs {
+		keyBytes, entries = keyBytes+len(r.keys), entries+len(r.entries)
 	}
 	merged := &run{keys: make([]byte, 0, keyBytes), entries: make([]entry, 0, entries), cleared: clearedBy(runs)}
-	// A commit of which no value is left gets no place, and so is freed. Places count from 1 here.
-	places := make([]uint32, commits)
+	var firstSlab []uint32
+	merged.slabs, firstSlab = joinSlabs(runs)
 	var it runIterator
 	for it.begin(runs, nil, false); it.valid(); it.next() {
 		h := &it.heads[0]
 		e := h.run.entries[h.at]
-		if e.valueEnd > e.valueAt {
-			place := &places[firstCommit[h.age]+int(e.commit)]
-			if *place == 0 {
-				merged.values = append(merged.values, h.run.values[e.commit])
-				*place = uint32(len(merged.values))
-			}
-			e.commit = *place - 1
-		}
+		e.slab += firstSlab[h.age]
 		merged.keys = append(merged.keys, h.key...)
 		e.keyEnd = uint32(len(merged.keys))
 		if merged.entries = append(merged.entries, e); len(merged.entries)%entriesInSlice == 0 {
 			pause()
 		}
 	}
+	merged.dropUnusedSlabs()
 	merged.weigh()
 	return merged
 }
 
 func (r *run) weigh() {
 	r.bytes = runOverhead + cap(r.keys) + entryBytes*cap(r.entries)
-	for _, values := range r.values {
-		r.bytes += cap(values)
+	for _, s := range r.slabs {
+		r.bytes += s.charge
 	}
 	for _, c := range r.cleared {
 		r.bytes += runOverhead/4 + len(c.lower) + len(c.upper)
@@ -119,7 +112,7 @@ func (r *run) value(i int) []byte {
 	if e.valueEnd == e.valueAt {
 		return nil
 	}
-	return r.values[e.commit][e.valueAt:e.valueEnd:e.valueEnd]
+	return r.slabs[e.slab].values[e.valueAt:e.valueEnd:e.valueEnd]
 }
 
 // place returns the first entry at or after a key.

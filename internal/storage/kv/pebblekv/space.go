@@ -139,7 +139,7 @@ func (s *space) Commit() {
 		e.cfg.Log.Warn("the disk cannot keep up with writes")
 	}
 	large := cap(p.keys)+cap(p.values) > maxIdleBytes
-	e.buffers.commit(s.buffer, newRun(p, large))
+	e.buffers.commit(s.buffer, newRun(s.buffer.runs(), p, large))
 	s.commits++
 	s.holes.fill(p)
 	s.noteDeletes(p)

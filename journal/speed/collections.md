@@ -1,0 +1,39 @@
+# What a collection costs a busy node
+
+**The problem.** At 120,000 operations a second, [spikes of about 85 ms](long-runs.md#before-and-after) decided the writes' p99. We had guessed that they were collections.
+
+**They are.** We sampled one node's seven CPUs at 130,000 a second (4f2335ca), in the third minute. These are ms of CPU in each 100 ms.
+
+| | The loops' own work | Their write barriers | Marking | Sweeping | All else | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| On average | 425 | | | | 115 | 150 |
+| While it marks, for 220 ms | 240 to 285 | 60 to 115 | 170 to 205 | | 80 to 100 | 50 to 140 |
+| While it sweeps, for 1.2 to 1.8 s | 340 to 470 | | | 50 to 100 | 110 | 70 to 180 |
+
+So for 220 ms the loops do a third less than they must, which leaves them 80 ms behind. Two thirds of that loss is write barriers, and one third CPUs that the markers have taken.
+Marking took 400 ms of CPU for 1.1 million objects. Nearly all of it is the first read of each object's span, since the few live objects are scattered over 7 GB of garbage.
+
+## Fewer objects
+
+| Of the 1.1 million | Why | Now |
+|---|---|---|
+| About 100,000, each in a span of its own | Each commit in the write buffers had its own allocation for its values. | A space's commits share slabs of up to 128 KB (`pebblekv/slab.go`). |
+| About 200,000, with 40 MB of pointers | The last collection's stall had queued thousands of deliveries, and their pool kept them all for the next. | Only the last 16 for each lane are kept. |
+| About 150,000, on a node that leads every shard | Each pair of an index shard and a source kept its last waiter in an empty queue's array, and with it a whole request. | `fifo.Pop` clears the element. |
+
+The first two together took a mark from 131–192 ms to 106–167, in one run each at 150,000 a second on a busy host. We did not time any of them alone. A node that leads every shard now has about 500,000 objects, and no kind has a tenth of them.
+
+## Letting the loops keep up
+
+One node of six CPUs, at 40,000 a second, was made to collect every 2 s, with two ideas switched on and off (ae95b445). Each cell is the median of twelve seconds' p99, in ms. The machine was busy, and the quartiles overlap.
+
+| | Sign-up | Login |
+|---|--:|--:|
+| Neither | 184 | 19 |
+| Loops at nice −15 | 101 | 16 |
+| **Cycles of up to 1.5 ms, as a loop's load goes from 0.85 to 0.95** | 62 | 12 |
+| Both | 60 | 13 |
+
+We kept the longer cycles. The priority adds nothing to them, needs a privilege, and would take CPU from other programs.
+
+**Not tried.** Huge pages for the runtime's own records of spans, which only a hack could find. Reusing the buffers of received frames, which are a sixth of the garbage: too much points into them.

@@ -1,0 +1,82 @@
+/*
+ * A replica testifies past definitions that it has logged, and not applied (Testify in internal/shard/base).
+ *
+ * testimony.pml takes for granted that a replica which testifies names every value that its log may have led to. This
+ * model checks that, for any log of five commands, of which any number are applied. A definition may add the build,
+ * remove it for good, or give the shard's records to a child. One that is older than the last is ignored when applied.
+ * A commit has a mutation for the index only while the shard knows the build. A value from before the build is not at
+ * stake, since the build's scan brings it.
+ *
+ * The replica must also testify whenever it would have, had it applied the whole log.
+ * Each -DNO_* removes one rule, and must fail.
+ */
+mtype = { takes, adds, removes, repeats, fences, olderWithBuild, olderWithout };
+
+/* What the shard would be if it had applied the whole log. */
+bool began, building, fenced;
+bool atStake;  /* the value may have been taken since the build began, here or at a child */
+
+/* What the replica makes of its state and of the commands after that. */
+bool knowsBuild, named, silent;
+
+inline apply() {
+  if
+  :: command == takes -> atStake = atStake || began
+  :: command == adds -> began = true; building = true
+  :: command == removes -> building = false
+  :: command == fences -> fenced = true; atStake = true
+  :: else
+  fi
+}
+
+inline read() {
+#ifdef NO_READING_ON
+  silent = silent || command != takes;
+#endif
+  if
+  :: command == adds -> knowsBuild = true
+#ifndef NO_REMOVAL_CHECK
+  :: command == removes -> silent = true
+#endif
+#ifndef NO_RANGE_CHECK
+  :: command == fences -> silent = true
+#endif
+#ifdef NO_VERSION_CHECK
+  :: command == olderWithBuild -> knowsBuild = true
+#endif
+  :: else
+  fi
+}
+
+init {
+  mtype command;
+  byte length, applied;
+  select (applied : 0 .. 5);
+  do
+  :: length < 5 ->
+     if
+     :: !fenced -> command = takes
+     :: !began -> command = adds
+     :: building -> command = removes
+     :: command = repeats
+     :: command = fences
+     :: began -> command = olderWithBuild
+     :: command = olderWithout
+     fi;
+     length++;
+     apply();
+     named = named || command == takes && building;
+     if
+     :: length <= applied -> knowsBuild = building; silent = fenced; named = named && building
+     :: else -> read()
+     fi;
+#ifdef NO_BUILD_CHECK
+     knowsBuild = true;
+#endif
+     if
+     :: knowsBuild && !silent -> assert(named || !atStake)
+     :: else -> assert(!building || fenced)
+     fi
+  :: else -> break
+  od
+}

@@ -228,3 +228,13 @@ The p99 of a match's appearing was 3.7 s. Of 5,254 tokens that were held across 
 
 **What to try next.** Let a shard that refuses pages get help with its hottest value, whatever the rate. Keep a node that relapses from taking its shards back within seconds.
 Move a hot shard out of a copyset whose machines are all slow. Spare pages their reads of marked rows when a close changes two indexes.
+
+## After the work on slow machines
+
+### The questions, written before the machines were borrowed
+
+The causes of the second worst hour's failures are [traced and mended](slow-machines.md). One machine can show each rule at work, but it has no host that takes CPU from one node alone, and no network whose packets cost cores.
+
+5. **Do loops wait behind the tunnel's threads, and does it help to let them leave their CPUs?** Six servers answer that, with and without the rule in turn. The same run gives the rate that six now hold.
+6. **Do 24 servers now hold 3.2 times that rate?** This time with rates between 300,000 and 400,000.
+7. **Does the worst hour hold now?** It needs the same 24 servers, since 15 or 16 must carry the peak while a zone is cut off.

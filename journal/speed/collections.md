@@ -21,7 +21,7 @@ Marking took 400 ms of CPU for 1.1 million objects. Nearly all of it is the firs
 | About 200,000, with 40 MB of pointers | The last collection's stall had queued thousands of deliveries, and their pool kept them all for the next. | Only the last 16 for each lane are kept. |
 | About 150,000, on a node that leads every shard | Each pair of an index shard and a source kept its last waiter in an empty queue's array, and with it a whole request. | `fifo.Pop` clears the element. |
 
-The first two together took a mark from 131–192 ms to 106–167, in one run each at 150,000 a second on a busy host. We did not time any of them alone. A node that leads every shard now has about 500,000 objects, and no kind has a tenth of them.
+The first two together took a mark from 131–192 ms to 106–167, in one run each at 150,000 a second on a busy host. With the third it took 77 to 104, at 130,000 a second and with the heap of the table above. We did not time any of them alone. A node that leads every shard now has about 500,000 objects, and no kind has a tenth of them.
 
 ## Letting the loops keep up
 

@@ -51,3 +51,25 @@ A program in C made 1,200 synced writes of 8 KB, twice, on ext4 in a virtual mac
 | Buffered, appending | 182, 143 | 520, 790 |
 
 That repeats [sync-cost](../storage/sync-cost.md): no way is clearly cheaper than ours, and the gain is in syncing less often. For the same reason a node keeps one log, and not one for each lane.
+
+## The padding did matter
+
+With three large nodes, order writes had a p99 of 9 to 11 ms in *every* second at 12,000 to 30,000 a second, and of 19 at 60,000. But at 125,000, later in the same sweep, they had 9. By then the log had old segments to use again.
+Until then it padded its file by a megabyte at a time, and recorded the new size with a second sync. All three nodes do that at about the same moment, several times a second.
+
+A script made a synced write of 16 KB each millisecond, for 2.5 s, on a disk that others were using. Times are in ms, and each row is one run.
+
+| | Median | p90 | p99 | A write that pads |
+|---|--:|--:|--:|--:|
+| Padding by 1 MB | 0.56 | 2.3 | 15 | 4.0 |
+| By 128 KB | 0.40 | 0.9 | 1.5 | 1.0 |
+| An old file | 0.48 | 0.8 | 2.2 | |
+| **An old file, while another is filled in steps of 256 KB** | 0.43 | 0.7 | 1.1 | |
+| The same, in steps of 1 MB; of 8 MB | 0.39; 0.37 | 0.6; 0.6 | 1.6; 1.2 | |
+
+So a goroutine now fills the next segment's file ahead of the syncer (`raftlog/ahead.go`), and the first segment is padded by 256 KB.
+
+## Spreading the tick did not
+
+A lane's tick takes 1.5 to 2 ms in every 50, and only lookups interrupt it. So we expected it to be the p99 of each step of a write. 1c4fa56b ticks eight replicas in a turn, and switches that on and off every 2 s.
+On 32 cores the median second's p99 of a sign-up was 11.8 ms without it and 11.7 with it at 20,000 a second, though the padding may have hidden a gain. At 130,000 it was 31 and 43 without, and 34 and 30 with. We left it out.

@@ -20,3 +20,5 @@ Both were switched on and off every 2 s, in runs of 80 s on 32 cores (1bbd12ec).
 | 150,000 | 180 | 168 | 304 | 253 | 380 |
 
 That shows little. Nor did four runs of one node with a spinning program on a loop's CPU, whose results followed the machine's speed and not the version.
+
+A later run of 160 s at 130,000, on a quieter host, had no refusal with moves or without (1c4fa56b). The median second's p99 of a login was 2.3 and 2.7 ms without them, and 2.7 and 2.4 with.

@@ -52,6 +52,8 @@ type Runner struct {
 	generator *traffic.Generator
 	// restored says that the store has just been given all the data, in some way of its own.
 	restored bool
+	// sharesAudit says that the parts of the run divide the audit among them.
+	sharesAudit bool
 	// byStatus says that the audit is to cover that index.
 	byStatus bool
 }
@@ -108,9 +110,8 @@ func (r *Runner) Finish(ctx context.Context, result *report.Result, out io.Write
 	var err error
 	if r.Audit {
 		began := time.Now()
-		err = r.generator.Audit(ctx, r.byStatus)
+		err = r.audit(ctx, result)
 		r.logf("audited in %.1f s", time.Since(began).Seconds())
-		result.Audited = err == nil
 	}
 	result.AddWrong(r.generator.Oracle.TakeWrong())
 	result.Seed = r.Seed
@@ -121,6 +122,23 @@ func (r *Runner) Finish(ctx context.Context, result *report.Result, out io.Write
 		err = fmt.Errorf("the audit did not finish: %w", err)
 	}
 	return cmp.Or(publish(result, out, r.JSON, r.Part.Count > 1), err)
+}
+
+func (r *Runner) audit(ctx context.Context, result *report.Result) error {
+	if !r.sharesAudit {
+		err := r.generator.Audit(ctx, r.byStatus)
+		result.Audited = err == nil
+		return err
+	}
+	// The parts end their load together. Their last writes then have a timeout to end in, and the indexes follow.
+	const catchUp = 5 * time.Second
+	sleepUntil(ctx, time.Now().Add(r.Timeout+catchUp))
+	tally, err := r.generator.Tally(ctx, time.Unix(result.Start, 0), r.Duration)
+	if err == nil {
+		result.Tally = tally
+		r.logf("this part has done its share of the audit; `bench merge` of all parts gives the verdict")
+	}
+	return err
 }
 
 func publish(result *report.Result, out io.Writer, path string, histograms bool) error {

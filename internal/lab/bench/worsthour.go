@@ -64,6 +64,7 @@ func (c *Cluster) WorstHour(ctx context.Context, h Hour) (*report.Result, error)
 	if c.byStatus = true; builder.Wait() != nil {
 		buildTime = forever
 	}
+	c.sharesAudit = c.Part.Count > 1
 	result.Faults = []int{inSeconds(h.DeathAt)}
 	result.Summarize()
 	result.AtMost(buildFigure, buildTime.Seconds(), (c.Duration - h.BuildAt).Seconds())

@@ -68,23 +68,32 @@ func (s Shop) Order(ctx context.Context, id int64) (found Order, err error) {
 
 // EachAccount visits every account in the table, one at a time and in no order. Each has its id and its email.
 func (s Shop) EachAccount(ctx context.Context, visit func(Account)) error {
-	return scan(ctx, s.Cluster, Accounts, []string{"id", "email"}, parseAccount, visit)
+	return scan(ctx, s.Cluster, Accounts, Whole, []string{"id", "email"}, parseAccount, visit)
 }
 
 // EachOrder is EachAccount for orders. Each has its id, its merchant and its status.
 func (s Shop) EachOrder(ctx context.Context, visit func(Order)) error {
-	return scan(ctx, s.Cluster, Orders, []string{"id", "merchant_id", "status"}, parseOrder, visit)
+	return s.EachOrderOf(ctx, Whole, visit)
+}
+
+// EachOrderOf is EachOrder for one share of the table. That goes by where an order is stored, and not by who wrote it.
+func (s Shop) EachOrderOf(ctx context.Context, share Part, visit func(Order)) error {
+	return scan(ctx, s.Cluster, Orders, share, []string{"id", "merchant_id", "status"}, parseOrder, visit)
 }
 
 // scan reads some fields of a table's records, or all if none are named. It parses many pages at once, but visits
 // one record at a time.
 func scan[T any](
-	ctx context.Context, cluster Cluster, table string, fields []string, parse func(record.Doc) T, visit func(T),
+	ctx context.Context, cluster Cluster, table string, share Part, fields []string,
+	parse func(record.Doc) T, visit func(T),
 ) error {
 	var visiting sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanners)
 	for _, segment := range rand.Perm(scanSegments) {
+		if !share.Owns(int64(segment)) {
+			continue
+		}
 		group.Go(func() error {
 			var page []T
 			for cursor := []byte(nil); ; page = page[:0] {

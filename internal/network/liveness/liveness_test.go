@@ -35,6 +35,8 @@ func (n *node) Send(_ api.NodeID, heartbeat *wire.PeerHeartbeat) {
 func (n *node) Changed(id api.NodeID, peer Peer) { n.peers[id] = peer }
 func (n *node) Sync(done func(time.Duration))    { n.syncs = append(n.syncs, done) }
 
+func (n *node) Stolen() int64 { return 0 }
+
 func (n *node) Retransmissions() int64 { return 0 }
 
 func (n *node) CPUShare() float64 { return 0 }

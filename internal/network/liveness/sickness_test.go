@@ -20,12 +20,12 @@ type ward struct {
 
 type patient struct {
 	*Monitor
-	ward        *ward
-	id          api.NodeID
-	delay, sync time.Duration
-	starved     time.Duration
-	losses      int64
-	cpuShare    float64
+	ward           *ward
+	id             api.NodeID
+	delay, sync    time.Duration
+	starved        time.Duration
+	losses, stolen int64
+	cpuShare       float64
 	// skew is added to its clock, which no other knows.
 	skew time.Duration
 }
@@ -54,6 +54,8 @@ func (w *ward) after(d time.Duration, f func()) { w.events[w.now+d] = append(w.e
 func (p *patient) Changed(api.NodeID, Peer) {}
 
 func (p *patient) Retransmissions() int64 { return 1 + p.losses }
+
+func (p *patient) Stolen() int64 { return 1 + p.stolen }
 
 func (p *patient) CPUShare() float64 { return p.cpuShare }
 
@@ -101,6 +103,7 @@ func TestOnlyTheSlowNodeIsSickAndOnlyForAWhile(t *testing.T) {
 		"network": func(p *patient, by time.Duration) { p.delay += by },
 		"cpu":     func(p *patient, by time.Duration) { p.starved += by / 8 },
 		"loss":    func(p *patient, by time.Duration) { p.losses += by.Microseconds() },
+		"host":    func(p *patient, by time.Duration) { p.stolen += 6 * by.Microseconds() },
 		"disk":    func(p *patient, by time.Duration) { p.sync += by },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -239,4 +242,69 @@ func TestANodeThatIsBeingRebuiltMakesNoLoadedPeerLookSlow(t *testing.T) {
 	if sick := w.run(2 * time.Second); len(sick) == 0 {
 		t.Error("once it has caught up, it is still no measure for them")
 	}
+}
+
+// Whichever node leads a hot shard is late. The first is so because its machine is slow, and the second only for the work.
+func TestLoadedNodesDoNotPassAHotShardRound(t *testing.T) {
+	w := newWard(3)
+	for _, p := range w.nodes {
+		p.cpuShare = 0.45
+	}
+	w.run(time.Second)
+	leader, handOvers := 0, 0
+	for w.now < time.Minute {
+		w.nodes[leader].starved = 8 * time.Millisecond
+		w.run(Interval)
+		if next := slices.IndexFunc(w.nodes, func(p *patient) bool { return !p.Sick() }); next != leader {
+			w.nodes[leader].starved = 0
+			leader, handOvers = next, handOvers+1
+		}
+	}
+	if handOvers > 5 {
+		t.Errorf("the shard was handed over %d times in a minute", handOvers)
+	}
+}
+
+func TestARestEndsWhenAPeerGoesDown(t *testing.T) {
+	w := newWard(3)
+	w.run(time.Second)
+	resting := w.nodes[0]
+	resting.sync = 50 * time.Millisecond
+	w.run(1500 * time.Millisecond)
+	resting.sync = time.Millisecond
+	w.run(1500 * time.Millisecond)
+	w.expect(t, Interval, resting.id)
+	w.nodes[2].delay = time.Hour
+	if w.run(800 * time.Millisecond); resting.Sick() {
+		t.Error("it leaves all the work to one peer")
+	}
+}
+
+func TestTheNetworksRoundTripLeavesOutMostOfAnOverload(t *testing.T) {
+	for _, c := range []struct{ atFirst, want time.Duration }{
+		{step, 2 * step * mostTimesQuickest},
+		{2 * time.Millisecond, 10 * time.Millisecond},
+	} {
+		w := newWard(3)
+		for _, delay := range []time.Duration{c.atFirst, 5 * time.Millisecond, 5 * time.Millisecond} {
+			for _, p := range w.nodes {
+				p.delay = delay
+			}
+			w.run(15 * time.Second)
+		}
+		if got := w.nodes[0].RoundTrip(); got > c.want || got < c.want*9/10 {
+			t.Errorf("after delays of %v the round trip is %v, want %v", c.atFirst, got, c.want)
+		}
+	}
+}
+
+func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
+	w := newWard(3)
+	w.run(time.Second)
+	p := w.nodes[1]
+	p.stolen = margins[stolenTime] * 5 / 4
+	w.expect(t, 2*time.Second, p.id)
+	p.stolen = margins[stolenTime] * 3 / 4
+	w.run(time.Minute)
+	w.expect(t, Interval, p.id)
 }

@@ -21,6 +21,12 @@ const (
 	// A lookup waits at every hop, so while there are lookups the delay is steered to a fraction
 	// of that. Without any it may be as many times more: a bulk load makes its own queue, and limits it too.
 	leeway = 4
+	// Across a slow network a short queue is lost in the time on the wire, and refusing work to avoid it helps nobody.
+	// So work may also wait for this many of the network's round trips, up to mostShedAfter. See journal/cluster/slow-machines.md.
+	shedAfterTrips, mostShedAfter = 8, 64 * time.Millisecond
+	// Refusing lookups does little for a lane that spends its time on other things, or is kept from its CPU. Lookups
+	// overtake that work, too. So there they are refused only at this delay, and as many ticks' worth may queue.
+	lightLookupsDelay, lightLookupsQueued = 500 * time.Millisecond, 20
 	// A hiccup is not overload: a quota is set after so many ticks in a row at the longest of those delays, or after
 	// more of them at less. A collection can keep a busy lane 10 or 20 ms behind for a third of a second.
 	overloadTicks = 4
@@ -50,8 +56,11 @@ const (
 
 // Controller is one lane's judgement of its load. The atomic fields are used off the lane.
 type Controller struct {
-	seed      uint64
-	shedAfter time.Duration
+	seed uint64
+	// shedAfter is leastShedAfter, or more on a slow network.
+	shedAfter, leastShedAfter time.Duration
+	// lookupsAreLight says that lookups take only a small part of the lane's time.
+	lookupsAreLight bool
 	// overdue counts the ticks in a row that were behind, each by its share of shedAfter times the leeway.
 	overdue float64
 	// helpless counts those beyond the leeway although no write was taken.
@@ -68,7 +77,7 @@ type Controller struct {
 
 // New makes the controller of a lane whose work may wait for shedAfter before writes are refused.
 func New(shedAfter time.Duration, seed uint64) *Controller {
-	c := &Controller{shedAfter: shedAfter, seed: seed, quota: math.Inf(1)}
+	c := &Controller{shedAfter: shedAfter, leastShedAfter: shedAfter, seed: seed, quota: math.Inf(1)}
 	c.Tick(0, 0)
 	return c
 }
@@ -98,6 +107,18 @@ func (c *Controller) ExpectBurst(now time.Duration) {
 	}
 }
 
+// SetRoundTrip takes the usual time of a round trip between the cluster's nodes.
+func (c *Controller) SetRoundTrip(trip time.Duration) {
+	c.shedAfter = max(c.leastShedAfter, min(shedAfterTrips*trip, mostShedAfter))
+}
+
+// WeighLookups takes the part of the lane's time that lookups have had since the last tick, and how long reads wait
+// behind each other, for the lane's time or for the disk.
+func (c *Controller) WeighLookups(share float64, queue time.Duration) {
+	const heavyShare = 0.4
+	c.lookupsAreLight = share < heavyShare && queue < c.shedAfter*leeway
+}
+
 // Delay takes how long work has waited for the lane, on average and at least, and returns what to give to Tick.
 //
 // Refusing cures no stall, so only a standing queue begins it. From then on the average is bounded too, but more
@@ -125,12 +146,16 @@ func (c *Controller) Tick(now, delay time.Duration) {
 	if delay < target {
 		c.overdue = 0
 	}
+	shedsLookups := c.lookups.refused.Load() > 0
+	lookupDelay, lookupQueue := c.shedAfter*leeway, float64(lookupsQueued)
+	if c.lookupsAreLight && !shedsLookups {
+		lookupDelay, lookupQueue = max(lookupDelay, lightLookupsDelay), lightLookupsQueued
+	}
 	c.helpless += ticks
-	if delay < c.shedAfter*leeway || c.writes.offered >= 1 && c.writes.refused.Load() < whole {
+	if delay < lookupDelay || c.writes.offered >= 1 && c.writes.refused.Load() < whole {
 		c.helpless = 0
 	}
 
-	shedsLookups := c.lookups.refused.Load() > 0
 	switch {
 	case math.IsInf(c.quota, 1) && (c.overdue < overloadTicks || now < c.burstUntil):
 	case delay < target, delay < c.shedAfter*leeway && shedsLookups:
@@ -146,7 +171,7 @@ func (c *Controller) Tick(now, delay time.Duration) {
 		c.quota = max(c.quota, c.lookups.offered)
 	}
 	c.quota = max(c.quota, c.lookups.offered/10)
-	c.lookups.allow(c.quota, lookupsQueued*c.quota)
+	c.lookups.allow(c.quota, lookupQueue*c.quota)
 	c.writes.allow(c.quota-c.lookups.offered, writesQueued*c.quota)
 }
 

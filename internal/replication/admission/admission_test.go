@@ -184,3 +184,38 @@ func TestRefusalsEndAtALoadThatWouldNotHaveBegunThem(t *testing.T) {
 		t.Errorf("%d writes of 1000 are taken", c.writes)
 	}
 }
+
+// The lane of a hot index shard has no writes to refuse. It is behind because its machine's host takes the CPU away.
+func TestLookupsAreNotRefusedForADelayThatIsNotTheirDoing(t *testing.T) {
+	for name, lane := range map[string]struct {
+		share        float64
+		queue, delay time.Duration
+		refuses      bool
+	}{
+		"it is starved":             {0.2, 0, 100 * time.Millisecond, false},
+		"it all but stands still":   {0.2, 0, time.Second, true},
+		"lookups fill it":           {0.6, 0, 100 * time.Millisecond, true},
+		"reads wait for each other": {0.2, 100 * time.Millisecond, 100 * time.Millisecond, true},
+	} {
+		c := newCrowd()
+		c.WeighLookups(lane.share, lane.queue)
+		c.backlog = 1200
+		if c.offer(100, 200, always(lane.delay)); c.lookups < 200 != lane.refuses {
+			t.Errorf("where %s, it takes %d lookups of 200", name, c.lookups)
+		}
+	}
+}
+
+func TestOnASlowNetworkWorkMayWaitLongerButNotWithoutBound(t *testing.T) {
+	const ms = time.Millisecond
+	for _, lane := range []struct {
+		trip, delay time.Duration
+		refuses     bool
+	}{{ms / 5, 12 * ms, true}, {8 * ms, 12 * ms, false}, {8 * ms, 40 * ms, true}, {200 * ms, 40 * ms, true}} {
+		c := newCrowd()
+		c.SetRoundTrip(lane.trip)
+		if c.offer(100, 200, always(lane.delay)); c.writes < 200 != lane.refuses {
+			t.Errorf("with round trips of %v and a delay of %v, it takes %d writes of 200", lane.trip, lane.delay, c.writes)
+		}
+	}
+}

@@ -32,7 +32,7 @@ const (
 
 // hiddenEntries is what a feed needs for that.
 type hiddenEntries struct {
-	// readRate is how many queries the index shard has lately had for a thousand mutations.
+	// readRate is how many of the index shard's rows have lately been read for a hundred mutations.
 	readRate uint32
 	// hidden has its mutations of the changes that are hidden for another shard's sake, or will be. Those that have yet
 	// to be applied have no version. They belong to their writes, which take them out before they end.

@@ -31,7 +31,7 @@ func (r *roll) restIfFull(node api.NodeID) {
 func (r *roll) lacksRoom(node api.NodeID) bool {
 	disk, rest := r.heard[node].Disk, r.contact(node).rest
 	return disk.GetState() != api.Disk_OK || r.env.Now() < r.contact(node).relief.sparedUntil ||
-		r.env.Now() < rest.until && disk.GetSizeBytes() <= rest.diskBytes
+		r.env.Now() < rest.until && disk.GetSizeBytes() <= rest.diskBytes || r.contact(node).sickness.spared
 }
 
 // A node whose disk is full takes no entries, so each of its shards is one failure from a standstill. If that lasts as
@@ -72,10 +72,12 @@ func (r *roll) watchDisks(view *topology.View, patience time.Duration) {
 	}
 }
 
-// withoutRelieved takes those nodes out of a pool, so that placement empties them. That is only for moves.
-// A new shard may have no other node to make up its number, and must then wait for room.
+// withoutRelieved takes those nodes out of a pool, and those that stay sick, so that placement empties them.
+// That is only for moves. A new shard may have no other node to make up its number, and must then wait for room.
 func (r *roll) withoutRelieved(p pool) pool {
 	p.nodes = maps.Clone(p.nodes)
-	maps.DeleteFunc(p.nodes, func(node api.NodeID, _ bool) bool { return r.contact(node).relief.begun })
+	maps.DeleteFunc(p.nodes, func(node api.NodeID, _ bool) bool {
+		return r.contact(node).relief.begun || r.contact(node).sickness.emptying()
+	})
 	return p
 }

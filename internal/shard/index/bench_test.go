@@ -274,4 +274,5 @@ func (*benchShard) Barrier(_ *shard.Request, done func())     { done() }
 func (*benchShard) Share(_ *shard.Request, work func())       { work() }
 func (*benchShard) Background(job func(finish func()))        { job(func() {}) }
 func (*benchShard) Hurry()                                    {}
+func (*benchShard) Strained() bool                            { return false }
 func (*benchShard) Spare() float64                            { return 1 }

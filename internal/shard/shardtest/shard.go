@@ -474,6 +474,8 @@ func (t *term) Steady(job func(finish func())) { t.Background(job) }
 
 func (*term) Hurry() {}
 
+func (*term) Strained() bool { return false }
+
 func (t *term) Spare() float64 { return 1 }
 
 func (t *term) ReadAside(read func(kv.Reader), done func()) {

@@ -165,7 +165,9 @@ func (r *rig) step() {
 		r.submit(r.rng.Uint64N(lanes))
 	case n < 94:
 		_, err := r.store.Sync()
-		r.recoverFrom(err)
+		if !r.recoverFrom(err) && n%2 == 0 {
+			r.store.stepAhead()
+		}
 	case n < 99:
 		r.reclaim()
 	default:

@@ -16,9 +16,11 @@ const (
 	shortSegments = 2
 )
 
+func (s *Store) short() bool { return s.shorten != nil && s.shorten() }
+
 // retain is RetainBytes, unless the disk cannot afford that.
 func (s *Store) retain() int64 {
-	if s.shorten != nil && s.shorten() {
+	if s.short() {
 		return min(s.retainBytes, shortSegments*int64(s.segmentBytes))
 	}
 	return s.retainBytes

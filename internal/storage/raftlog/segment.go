@@ -21,7 +21,7 @@ const (
 
 	pageBytes = 4 << 10
 	// maxPadding bounds the zeros that one sync may have to wait for.
-	maxPadding = 1 << 20
+	maxPadding = 256 << 10
 )
 
 // Padding goes in pieces of this size. After one large write, Linux would cache
@@ -42,16 +42,21 @@ func (g *segment) write(frame []byte, offset, segmentBytes int) ([]byte, error) 
 	frame = append(frame, zeros[:-(offset+len(frame))&(pageBytes-1)]...)
 	kind:="sync"; if offset+len(frame)>g.size {kind+="Grow"}; if time.Now().UnixNano()-xx.Wrote.Load()<50e6 {kind+="Tbl"}; defer func(t time.Time){xx.H(kind,time.Since(t))}(time.Now())
 	_, err := g.file.WriteAt(frame, int64(offset))
-	if end := offset + len(frame); end > g.size {
-		padded := min(end+min(end, maxPadding), segmentBytes)
-		for g.size = end; g.size < padded && err == nil; g.size += len(zeros) {
-			_, err = g.file.WriteAt(zeros[:], int64(g.size))
-		}
+	if end := offset + len(frame); end > g.size && err == nil {
+		g.size = end
+		err = g.padTo(min(end+min(end, maxPadding), segmentBytes))
 	}
 	if err != nil {
 		return nil, err
 	}
 	return frame, g.file.SyncData()
+}
+
+func (g *segment) padTo(size int) (err error) {
+	for ; g.size < size && err == nil; g.size += len(zeros) {
+		_, err = g.file.WriteAt(zeros[:], int64(g.size))
+	}
+	return err
 }
 
 // A directory holds the log's files.

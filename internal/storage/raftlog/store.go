@@ -63,6 +63,7 @@ type Store struct {
 	outlived     bool     // see GapsOutlived
 	found        position // where Open found the log to end
 	end          endFile
+	ahead        ahead
 
 	wake     futex.Bell
 	durable  atomic.Uint64 // the position before which everything is synced
@@ -111,6 +112,7 @@ func Open(cfg Config) (*Store, error) {
 		shorten:     cfg.Shorten,
 	}
 	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
+	s.ahead.due = make(chan struct{}, 1)
 	s.mu.needs = map[*Log]uint32{}
 	if err := s.recover(cfg.MustExist); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", cfg.Dir, err), s.Close())
@@ -189,12 +191,18 @@ func (s *Store) submit(records []byte, done []func(), expectsOthers bool) positi
 // Run syncs whatever is submitted. It returns nil when ctx ends, or the first
 // failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
+	var filler sync.WaitGroup
+	defer filler.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	filler.Go(func() { s.keepAhead(ctx) })
 	defer context.AfterFunc(ctx, s.wake.Ring)()
 	for s.wake.Wait(); ctx.Err() == nil; s.wake.Wait() {
 		s.linger()
 		if _, err := s.Sync(); err != nil {
 			return err
 		}
+		s.signalAhead()
 	}
 	return nil
 }
@@ -280,7 +288,7 @@ func (s *Store) roll(number uint32, previousEnd int) error {
 		spare, s.mu.spares = s.mu.spares[n-1], s.mu.spares[:n-1]
 	}
 	s.mu.Unlock()
-	g, err := s.directory.begin(spare, number, previousEnd)
+	g, err := s.begin(spare, number, previousEnd)
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ func Pin(cpu int) error {
 // confine divides the usable CPUs into so many equal parts, and keeps the calling goroutine on the part with some
 // number, until it calls release. Goroutines with different numbers then never wait for each other's CPU. That is
 // also safe if other processes use the same CPUs, since every CPU is in some part. With too few CPUs it does nothing.
+// While other threads crowd it out of its part, it may use all CPUs again.
 //
 // The thread also gets a short time slice. That gives it no more CPU, but lets it go ahead of the
 // collector's workers and of compactions when it wakes.
@@ -74,9 +75,11 @@ func confine(part, parts int) (release func()) {
 	runtime.LockOSThread() // From now on the runtime makes no new thread from this one, so none inherits its part.
 	whole := setOf(cpus)
 	confinedFrom.Store(whole)
-	_ = unix.SchedSetaffinity(0, setOf(cpus[part*len(cpus)/parts:(part+1)*len(cpus)/parts])) // It is only for speed.
+	own := setOf(cpus[part*len(cpus)/parts : (part+1)*len(cpus)/parts])
+	stop := keepUnlessCrowded(own, whole, func() bool { return rivals.present(whole) })
 	setSlice(shortSlice)
 	return func() {
+		stop()
 		setSlice(0)
 		_ = unix.SchedSetaffinity(0, whole)
 		runtime.UnlockOSThread()

@@ -1,10 +1,13 @@
 package affinity
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestEveryThreadIsKept(t *testing.T) {
@@ -35,6 +38,7 @@ func TestConfinedGoroutinesDivideAllCPUs(t *testing.T) {
 	for parts := 1; parts <= len(all); parts++ {
 		var together []int
 		for part := range parts {
+			crowdedParts.Clear()
 			release := confine(part, parts)
 			together = append(together, Usable()...)
 			release()
@@ -54,5 +58,54 @@ func TestAConfinedGoroutinePassesAllCPUsOnToTheNextProgram(t *testing.T) {
 	defer confine(0, 2)()
 	if BeforeExec(); !slices.Equal(Usable(), all) {
 		t.Errorf("it would inherit %v, want %v", Usable(), all)
+	}
+}
+
+func TestAGoroutineThatIsCrowdedOutOfItsPartGetsAllCPUs(t *testing.T) {
+	all := Usable()
+	if _, err := os.Stat("/proc/self/schedstat"); err != nil || len(all) < 2 {
+		t.Skip("it takes two CPUs, and a kernel that counts the waits for them")
+	}
+	defer crowdedParts.Clear()
+	var free atomic.Bool
+	var threads sync.WaitGroup
+	for range 4 {
+		threads.Go(func() {
+			runtime.LockOSThread() // The thread ends with us.
+			defer keepUnlessCrowded(setOf(all[:1]), setOf(all), func() bool { return true })()
+			for start := time.Now(); !free.Load() && time.Since(start) < time.Minute; {
+				if len(Usable()) == len(all) {
+					free.Store(true)
+				}
+			}
+		})
+	}
+	if threads.Wait(); !free.Load() {
+		t.Error("four goroutines have had to share one CPU for a minute")
+	}
+}
+
+func TestOnlyALastingWaitBesideOtherProcessesIsCrowding(t *testing.T) {
+	var c crowding
+	var now time.Time
+	for _, step := range []struct {
+		intervals       int
+		waited          time.Duration
+		rivals, crowded bool
+	}{
+		{1, time.Second, true, false},
+		{50, crowdingInterval / 10, true, false},
+		{50, crowdingInterval / 2, false, false},
+		{1, crowdingInterval / 2, true, true},
+		{200, 0, true, true},
+		{200, 0, true, false},
+	} {
+		for range step.intervals {
+			now = now.Add(crowdingInterval)
+			c.note(step.waited, now, func() bool { return step.rivals })
+		}
+		if c.crowded(now) != step.crowded {
+			t.Errorf("after %+v its share is %.2f", step, c.share)
+		}
 	}
 }

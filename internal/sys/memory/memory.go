@@ -4,7 +4,6 @@
 package memory
 
 import (
-"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -57,7 +56,12 @@ func RecordCache(memory, replicas int64) int { return int(min(memory/6/max(repli
 
 // LookupCache is what an index shard's leader may keep of its latest answers, on a node that leads so many.
 // These caches get more in all, since each miss makes a lookup wait for the engine.
-func LookupCache(memory, leaders int64) int { return int(min(memory/int64(lc)/max(leaders, 1), memory/16)) }
+func LookupCache(memory, leaders int64) int {
+	// Any busy node needs about this much besides its caches. If they took it, a small one would collect without pause.
+	const fixedBytes = 256 << 20
+	all := max(memory-fixedBytes, memory/3) / 6
+	return int(min(all/max(leaders, 1), memory/16))
+}
 
 // Requests is what clients' requests and their replies may hold. The least has room for the largest request.
 func Requests(memory int64) int { return int(min(max(memory/6, 24<<20), 1<<30)) }
@@ -141,6 +145,3 @@ func metricsOf(names ...string) []int64 {
 	}
 	return values
 }
-
-var _ = xx.N
-var lc = xx.N("LC",6)

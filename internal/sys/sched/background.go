@@ -121,7 +121,9 @@ func (l *Lane) HoldBackground(hold bool) {
 	l.startBackground()
 }
 
-func (l *Lane) startBackground() { l.start(&l.background, (*Lane).jobsAtOnce, (*Lane).leftOver) }
+func (l *Lane) startBackground() {
+	l.start(&l.background, (*Lane).jobsAtOnce, (*Lane).leftOver, maxRest)
+}
 
 // jobs are those of one kind of bulk work.
 type jobs struct {
@@ -133,15 +135,15 @@ type jobs struct {
 
 // start begins as many jobs as may run at once. Each keeps its place for a while after it has finished,
 // so that the place is in use for only a share of the time.
-func (l *Lane) start(q *jobs, atOnce func(*Lane) int, share func(*Lane) float64) {
+func (l *Lane) start(q *jobs, atOnce func(*Lane) int, share func(*Lane) float64, mostRest time.Duration) {
 	for !q.held && len(q.waiting) > 0 && q.running < atOnce(l) {
 		job, began := fifo.Pop(&q.waiting), l.Now()
 		q.running++
 		job(func() {
 			rest := time.Duration(float64(l.Now()-began) * max(1/share(l)-1, 0))
-			l.After(min(rest, maxRest), func() {
+			l.After(min(rest, mostRest), func() {
 				q.running--
-				l.start(q, atOnce, share)
+				l.start(q, atOnce, share, mostRest)
 			})
 		})
 	}

@@ -28,6 +28,8 @@ const (
 	firstAllowance, buildsEndAfter = 0.25, 2 * maxRest
 	// Each tick has this weight in the wait of requests without a build.
 	calmWeight = 0.02
+	// A lane rests this long at most after one of a build's jobs. One that would earn more has mostly waited for others.
+	maxBuildRest = time.Second
 )
 
 // AllSpare is what Spare returns while the lane has next to no clients.
@@ -56,7 +58,7 @@ func (l *Lane) adjustAllowance() {
 		wait/max(easyWait.Seconds(), easySlowdown*a.calmWait),
 		l.Delay().Seconds()/max(easyDelay.Seconds(), easySlowdown*a.calmDelay),
 	)
-	if l.background.held || l.strained {
+	if l.Strained() {
 		strain = maxStrain
 	}
 	a.share = min(max(a.share*(1+allowanceGain*(1-min(strain, maxStrain))), LeastShare), 1)
@@ -72,14 +74,17 @@ func (l *Lane) Build(job func(finish func())) {
 	l.After(0, l.startBuilds)
 }
 
-func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare) }
+func (l *Lane) startBuilds() { l.start(&l.builds, (*Lane).jobsAtOnce, (*Lane).Spare, maxBuildRest) }
 
 // Spare returns how much the lane has for builds, and notes that one is at work. At 1 the lane runs a job all the time,
 // and beyond that a job may have more under way.
 func (l *Lane) Spare() float64 {
 	l.allowance.usedUntil = l.Now() + buildsEndAfter
-	if l.background.held || l.strained {
+	if l.Strained() {
 		return LeastShare
 	}
 	return max(l.leftOver(), l.allowance.share)
 }
+
+// Strained reports whether the lane refuses writes, or is close to that.
+func (l *Lane) Strained() bool { return l.background.held || l.strained }

@@ -89,3 +89,22 @@ func TestABuildGivesWayToAQueueThatCameWithIt(t *testing.T) {
 		t.Errorf("the build still has %.2f", d.allowance.share)
 	}
 }
+
+func TestABuildWhoseJobsWaitForASlowNetworkStillAdvances(t *testing.T) {
+	d, jobs := newDiary(), 0
+	d.CountClients(5)
+	d.HoldBackground(true)
+	for range 100 {
+		d.Build(func(finish func()) {
+			jobs++
+			d.After(200*time.Millisecond, finish)
+		})
+	}
+	for ; d.clock.now < 12*time.Second; d.clock.now += 10 * time.Millisecond {
+		for d.Turn() {
+		}
+	}
+	if jobs < 10 {
+		t.Errorf("%d jobs ran in 12 s", jobs)
+	}
+}

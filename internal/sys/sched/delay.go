@@ -18,6 +18,8 @@ type delays struct {
 	standing     time.Duration
 	last         atomic.Int64
 	lastStanding time.Duration
+	// Urgent events have taken urgentTime since urgentSince.
+	urgentTime, urgentSince time.Duration
 }
 
 type mean struct{ sum, count time.Duration }
@@ -51,6 +53,14 @@ func (l *Lane) MeasureDelay() (average, standing time.Duration) {
 
 // StandingDelay returns the second result that MeasureDelay last did.
 func (l *Lane) StandingDelay() time.Duration { return l.lastStanding }
+
+// MeasureUrgent returns the part of the time since it was last called that has gone to urgent events.
+func (l *Lane) MeasureUrgent() float64 {
+	now := l.Now()
+	share := float64(l.urgentTime) / float64(max(now-l.urgentSince, 1))
+	l.urgentTime, l.urgentSince = 0, now
+	return share
+}
 
 func (l *Lane) probe() {
 	due := l.Now() + probeInterval

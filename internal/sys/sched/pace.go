@@ -1,9 +1,6 @@
 package sched
 
-import (
-"github.com/ledgerline/ledgerline/internal/sys/xx"
-"time"
-)
+import "time"
 
 // Each cycle has a fixed cost: a wake-up, a poll, and a packet for each peer that it has anything for. So a loop whose
 // cycles come thick and fast naps between them. While it has time to spare the naps are short, since every lookup
@@ -36,8 +33,7 @@ type pace struct {
 }
 
 // cycle returns the least time from the start of one cycle to that of the next, while the loop is busy.
-func (p *pace) cycle() time.Duration { if xx.Phase.Load()%2==1 {return max(p.cycle0(),400*time.Microsecond)}; return p.cycle0()}
-func (p *pace) cycle0() time.Duration {
+func (p *pace) cycle() time.Duration {
 	share := func(from, to float64) float64 { return min(max((p.load-from)/(to-from), 0), 1) }
 	return shortCycle + time.Duration(share(lightLoad, heavyLoad)*float64(longCycle-shortCycle)) +
 		time.Duration(share(heavyLoad, fullLoad)*float64(longestCycle-longCycle))
@@ -56,5 +52,3 @@ func (p *pace) count(start, end time.Duration, worked bool) (busy bool) {
 	}
 	return end < p.busyUntil && p.empty < emptyCycles
 }
-
-var _ = xx.N

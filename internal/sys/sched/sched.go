@@ -160,10 +160,12 @@ func (l *Lane) runUrgent() bool {
 		return false
 	}
 	events, _ := l.urgent.take()
+	began := l.Now()
 	for _, f := range events {
 		f()
 	}
 	l.urgent.done(events)
 	l.owner.FlushUrgent()
+	l.urgentTime += l.Now() - began
 	return true
 }

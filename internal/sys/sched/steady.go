@@ -27,7 +27,7 @@ func (l *Lane) HoldSteady(hold bool) {
 }
 
 func (l *Lane) startSteady() {
-	l.start(&l.steady, func(*Lane) int { return 1 }, (*Lane).shareForSteady)
+	l.start(&l.steady, func(*Lane) int { return 1 }, (*Lane).shareForSteady, maxRest)
 }
 
 func (l *Lane) shareForSteady() float64 {

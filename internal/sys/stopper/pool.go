@@ -1,10 +1,7 @@
 package stopper
 
 import (
-"github.com/ledgerline/ledgerline/internal/sys/xx"
 	"sync"
-"runtime"
-"golang.org/x/sys/unix"
 
 	"github.com/ledgerline/ledgerline/internal/sys/blocking"
 )
@@ -45,9 +42,7 @@ func (p *Pool) Go(work func()) {
 }
 
 func (p *Pool) run(w *worker) {
-	short:=false
 	for w.work != nil {
- if want:=xx.Phase.Load()%4>=2; want!=short { short=want; if want {runtime.LockOSThread(); unix.SchedSetAttr(0,&unix.SchedAttr{Runtime:500000,Flags:1},0)} else {unix.SchedSetAttr(0,&unix.SchedAttr{},0); runtime.UnlockOSThread()} }
 		w.work()
 		if w.work = nil; p.addIdle(w) {
 			w.wake.Wait()
@@ -84,5 +79,3 @@ func (p *Pool) Stop() {
 	}
 	p.crew.Stop()
 }
-
-var _ = xx.N

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
@@ -121,6 +122,20 @@ func (o *Oracle) OpenOrders(merchant int64) (ids []int64) {
 	defer b.Unlock()
 	for _, e := range b.entries {
 		if e.opened != never && e.closing == never {
+			ids = append(ids, e.id)
+		}
+	}
+	return ids
+}
+
+// UnsureOrders returns a merchant's orders that have had a write of unknown outcome. None is among the OpenOrders.
+func (o *Oracle) UnsureOrders(merchant int64) []int64 {
+	b := &o.books[merchant]
+	b.Lock()
+	defer b.Unlock()
+	ids := slices.Collect(maps.Keys(b.unsure))
+	for _, e := range b.entries {
+		if e.unsure {
 			ids = append(ids, e.id)
 		}
 	}

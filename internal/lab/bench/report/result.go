@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
 	"github.com/ledgerline/ledgerline/internal/lab/bench/usage"
 )
 
@@ -42,6 +43,8 @@ type Result struct {
 	WrongExamples []string         `json:"wrong_examples,omitempty"`
 	// Audited says that the indexes were compared with the tables at the end.
 	Audited bool `json:"audited"`
+	// Tally is a part's share of an audit, which only the merging of all parts completes.
+	Tally *oracle.Tally `json:"tally,omitempty"`
 	// ErrorsByCode includes those of the warm-up, and Examples has one for each code.
 	ErrorsByCode  map[string]int64  `json:"errors_by_code,omitempty"`
 	ErrorExamples map[string]string `json:"error_examples,omitempty"`
@@ -195,6 +198,7 @@ func Merge(parts []*Result) (*Result, error) {
 		EventAt: first.EventAt, ReturnAt: first.ReturnAt, Episodes: first.Episodes, Faults: first.Faults,
 		Audited: true, ErrorExamples: map[string]string{},
 	}
+	var tally oracle.Tally
 	for _, part := range parts {
 		if part.Scenario != r.Scenario || part.Seed != r.Seed || part.Start != r.Start {
 			return nil, errors.New("the results differ in scenario, seed or start, so they are not parts of one run")
@@ -214,6 +218,13 @@ func Merge(parts []*Result) (*Result, error) {
 			r.ErrorExamples[code] = example
 		}
 		r.Audited = r.Audited && part.Audited
+		if part.Tally != nil {
+			tally.Join(part.Tally)
+		}
+	}
+	if tally.Complete() {
+		r.Audited = true
+		r.AddWrong(tally.Wrong())
 	}
 	r.Summarize()
 	return r, nil

@@ -137,12 +137,17 @@ func (g *Generator) auditListing(ctx context.Context, merchant int64, table []in
 			if g.Part.Owns(o.ID) {
 				listed = append(listed, o.ID)
 			}
-			if !g.Oracle.RightRow(merchant, &o) {
-				g.Oracle.Wrong(oracle.IndexDiverged, "merchant %d lists %+v", merchant, o)
-			}
+			g.checkListed(merchant, o)
 		})
 		return g.Oracle.Differing(merchant, table, listed), err
 	})
+}
+
+// checkListed checks the fields of a row of the index by merchant.
+func (g *Generator) checkListed(merchant int64, o quillmart.Order) {
+	if !g.Oracle.RightRow(merchant, &o) {
+		g.Oracle.Wrong(oracle.IndexDiverged, "merchant %d lists %+v", merchant, o)
+	}
 }
 
 // awaitAgreement looks again at an index that differs from its table in some orders, since it may only be behind.

@@ -153,6 +153,14 @@ func (m *memory) EachOrder(_ context.Context, visit func(quillmart.Order)) error
 	return each(m, func() []quillmart.Order { return slices.Collect(maps.Values(m.orders)) }, visit)
 }
 
+func (m *memory) EachOrderOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Order)) error {
+	return m.EachOrder(ctx, func(o quillmart.Order) {
+		if share.Owns(o.ID / 7) {
+			visit(o)
+		}
+	})
+}
+
 func (m *memory) EachWithStatus(ctx context.Context, status string, p quillmart.Period, visit func(quillmart.Order)) error {
 	return m.EachListed(ctx, everyOrder, func(o quillmart.Order) {
 		if o.Status() == status && p.From <= o.CreatedAt && o.CreatedAt < p.To && (m.bug != "builds a gap" || o.ID != 7) {

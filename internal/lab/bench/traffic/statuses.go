@@ -87,9 +87,7 @@ func (g *Generator) auditStripe(
 		var listed []int64
 		err := store.EachWithStatus(ctx, status, period, func(o quillmart.Order) {
 			listed = append(listed, o.ID)
-			if o.Status() != status || o.CreatedAt != g.createdAt(o.ID) {
-				g.Oracle.Wrong(oracle.IndexDiverged, "the status %s lists %+v", status, o)
-			}
+			g.checkStatus(status, o)
 		})
 		if err != nil {
 			return nil, err
@@ -106,4 +104,11 @@ func (g *Generator) auditStripe(
 		}
 		return nil, nil
 	})
+}
+
+// checkStatus checks the fields of a row of the index by status.
+func (g *Generator) checkStatus(status string, o quillmart.Order) {
+	if o.Status() != status || o.CreatedAt != g.createdAt(o.ID) {
+		g.Oracle.Wrong(oracle.IndexDiverged, "the status %s lists %+v", status, o)
+	}
 }

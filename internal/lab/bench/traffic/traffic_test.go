@@ -98,6 +98,46 @@ func TestBugsAreCaught(t *testing.T) {
 	}
 }
 
+func TestPartsThatShareAnAuditFindItsVerdictTogether(t *testing.T) {
+	for bug, kind := range map[string]string{
+		"none":          "",
+		"failing":       "",
+		"loses closes":  oracle.LostWrite,
+		"builds a gap":  oracle.IndexDiverged,
+		"never indexes": oracle.IndexDiverged,
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			store, start, parts := newMemory(), time.Now(), make([]*Generator, 3)
+			for i := range parts {
+				parts[i] = load(t, store, quillmart.Part{Index: int64(i), Count: 3})
+			}
+			store.bug = bug
+			var sending sync.WaitGroup
+			for _, g := range parts {
+				sending.Go(func() { send(t, g, Quillmart) })
+			}
+			sending.Wait()
+
+			var total oracle.Tally
+			for _, g := range parts {
+				if total.Complete() {
+					t.Errorf("the tally is complete without part %v", g.Part)
+				}
+				tally, err := g.Tally(t.Context(), start, 3*time.Second)
+				if err != nil {
+					t.Fatal(err)
+				}
+				total.Join(tally)
+			}
+			counts, examples := total.Wrong()
+			if !total.Complete() || kind == "" && len(counts) > 0 || kind != "" && counts[kind] == 0 {
+				t.Errorf("complete: %v; found %q, want %q", total.Complete(), examples, kind)
+			}
+		})
+	}
+}
+
 func TestTheMixIsKept(t *testing.T) {
 	series := send(t, load(t, newMemory(), quillmart.Whole), Quillmart)
 	for kind := range report.Operations {

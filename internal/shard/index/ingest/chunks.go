@@ -20,6 +20,10 @@ const (
 	// Chunks may keep the log busy for this share of the time, and for less if the lane
 	// cannot spare a whole job. With all of it they would queue without bound.
 	maxShare = 0.75
+	// Every source waits for its slowest destination, so one shard can hold up a whole build, and in a large cluster
+	// some lane always has nothing to spare. Most of a round of the log is waiting, so this costs a lane far less.
+	// Only a shard whose nodes are about to refuse writes gives less than this.
+	leastShare = 1.0 / 8
 	// A longer wait was a fault, and says nothing of what a chunk costs.
 	maxChunkCost = 250 * time.Millisecond
 	// Nor does a chunk count for more than leastCostLimit, and costPerByte for its size. Between machines a round of the
@@ -54,12 +58,15 @@ func (p *pace) end(now time.Duration, bytes int, share float64) time.Duration {
 }
 
 // chunkShare returns for what part of the time chunks may keep the log busy.
-func (in *Ingester) chunkShare() float64 {
-	share := maxShare * min(in.term.Spare(), 1)
-	if in.state.Index.Replaces != 0 { // Resharding goes on under any load.
+func chunkShare(spare float64, resharding, strained bool) float64 {
+	share := maxShare * min(spare, 1)
+	if resharding { // That may be the cure for an overload.
 		return max(share, sched.OverloadedShare)
 	}
-	return share
+	if strained {
+		return share
+	}
+	return max(share, leastShare)
 }
 
 // TakeChunk logs a chunk of a source's scan, and answers with how long the source should wait before the next.
@@ -74,7 +81,8 @@ func (in *Ingester) TakeChunk(req *shard.Request, chunk *wire.Chunk) {
 	in.log.ProposeFrom(req.From.Shard, &wire.IndexCommand{Chunk: chunk}, func(any) {
 		failpoint.Hit("chunk-applied")
 		in.pace.bytes -= size
-		pause := in.pace.end(in.term.Now(), size, in.chunkShare())
+		share := chunkShare(in.term.Spare(), in.state.Index.Replaces != 0, in.term.Strained())
+		pause := in.pace.end(in.term.Now(), size, share)
 		source, isSource := in.state.Source(req.From.Shard)
 		if !isSource {
 			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "shard %d has been split or merged", req.From.Shard))

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/sched"
 )
 
 func TestChunksTakeTheSameShareOfTimeHoweverManySourcesSendThem(t *testing.T) {
@@ -34,5 +36,20 @@ func TestDistantFollowersDoNotMakeASmallChunkDear(t *testing.T) {
 	p.begin(0)
 	if pause := p.end(roundTrip, 8000, 0.25); pause > roundTrip/2 {
 		t.Errorf("the source is to wait %v", pause)
+	}
+}
+
+// This shard has two of the 36 buckets of an index with two values, so it gets an eighteenth of each source's chunk.
+func TestOneBusyShardLetsABuildDoAHundredMillionRowsInNineMinutes(t *testing.T) {
+	const chunkRows, partBytes, roundTrip = 8192, 8192 / 18 * 45, 30 * time.Millisecond
+	var p pace
+	var now time.Duration
+	for rows := 0; rows < 100_000_000; rows += chunkRows {
+		p.begin(now - roundTrip)
+		p.end(now, partBytes, chunkShare(sched.LeastShare, false, false))
+		now = p.freeAt
+	}
+	if now > 9*time.Minute {
+		t.Errorf("it takes %v", now)
 	}
 }

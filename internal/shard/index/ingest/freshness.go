@@ -120,6 +120,7 @@ func (in *Ingester) Trusts(e state.Entry) bool { return in.trusts(e, in.leasesNo
 
 // trusts reports whether an entry is known to match its record: it is unmarked, and its source's lease holds.
 func (in *Ingester) trusts(e state.Entry, l leases) bool {
+	in.traffic.rows++
 	if in.marks.In(e.RecordKey()) != nil {
 		return false
 	}

@@ -66,24 +66,25 @@ func (in *Ingester) Hidden(lo, hi []byte) (entries []state.Entry) {
 	return entries
 }
 
-// traffic counts the recent queries and mutations, by which the sources choose a write's primary.
-type traffic struct{ queries, mutations float64 }
+// traffic counts the rows that have lately been read, and the mutations. The sources choose a write's primary by those.
+// Queries would be a worse measure, since each one of a spread value reaches all its buckets.
+type traffic struct{ rows, mutations float64 }
 
 const (
-	// trafficDecay is what is left of the counts after a tick, so they cover about the last five seconds.
-	trafficDecay = 0.99
-	// A shard counts as unread once less than this is left of its last query, which takes about 15 seconds.
-	minQueries = 0.05
+	// trafficDecay is what is left of the counts after a tick. So they cover about a second, and soon forget a bulk load.
+	trafficDecay = 0.96
+	// A shard counts as unread once less than this is left of its last row, which takes about 15 seconds.
+	minRows = 5e-6
 	// maxReadRate is reported by a shard that is read and hardly ever changed.
 	maxReadRate = 1 << 20
 )
 
-func (t *traffic) tick() { t.queries, t.mutations = t.queries*trafficDecay, t.mutations*trafficDecay }
+func (t *traffic) tick() { t.rows, t.mutations = t.rows*trafficDecay, t.mutations*trafficDecay }
 
-// readRate returns the queries for a thousand mutations.
+// readRate returns the rows that are read for a hundred mutations.
 func (t *traffic) readRate() uint32 {
-	if t.queries < minQueries {
+	if t.rows < minRows {
 		return 0
 	}
-	return uint32(min(math.Ceil(1000*t.queries/(t.mutations+1)), maxReadRate))
+	return uint32(min(math.Ceil(100*t.rows/(t.mutations+1)), maxReadRate))
 }

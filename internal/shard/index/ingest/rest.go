@@ -46,9 +46,6 @@ func (in *Ingester) Resting() bool { return in.rest.resting }
 func (in *Ingester) Use(forClient bool) {
 	r := &in.rest
 	r.usedAt = in.queue.tickedAt // That is near enough, and saves reading the clock.
-	if forClient {
-		in.traffic.queries++
-	}
 	if !r.resting {
 		return
 	}

@@ -60,7 +60,8 @@ func (e *Engine) watch(cache *pebble.Cache, scheduler pebble.CompactionScheduler
 		m := e.measure()
 		e.flushIfStale(&flushed, e.buffers.freezes.Load())
 		// The cache's size is all of our memory. What it does not need, or the write buffers have, is reserved.
-		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()*2/3)
+		// A small node keeps it smaller still. Each miss leaves garbage, and the collector needs the room more.
+		needed := min(minBlockCacheBytes+m.Total().TablesSize/blockCacheShare, cache.MaxSize()/3)
 		release()
 		release = cache.Reserve(int(max(cache.MaxSize()-needed, e.buffers.bytes.Load())))
 		pause := watchInterval

@@ -1,0 +1,135 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ledgerline/ledgerline/internal/lab/bench/oracle"
+	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
+)
+
+// SharedStore is a Store whose audit the parts of a run can divide among them. quillmart.Shop describes the calls.
+type SharedStore interface {
+	StatusStore
+	EachOrderOf(ctx context.Context, share quillmart.Part, visit func(quillmart.Order)) error
+}
+
+// Tally is this part's share of an audit that covers the index by status. It reads only its share of the orders, so
+// the verdict on those takes the tallies of all parts. No part may be writing, and the indexes must have caught up.
+//
+// Every part must give the same start and length of the run, by which they divide its new orders.
+func (g *Generator) Tally(ctx context.Context, start time.Time, length time.Duration) (*oracle.Tally, error) {
+	store, ok := g.Store.(SharedStore)
+	if !ok {
+		return nil, errors.New("the parts cannot share an audit of this store")
+	}
+	t := &tallier{Generator: g, store: store, total: oracle.Tally{Parts: []quillmart.Part{g.Part}}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return g.auditAccounts(ctx) })
+	group.Go(func() error { return t.tallyTable(ctx) })
+	group.Go(func() error { return g.eachMerchant(ctx, t.tallyWritten) })
+	group.Go(func() error { return g.eachMerchant(ctx, t.tallyListing) })
+	group.Go(func() error { return t.tallyStatuses(ctx, g.periods(start, length)) })
+	return &t.total, group.Wait()
+}
+
+type tallier struct {
+	*Generator
+	store SharedStore
+
+	mu    sync.Mutex
+	total oracle.Tally
+}
+
+func (t *tallier) subtract(from *oracle.Ledger, id, value int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	from.Subtract(id, value)
+}
+
+// statusValue is an order's value in the ledger ByStatus. In the other two that is its merchant.
+func statusValue(o quillmart.Order) int64 {
+	if o.Open {
+		return 1
+	}
+	return 0
+}
+
+func (t *tallier) tallyTable(ctx context.Context) error {
+	return t.store.EachOrderOf(ctx, t.Part, func(o quillmart.Order) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.total.ByStatus.Add(o.ID, statusValue(o))
+		if o.Open {
+			t.total.Written.Add(o.ID, o.Merchant)
+			t.total.ByMerchant.Add(o.ID, o.Merchant)
+		}
+	})
+}
+
+// tallyWritten takes the table's word for an order that a write of unknown outcome may have opened or closed.
+func (t *tallier) tallyWritten(ctx context.Context, merchant int64) error {
+	open := t.Oracle.OpenOrders(merchant)
+	for _, id := range t.Oracle.UnsureOrders(merchant) {
+		o, err := t.store.Order(ctx, id)
+		if err != nil {
+			return err
+		}
+		if o.Open {
+			open = append(open, id)
+		}
+	}
+	for _, id := range open {
+		t.subtract(&t.total.Written, id, merchant)
+	}
+	return nil
+}
+
+func (t *tallier) tallyListing(ctx context.Context, merchant int64) error {
+	if !t.Part.Owns(merchant) {
+		return nil
+	}
+	return t.Store.EachListed(ctx, merchant, func(o quillmart.Order) {
+		t.checkListed(merchant, o)
+		t.subtract(&t.total.ByMerchant, o.ID, merchant)
+	})
+}
+
+func (t *tallier) tallyStatuses(ctx context.Context, periods []quillmart.Period) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(stripesAtOnce)
+	for i := t.Part.Index; i < int64(len(periods)); i += t.Part.Count {
+		for _, status := range []string{quillmart.Open, quillmart.Closed} {
+			group.Go(func() error {
+				return t.store.EachWithStatus(ctx, status, periods[i], func(o quillmart.Order) {
+					t.checkStatus(status, o)
+					t.subtract(&t.total.ByStatus, o.ID, statusValue(o))
+				})
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// periods divides all time, with a period for each stripe of the loaded orders and for each second of a run.
+func (g *Generator) periods(start time.Time, length time.Duration) (periods []quillmart.Period) {
+	var from int64
+	endAt := func(to int64) {
+		if to > from {
+			periods, from = append(periods, quillmart.Period{From: from, To: to}), to
+		}
+	}
+	for id := int64(stripeIDs); id < g.Data.Orders; id += stripeIDs {
+		endAt(g.createdAt(id))
+	}
+	for passed := time.Duration(0); passed < length; passed += time.Second {
+		endAt(g.createdAt(start.Add(passed).UnixMicro()))
+	}
+	endAt(math.MaxInt64)
+	return periods
+}

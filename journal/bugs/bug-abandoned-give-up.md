@@ -18,7 +18,7 @@ For the catalog the word is lost once an era has begun that does not count it. `
 
 ## Once the replicas have moved
 
-**How it showed.** A helper who attacked the fix found it in the simulation. The live history had moved the given-up replicas away, and their successors were then restored to before they came.
+**How it showed.** An independent test of the fix found it in the simulation. The live history had moved the given-up replicas away, and their successors were then restored to before they came.
 The abandoned disk led, and the former holders shelved their copies of the live history, in all 17 runs that were staged.
 
 **Cause.** There were three.
@@ -33,16 +33,16 @@ The abandoned disk led, and the former holders shelved their copies of the live 
 
 The first part brought a bug of its own: a shard that had rightly gone on by a disputed word gave way later to an old backup of the former holder. So a leader reports such a word, and the catalog records it.
 
-A tester then broke the fix twice on real processes, with 34 of 80 writes shelved.
+A further test then broke the fix twice on real processes, with 34 of 80 writes shelved.
 - The mark was at first on the removal, of which a plan keeps one for each node. A node that was drained twice lost it, and the word passed for rightful again.
 - An empty replica did not forget a vector that also gave a present member up, and one that was new never does. Either passed the word on. So a replica in doubt now tells a disputed word only to the former holders, until those have answered.
 
-A second tester broke that in two more ways, with the same loss.
+A second test broke that in two more ways, with the same loss.
 - One of five replicas was not in doubt, and so told everyone. A disputed word now puts a replica in doubt by itself.
 - The two that had been given up had only crashed, and served on after the restore. Only one machine of the shard had rebooted, so no restart showed the abandoned disk to be stale, and the two took its word.
   A current replica now says under which plan it has last had a leader. If that has passed the word without recording it, the word is **overruled**: it is refused, and the disk that brings it is shelved. This rule has no model.
 
-A third tester showed that rule to be incomplete, since the replicas forget it when they restart. It could also shelve a disk that had rightly gone on by the word.
+A third test showed that rule to be incomplete, since the replicas forget it when they restart. It could also shelve a disk that had rightly gone on by the word.
 But every one of these cases needed a disk whose log had the word while its saved view did not, and none showed without that. **So that is now the first rule:** a replica carries out a give-up, from its view or from a peer, only once it has saved a view as new.
 A restore that undoes the word then shows as a fork. Until the save a stale replica gives way to nobody, which the random restores showed to be needed (seed 905158). The other rules remain for a directory that was copied file by file while its node ran, and for those they are not complete (`TestAGiveUpIsCarriedOutOnlyOnceAViewWithItIsSaved`).
 

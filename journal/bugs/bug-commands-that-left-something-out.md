@@ -1,6 +1,6 @@
 # Three commands left out what an operator must know
 
-The operator's tester found these by reading.
+An independent reading of the operator's tools found these.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -11,7 +11,7 @@ Each replica also judges a request's key again, and takes none while any peer's 
 
 Two gaps were closed later. `certs revoke` passed over a node that knew of its drain, though that lets a certificate reach `status` and `give-up` while it hears nobody. Now it fails and names every silent node that is not both drained and given up.
 And an old disk took the word of a node that its own copy listed as given up. Now both ends ask whether the node may vouch, by the later of their copies.
-A developer who [attacked the fix on real processes](../testing/checks.md#attacks-on-the-queues-for-large-requests-and-on-revocations-beside-drained-nodes) found the first. The second is first recorded by the developer who closed both, beside the argument below.
+A [test of the fix on real processes](../testing/checks.md#attacks-on-the-queues-for-large-requests-and-on-revocations-beside-drained-nodes) found the first. The second is first recorded with the fix for both, beside the argument below.
 
 **What cannot be fixed.** Some word must end the wait for a dead machine: a give-up, or another store under its name. The word may be wrong, and the node return without a reboot where it reaches no intact node.
 Perhaps it finds one with a disk from before the word. In a second history that one has merely rebooted, all the others have died, and nothing was given up or revoked. Both nodes have the same disks and get the same messages in both, however long they wait.

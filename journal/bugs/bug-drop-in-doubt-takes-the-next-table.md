@@ -1,6 +1,6 @@
 # A drop in doubt took the next table, after it had been made again
 
-**How it showed.** The tester of the clients found it on real processes, with one node paused for some seconds. A drop ended in `outcome_unknown`, and its caller dropped again, as the error advises. It then made the table anew and wrote to it.
+**How it showed.** An independent test of the clients found it on real processes, with one node paused for some seconds. A drop ended in `outcome_unknown`, and its caller dropped again, as the error advises. It then made the table anew and wrote to it.
 The node woke and passed the first drop on, which took the new table with its records. That happened to 8 of 367 such drops by the Go client, and to 16 of 24 by the Python client behind a slow proxy.
 
 **Cause.** An id lasts for one call. The second call had another, so the first was never decided, and it named its table by name alone.
@@ -14,7 +14,7 @@ That is true of both callers, since the two calls were open at once. It holds fo
 | The client uses the id in doubt again | A later drop that is meant would get the old answer, and the command has no memory. |
 | Name the table's id | That covers drops of tables, but not of indexes, nor creations. |
 
-**The fix's own bugs.** A tester who attacked it found three.
+**The fix's own bugs.** An independent test of it found three.
 - Changes were compared by a fingerprint of 64 bits, which can be inverted. A table's admin made an index whose change stood for its own revocation, which then succeeded and did nothing. They are now compared by SHA-256 (`TestNoChangeStandsForAnotherThatHasItsFingerprint`).
 - After 4,096 changes that moved no version, new ones were refused as too late. Every 1,024th now moves it (`TestChangesThatMoveNoVersionHaveNoNewOneRefused`).
 - The Go client waited only 1.5 s for the catalog (`TestAChangeWaitsItsWholeTimeForTheCatalog`).

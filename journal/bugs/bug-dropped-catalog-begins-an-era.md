@@ -1,6 +1,6 @@
 # A catalog that had been given up and dropped began an era
 
-**How it showed.** `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` failed in 3 runs of 75 on a busy machine, for the developer who was checking changed tests. Two of the catalog's three nodes had crashed and been given up. When they returned, the cluster forked, and both sides stopped serving. In the simulation a live node also set its store aside.
+**How it showed.** `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` failed in 3 runs of 75 on a busy machine, during a check of changed tests. Two of the catalog's three nodes had crashed and been given up. When they returned, the cluster forked, and both sides stopped serving. In the simulation a live node also set its store aside.
 
 **The cause.** A replica withdrew only if its node's view marked it as a member that is given up. These two took a later view, which had dropped them. So they elected a leader, which found its node's view ahead of its log, and began an era on that.
 

@@ -1,8 +1,8 @@
 # `extract` passed over the remains once a node had gone on without them
 
-**How it showed.** A tester who attacked the round's fixes flipped one bit in a table of n3, let n3 salvage, and lost n1 and n2 before it was refilled.
+**How it showed.** An independent test of recent fixes flipped one bit in a table of n3, let n3 salvage, and lost n1 and n2 before it was refilled.
 `extract` gave 8,999 of 9,000 records before the salvage and about 6,000 after it, with exit 0 and no warning.
-The same tester saw it take 298 s to get past one bad block of 60 KB.
+In the same test it took 298 s to get past one bad block of 60 KB.
 
 **The cause.** It read the remains only of a space that the engine lacked. But a founder that has lost its state saves the shard's first state in the same space.
 By reading, there were siblings: the space that a rebuild had given up was never looked for, and a second salvage's remains, with only that first state, hid the first one's.

@@ -1,6 +1,6 @@
 # One bit in a table's footer stopped a node at every start
 
-**How it showed.** The tester of the core flipped the bit that makes a table file's format 5 instead of 4. The node panicked at 4 starts of 4, and so did `extract`.
+**How it showed.** An independent test of the core flipped the bit that makes a table file's format 5 instead of 4. The node panicked at 4 starts of 4, and so did `extract`.
 
 **Cause.** No checksum covers the footer in the format that we write, and Pebble believes its number. At format 5 it panics, on a goroutine of its own, so no note of the damage was left.
 

@@ -1,6 +1,6 @@
 # A shard waited for a running node, over a gap that its replica had outlived
 
-**How it showed.** The lead's long run of the simulation found it: schedules 6007317 and 6007548 at `48a42bb7` did not settle. A node's log had a gap, which was made good. Much later the node was drained, and deleted its replica in good order.
+**How it showed.** A long run of the simulation found it: schedules 6007317 and 6007548 at `48a42bb7` did not settle. A node's log had a gap, which was made good. Much later the node was drained, and deleted its replica in good order.
 All machines were then restored, the others to before that. They asked the node what it had, and it said that it might have lost that replica. So the shard waited for an operator.
 
 **Cause.** The store was wrong, and not the simulation's operator. [The doubt](bug-lost-log-is-forgotten.md) covered every replica that was older than the gap, for good, though the node had seen this one whole since.

@@ -1,6 +1,6 @@
 # A give-up beside a damaged node lost writes, and listed no risk
 
-**How it showed.** A tester who attacked the fixes of the advice found it with three real processes. n1 and n3 acknowledged 50 writes while n2 was down. n3 died, and n1 lost its log.
+**How it showed.** An independent test of the fixes of the advice found it with three real processes. n1 and n3 acknowledged 50 writes while n2 was down. n3 died, and n1 lost its log.
 `give-up n3` printed what it prints when nothing is lost, and the 50 were gone. The operator had no reason to keep n3's disk, which had the only copy.
 
 **The cause.** The list counted a damaged replica as one that still has what it acknowledged. `status` did not.

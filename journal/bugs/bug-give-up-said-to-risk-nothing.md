@@ -1,6 +1,6 @@
 # A give-up was said to risk nothing, and lost writes
 
-**How it showed.** A tester found it with five real processes and five replicas. n5 was demoted, and n4 given up. n1 and n2 then acknowledged 50 writes alone, and were lost.
+**How it showed.** An independent test found it with five real processes and five replicas. n5 was demoted, and n4 given up. n1 and n2 then acknowledged 50 writes alone, and were lost.
 `status` said that giving them up "risks nothing", the command listed no risk, and the 50 were gone. By the same verdict the catalog would not have marked an index incomplete.
 
 **The cause.** The catalog took two of four members for no majority. But it hears of no demotion, and with one demoted only three vote.

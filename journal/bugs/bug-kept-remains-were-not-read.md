@@ -4,7 +4,7 @@
 
 **The cause.** `extract` knew only the first name.
 
-**The fix.** It looks into all of them, latest first. A first fix took only the last, as the operator's tester saw by reading, and a store that was set aside left them all behind.
+**The fix.** It looks into all of them, latest first. A first fix took only the last, as an independent reading showed, and a store that was set aside left them all behind.
 They are now parts of the store, as is `data.new`, which has what a salvage had moved before it was cut short.
 
 **The tests.** `TestACopyOfAStoreThatWasSetAsideHasAllItsRemains` and `TestOneBadBlockCostsALoneNodeOnlyTheRecordsInIt`.

@@ -1,6 +1,6 @@
 # The guide's restore made a revoked certificate valid again
 
-**How it showed.** The tester of the operator's tools found it on real processes, in 2 runs of 2. Every node went back to a backup from before a revocation, by the guide's steps. `status --check` passed, `certs list` said "revoked", and the certificate dropped a table.
+**How it showed.** An independent test of the operator's tools found it on real processes, in 2 runs of 2. Every node went back to a backup from before a revocation, by the guide's steps. `status --check` passed, `certs list` said "revoked", and the certificate dropped a table.
 
 **Cause.** The nodes keep their lists in their data directories. Only the CA's directory still had the revocation, and the guide spoke of API keys alone.
 

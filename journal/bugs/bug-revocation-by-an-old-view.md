@@ -1,6 +1,6 @@
 # `certs revoke` judged nodes by a view that was behind
 
-**How it showed.** A developer who repeated the tests of processes found it: `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials` failed once in 20 runs without the race detector.
+**How it showed.** A repeat of the tests of processes found it: `TestADrainedNodeThatRevocationsHavePassedOverTakesNoCredentials` failed once in 20 runs without the race detector.
 The command told the operator to give up a drained node. That succeeded, and the command, run again at once, named the same node. This came with [the fix that makes it wait for such a node](bug-drained-node-vouches.md).
 By reading, the opposite could happen too: it succeeded without telling a node that had just joined.
 

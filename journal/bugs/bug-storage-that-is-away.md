@@ -1,6 +1,6 @@
 # Read errors that outlasted ten seconds stopped a cluster for good
 
-**How it showed.** The tester of a fix made reads fail on every node for 16 to 40 s, in 5 runs of 5. No byte was harmed, but no shard had a leader afterwards, and `extract` found nothing.
+**How it showed.** An independent test of a fix made reads fail on every node for 16 to 40 s, in 5 runs of 5. No byte was harmed, but no shard had a leader afterwards, and `extract` found nothing.
 
 **Cause.** After ten seconds a start took all that it could not read for lost, and a repair is not taken back.
 

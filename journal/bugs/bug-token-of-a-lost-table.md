@@ -1,12 +1,12 @@
 # The token of a lost table passed at an earlier one of its name
 
-**How it showed.** The recorder's tester found it, in 2 runs of 2. After a backup, a table was dropped, made again and written to. After the restore, the earlier table answered a query with that write's token.
+**How it showed.** An independent test with the recorder found it, in 2 runs of 2. After a backup, a table was dropped, made again and written to. After the restore, the earlier table answered a query with that write's token.
 
 **Cause.** An index ignores the positions of other tables, and could not tell a lost table from any other.
 
 **Fix.** An era of the catalog notes the ids of tables that it passes over. Any query whose token names one of them is `invalid`.
 
-That caused a new bug, which a tester found. A restored log that adopted a node's later eras gave out ids which those had passed over, so a new table's tokens were refused.
+That caused a new bug, which an independent test found. A restored log that adopted a node's later eras gave out ids which those had passed over, so a new table's tokens were refused.
 It now goes on from beyond them (`TestNoTableGetsAnIDThatAnAdoptedEraHasPassedOver`).
 
 **Tests.** `TestTheTokenOfATableThatARestoreHasLostIsRefused` and `TestNoIDIsGivenOutAgainAfterTheLogHasLostChanges`.

@@ -1,6 +1,6 @@
 # A session's token outgrew its cookie
 
-**How it showed.** The tester of the clients found it with the example shop, in 3 runs of 3. After some 235 orders in a table of 270 shards, about one page in twenty lacked the order that its visitor had just placed.
+**How it showed.** An independent test of the clients found it with the example shop, in 3 runs of 3. After some 235 orders in a table of 270 shards, about one page in twenty lacked the order that its visitor had just placed.
 
 **Cause.** A token has a position for each shard and era. Beyond 4,096 bytes the browser silently kept the older cookie. Both clients' documents said that a token fits in one.
 

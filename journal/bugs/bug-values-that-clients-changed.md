@@ -1,6 +1,6 @@
 # Six small faults at the edges: values, options and request ids
 
-The tester of the clients found the first, and gave the others as leads. Each test failed before its fix.
+An independent test of the clients found the first, and gave the others as leads. Each test failed before its fix.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

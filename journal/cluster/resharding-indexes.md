@@ -122,5 +122,5 @@ several index shards and marks first anyway, so the gain would end with the buil
 - The paced reads and the rests of reclaiming are not in the present code. [The pace](resharding-pace.md) was made anew, and so was the overloaded case.
 - A table or an index from data format 3 has no record of its first shards, so the policy took its least number for 0. In a test it went on to merge a quiet table below its user's number. Its number now counts as a user's.
 - Sampled, declared and isolated values were neither bounded in bytes nor charged, though every base shard and every copy of the catalog has them. Each list now has at most 8 KB, and counts against the capacity with labels and local indexes.
-- A tester found that the 4 MiB bound on a write's entries counted the shadow too, so 8 of 17 large puts were `invalid` during a resharding. An index now counts once. Such a commit can then have up to twice the bound, which links and the log take.
+- An independent test found that the 4 MiB bound on a write's entries counted the shadow too, so 8 of 17 large puts were `invalid` during a resharding. An index now counts once. Such a commit can then have up to twice the bound, which links and the log take.
 - A test that verifies an index through splits failed now and then on a busy machine. We first blamed its 1,500 puts at once, wrongly. `index verify` got `index_not_ready` if it came just after the build, from a shard whose node had yet to hear that. The shard now waits, as it does for a query.

@@ -19,7 +19,7 @@ We had planned to make the change log a log of records first, and have splits re
 It would have had to replay commits, and so to hold the exact base of each patch while its copy was still fuzzy.
 
 So a parent logs only *which rows* a commit touched, and a pull reads them as they are by then. Nothing is replayed, a row that changes a thousand times between two pulls is sent once, and the copy needs to be consistent only at the end.
-The keys are noted by wrapping the commit's space, so a new kind of row cannot be forgotten: it panics in the first test that splits. Local indexes were written at the same time by someone else, and needed one line.
+The keys are noted by wrapping the commit's space, so a new kind of row cannot be forgotten: it panics in the first test that splits. Local indexes were written at the same time on another branch, and needed one line.
 
 **Pull, and not push.** With pushes a deposed leader's late batch must be told from a new one, and the parent must log each child's progress. A child that pulls logs its own progress with the rows, and has one pull under way.
 A parent then knows nothing of its children, and a child that is restored from backups simply asks for more. The price is that each child of a split has the parent scanned, so a step has eight at most.

@@ -145,7 +145,7 @@ partners, since at 30 machines a nearly idle node has 2,000 packets a second.
 
 ## The new data path on eight-core machines
 
-### The questions, written before the machines were borrowed
+### The questions, written before the machines were started
 
 On one machine of 32 cores the new data path keeps its limits to about 100,000 operations a second. There three nodes share one disk and one kernel, and a packet costs no network. So it cannot answer these:
 
@@ -231,7 +231,7 @@ Move a hot shard out of a copyset whose machines are all slow. Spare pages their
 
 ## After the work on slow machines
 
-### The questions, written before the machines were borrowed
+### The questions, written before the machines were started
 
 The causes of the second worst hour's failures are [traced and mended](slow-machines.md). One machine can show each rule at work, but it has no host that takes CPU from one node alone, and no network whose packets cost cores.
 

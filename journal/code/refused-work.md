@@ -30,7 +30,7 @@ Its closing note says that an audit "restored seven loosened checks", without na
 | Pages that end at half their time | That cut ordinary pages short. [Bug 25](../bugs/bug-25-rare-filter.md) counts work instead. |
 | Its fix of the forks: timelines of the catalog, the canvass, dormant replicas, fetching from a learner, new versions for placements that a restored catalog has lost, and a give-up that waits for the newest view | It fails the scripts below. Bug 3 is mended by another rule. |
 | Promoting an absent voter, and giving up dropped voters | They are bugs 32 and 34, which have fixes of their own. |
-| Aimed schedules and planted bugs for five earlier fixes (`target-*`, `minutes-pile-up`, `forgotten-drop-made-again`, `mute-follower-holds-reads`) | Those fixes have scripted tests already, and this round changes the rules that four of them plant. |
+| Aimed schedules and planted bugs for five earlier fixes (`target-*`, `minutes-pile-up`, `forgotten-drop-made-again`, `mute-follower-holds-reads`) | Those fixes have scripted tests already, and version 0.1 changes the rules that four of them plant. |
 | `settleAmidWrites` | Its own journal calls it too loose. |
 
 ## Its fix of the forks, by the scripts

@@ -30,7 +30,7 @@ We call it a *birthmark*, since "seal" and "anchor" each had a meaning already.
 
 ## A birthmark that is lost
 
-At first a damaged or missing birthmark said nothing, so that neither a bad sector nor an upgrade would need an operator. [A tester](../testing/attack-refusals.md#copies-that-become-the-cluster) then lost 68 of 80 records to copies without one.
+At first a damaged or missing birthmark said nothing, so that neither a bad sector nor an upgrade would need an operator. [An independent test](../testing/attack-refusals.md#copies-that-become-the-cluster) then lost 68 of 80 records to copies without one.
 Such a store now counts as a copy. Beside a majority that serves it catches up unaided. If the loss is found after a power cut of all nodes, they wait for `adopt`.
 A second birthmark would spare that wait, and was not built.
 
@@ -80,7 +80,7 @@ So a reboot or a power cut while a copy catches up makes its shards wait for `ad
 
 ## A backup of the last seconds
 
-A running node renewed its birthmark only every 5 s. A backup from after the last renewal before a crash, restored over the same inodes, passed for the node's own disk. A tester lost 18 of 43 records so.
+A running node renewed its birthmark only every 5 s. A backup from after the last renewal before a crash, restored over the same inodes, passed for the node's own disk. An independent test lost 18 of 43 records so.
 
 | Option | Verdict |
 |---|---|

@@ -74,7 +74,7 @@ We overloaded three small nodes at 65,000 a second, and counted the tries that w
 - **Not the retries.** We had guessed that every slow call would be sent three times. Extra tries were at most 5,900 in a second, and in most seconds under 200. They came in the seconds in which a client suspected a node.
 - **The loops were full.** Under overload an operation cost the generator 61 µs, so three loops sent what they could, and fell 400 ms behind. A loop has no reserve once it passes about 18,000 a second.
 - **Or they had lost their CPUs.** In another run they were 2.6 s late while they used only two CPUs of three. `perf` showed them off their CPUs for half of the time, 4 ms at a stretch.
-  Compilers were running there at idle priority, which does not yield to another session's processes while the kernel groups by session.
+  Compilers were running there at idle priority, which does not yield to processes in another of the kernel's autogroups.
 
 We could not repeat the run at 140,000 in which only four loops were full, so its cause is still unknown.
 

@@ -1,6 +1,6 @@
 # An attempt to break the refusals
 
-The rules for [long absences](../recovery/long-absence.md) and [copied directories](../recovery/copied-directories.md), and the smaller fixes beside them, were read and tried by a tester who wrote none of them.
+The rules for [long absences](../recovery/long-absence.md) and [copied directories](../recovery/copied-directories.md), and the smaller fixes beside them, were read and tried in a check that was independent of their writing.
 The trials ran unchanged programs of commit 0a7fbc32, as real processes on ext4, by HTTP and the command. Three nodes took about ten writes a second, and each acknowledged record was read back.
 A power cut was a kill and the loss of the marker, so unsynced writes survived. Each trial ran once unless a count is given.
 

@@ -27,7 +27,7 @@ It shares no code with `internal/lab`. Whoever ran it, and made the attacks and 
 | `6bf813c7` | 270303 | 33 | 1,691,991 | held, by the unchanged check |
 | `9268ff43` | 270304 | 33 | 1,661,193 | held, by the unchanged check. This one was run by an author of the fixes. |
 | `cbbe2b1c` | 270402 | 33 | 1,666,420 | held, by the unchanged check. Seed 270401 was begun a day before, and its result was lost with the machine. |
-| `d7b99dac` | 270403 | 33 | 1,688,779 | held, by the unchanged check. This commit has the round's final product code. |
+| `d7b99dac` | 270403 | 33 | 1,688,779 | held, by the unchanged check. This commit has the final product code of this series. |
 | `d7b99dac` | 270404 | 33 | 1,713,561 | 32 held, and `disks` **did not heal,** which breaks four promises. No write was lost, and no answer was wrong. A node got a backup from before its own re-imaging, and so came back empty, half a second after another had rebooted. 27 shards waited for it, and `status` named it. Its runner takes that for the known wait after a reboot beside a lost disk. Staged apart, it also stalls at `cbbe2b1c`, and a give-up ends it with every record. |
 | `d7b99dac` | 270405 | 33 | 1,677,627 | held, by the unchanged check |
 
@@ -303,7 +303,7 @@ Each now tries several seeds, and passed with 40 and 60 other sets of them.
 | All of them | 100 random restores from 770000, at `942265ed` | **failed** once, with no wrong answer. In 770064 a shard has a leader and two voters, but its empty learner never takes their vector, so its moves do not end. It fails without either of the last two changes to rejoining too. The cause was not found, and it has no test. |
 | Giving way only by a confirmed view, a rebuilt replica's history, pages of many rounds, the narrowed gap, the queues' fallback | By reading | Nothing found |
 
-### The other runs of this round
+### The other runs of this series
 
 | What | Commit | Result |
 |---|---|---|
@@ -478,7 +478,7 @@ The simulation's tests now run once in CI, side by side, without the race detect
 
 ### The fourth batch
 
-**Testers** who had written none of the code attacked real processes with loads and checkers of their own. Four took a part each for about an hour, from `cbbe2b1c`. Nine more each took some fixes for half an hour.
+**Independent tests,** made apart from the writing of the code, attacked real processes with loads and checkers of their own. Four took a part each for about an hour, from `cbbe2b1c`. Nine more each took some fixes for half an hour.
 **Every one found something.** Each bug's entry says who found it.
 
 | Part | What held | What broke |
@@ -487,10 +487,10 @@ The simulation's tests now run once in CI, side by side, without the race detect
 | The core | 13 runs, 1.26 million writes, 6,000 queries on encodings | A bit in a table's footer stopped a node |
 | Clients | 600 s of three protocols under 168 faults | A drop in doubt took the next table, and five smaller bugs |
 | The operator's tools | 34 runs of 857 procedures, and the way from format 2 | `status` advised two give-ups that lost writes. Two gaps in revocation. Earlier builds of format 3 cannot run beside this one. |
-| Fixes of restores and give-ups (five testers) | Several hundred rounds of ordinary give-ups, reboots and restores | Each broke the fix before, mostly with shelved writes. Four of those faults were new with the fixes, and one is [still open](../bugs/bug-given-up-majority-returns.md). |
+| Fixes of restores and give-ups (five independent tests) | Several hundred rounds of ordinary give-ups, reboots and restores | Each broke the fix before, mostly with shelved writes. Four of those faults were new with the fixes, and one is [still open](../bugs/bug-given-up-majority-returns.md). |
 | Fixes of the catalog, of logins and of the advice | 4,709 changes by 14 admins, 100,000 logins, 117 runs that followed `status` | A forged change stood for a revocation. Read errors stopped a cluster for good. Nine smaller ones, most of them new with the fixes. |
 
-The last small fixes of the advice, of logins at a standstill and of the shop's cookies were only read, or not attacked. One tester's script, `rightful.py`, can no longer be staged, since a hung save of the view now holds the give-up back. Its variant with a saved view passes.
+The last small fixes of the advice, of logins at a standstill and of the shop's cookies were only read, or not attacked. One independent script, `rightful.py`, can no longer be staged, since a hung save of the view now holds the give-up back. Its variant with a saved view passes.
 
 **The whole.** `.ci/run` **failed** at `4b7ae6a2`, under a load of up to 340 from our other jobs: `TestNoWriteFailsOrRepeatsWhileNodesDo` got `overloaded`, and `TestDataIsServedWhileTheCatalogHasNoMajority` ran out of time. Neither was traced further.
 A run at `85860781` was stopped, when the former test of a give-up under a revoked certificate was seen to fail elsewhere. It passed at `f930ebfd`. At `d9357a8d` 120 of the 121 outside reproductions passed, and `late_snapshot_answer…` could not be staged, as before.
@@ -510,14 +510,14 @@ Schedule 7500266 **fails,** also at `85860781`, and looks like an error of the s
 The simulation's patient client does not ask other replicas while a node is up, as the Go client and the gateway do after 150 ms. With that switched on the schedule passes, though its calls then differ.
 The checker also reports 81 answers from a table that it does not know. A `create` is recorded only once it is acknowledged, and that one was still pending when the run ended, nine seconds into the partition. Why it took so long was not traced.
 
-**`extract` after a salvage.** The tester's script gave 8,999 of 9,000 records in 3 of 3 runs. One bad block of 60 KB took 11.5 s on a busy machine; the old program was stopped after 70 s.
+**`extract` after a salvage.** The independent test's script gave 8,999 of 9,000 records in 3 of 3 runs. One bad block of 60 KB took 11.5 s on a busy machine; the old program was stopped after 70 s.
 
-**The advice on give-ups,** at `db0c0b82`. The tester's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.
+**The advice on give-ups,** at `db0c0b82`. The independent test's two scripts pass in all five modes. Of 25 outside reproductions that concern give-ups and old disks 24 pass, and the other is a known limit that failed before too.
 The search of groups passes with `-edits 4`, and finds each of four weakenings of the verdict with 3. A first draft of the advice sent an operator round in circles beside a damaged node, and was not landed.
 
-**The list that `give-up` prints.** Beside a damaged node the tester's script lists the table in both modes, and nothing in its control. With two commands at once one of them lists it, in 2 of 2 runs.
+**The list that `give-up` prints.** Beside a damaged node the independent test's script lists the table in both modes, and nothing in its control. With two commands at once one of them lists it, in 2 of 2 runs.
 
-**The testers' finds in tokens, footers and clients.** Their five scripts passed on the fixes, once each. All of the simulation with 500 schedules ran twice: the first run failed for a plant that no longer fitted, and the second passed.
+**The independent tests' finds in tokens, footers and clients.** Their five scripts passed on the fixes, once each. All of the simulation with 500 schedules ran twice: the first run failed for a plant that no longer fitted, and the second passed.
 So did 150 random restores from seed 8100000.
 
 **The documents against the code,** at `cbbe2b1c`. The README's and the API's examples, the demo, the guide's set-up with TLS (without systemd), keys, certificates, `export`, `import`, `extract`,
@@ -539,7 +539,7 @@ of the saved list unsaid, and one open refusal had no test or known issue (4,096
 - The lag of 2.7 s is **still not traced.** The greatest lag in 18 audits was 662 ms, where refreshes come every 500. The lag is the age of the last refresh, so a stall of 2.2 s would report it.
 - The `unavailable` in a rolling restart is **still not traced.** In 12 more runs no call took 1.5 s. With each node stopped at random for a mean of 150, 400, 550 and 700 ms between turns of 30 to 60, two runs each, the slowest call took 3, 10, 10 and 19 s, and none failed.
   But the four runs at 550 and 700 ms **failed:** in three the cluster was not healthy within a minute, with shards that had no leader, and the fourth ran out of time.
-- Someone else took out `ba63706b` and `be4e26fe`, and their tests failed. The first one's still passed without the receiver's check alone, and has a step for that now. The sender's check, which that makes redundant, has no test of its own.
+- An independent check took out `ba63706b` and `be4e26fe`, and their tests failed. The first one's still passed without the receiver's check alone, and has a step for that now. The sender's check, which that makes redundant, has no test of its own.
 
 **The models.** The full `model/check` passed at `ba316b34`: 78 models hold, and all 137 with a rule removed break. Only `giveup.pml` came later. At `6b76bb8a` it holds, and breaks without each of its five rules.
 
@@ -568,7 +568,7 @@ Its staging went wrong at 4 of 14 other seeds and then at 1 of 20, where a machi
 `TestShelvedReplicasOutlastRestartsAndTheirRecordsCanBeHad` **failed** in 7 of 75 runs at `875b91d0`, with ten or more at once. In three [the cluster forked](../bugs/bug-dropped-catalog-begins-an-era.md). In four the returning nodes never caught up with the catalog, which was **not traced**.
 With the fix its first half passed 108 times of 108, six or twelve at once, on a machine that was by then less busy.
 
-**The remaining changed tests,** from `48a42bb7` to `f930ebfd`, by a second reviewer, who had written none of them. A verdict that names no fault is by reading.
+**The remaining changed tests,** from `48a42bb7` to `f930ebfd`, in a second check, which was independent of their writing. A verdict that names no fault is by reading.
 
 | Test | Verdict |
 |---|---|
@@ -585,7 +585,7 @@ With the fix its first half passed 108 times of 108, six or twelve at once, on a
 | `TestATablesMajorityThatWasGivenUpServesNobody`; the other changed tests and helpers | Stricter or the same. |
 
 **The plants again.** All 213 build at `85860781`. The 84 that name a test were hunted there, and 49 of them again at `f930ebfd`. The others were not hunted.
-- `give-up-from-beyond-the-view-is-told` and `dropped-given-up-disk-condemns` **passed** their simulations, the second only at the later commit. Each now names a new unit test, by this reviewer, which nobody else has checked.
+- `give-up-from-beyond-the-view-is-told` and `dropped-given-up-disk-condemns` **passed** their simulations, the second only at the later commit. Each now names a new unit test, written during this check, which has had no independent check itself.
 - `damaged-holder-is-dispensable` and `lost-state-had-nothing` failed their test with "has lost commands", which their files did not expect, so the hunt called them not caught.
 
 **`TestAnAbandonedGiveUpGivesWayToReplicasThatHaveSinceMoved` fails at other seeds** than its own: 2 of 30 at `31467a09`, and 9 of 60 at `41ec11aa`. In the two, the disks are each stale to the other, so the shard waits, as the rule says, and `status` names them.
@@ -615,7 +615,7 @@ An index shard's queue of early requests and the limit on a client's dial had no
 `TestAnAbandonedReplicaIsNotHeededWhereOnlyItsShardWasRestored` failed without its fix at `20a87c4e`, and no longer a few commits later, so a unit test holds that rule too. Bug 34's first fix had become redundant, and is gone.
 Eighteen new planted bugs were all caught, 17 of them by the test that they name. The [model of uneven backups](../recovery/restore-models.md#backups-of-uneven-age-and-holes) broke the rule four times.
 
-### What the round cost in speed
+### What these fixes cost in speed
 
 `ledgerline bench steady --rate R --duration 15s` on an idle machine of 32 cores, three runs of each commit in turn. These are medians, with their ranges. No answer was wrong.
 
@@ -648,7 +648,7 @@ The same after the third batch. The host was busy throughout, so the ranges over
 | 50,000 | `9fffcf1` | 208 (200–223) | 15 (7.4–22) | 87 (46–134) |
 | 50,000 | `33e94de0` | 214 (214–215) | 15 (12–15) | 96 (75–99) |
 
-And at the end of the round, with runs of 10 s on a third of the data. At 50,000 one run of each commit broke a limit of latency.
+And after the last of these fixes, with runs of 10 s on a third of the data. At 50,000 one run of each commit broke a limit of latency.
 
 | Rate | Commit | CPU, µs a call | Login p99, ms | Write p99, ms |
 |--:|---|--:|--:|--:|

@@ -145,7 +145,7 @@ partners, since at 30 machines a nearly idle node has 2,000 packets a second.
 
 ## The new data path on eight-core machines
 
-### The questions, written before the machines were borrowed
+### The questions, written before the machines were started
 
 On one machine of 32 cores the new data path keeps its limits to about 100,000 operations a second. There three nodes share one disk and one kernel, and a packet costs no network. So it cannot answer these:
 
@@ -231,10 +231,11 @@ Move a hot shard out of a copyset whose machines are all slow. Spare pages their
 
 ## After the work on slow machines
 
-### The questions, written before the machines were borrowed
+### The questions, written before the machines were started
 
 The causes of the second worst hour's failures are [traced and mended](slow-machines.md). One machine can show each rule at work, but it has no host that takes CPU from one node alone, and no network whose packets cost cores.
 
 5. **Do loops wait behind the tunnel's threads, and does it help to let them leave their CPUs?** Six servers answer that, with and without the rule in turn. The same run gives the rate that six now hold.
 6. **Do 24 servers now hold 3.2 times that rate?** This time with rates between 300,000 and 400,000.
 7. **Does the worst hour hold now?** It needs the same 24 servers, since 15 or 16 must carry the peak while a zone is cut off.
+8. **The third worst hour failed on a few slow machines that stood in for sick ones. Does it hold once such lanes cede leaderships, and does the build end?** Again 24 servers. A lane cedes only to another machine.

@@ -464,7 +464,7 @@ func (t *term) Background(job func(finish func())) {
 	})
 }
 
-func (t *term) AgreedTime() time.Time { return t.ClusterTime() }
+func (t *term) AgreedTime() time.Time { return t.ClusterTime().Add(-t.stage.Disputed) }
 
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
@@ -473,8 +473,6 @@ func (t *term) Build(job func(finish func())) { t.Background(job) }
 func (t *term) Steady(job func(finish func())) { t.Background(job) }
 
 func (*term) Hurry() {}
-
-func (*term) Strained() bool { return false }
 
 func (t *term) Spare() float64 { return 1 }
 

@@ -97,6 +97,35 @@ The filters took a node's reads of blocks from 12,400 a second to 8,100, but its
 | A shallower level 0 (not run) | Each level is about 2% of a cold node's CPU. By our estimate the further compactions would cost what it saves. |
 | Blocks of 4 KB (not run) | A fifth less garbage by our estimate, and slower scans. |
 
+## Forty million records: the goal is still missed
+
+One run of 13a1587e on 32 cores, with 15 s at each rate after 5 s of warming up, straight after a load and a restart. Its host was somewhat short of CPU. No answer was wrong, and we did not audit.
+
+    flags="--nodes 3 --generator-cpus 11 --audit=false --seed 47 --dir big --accounts 3000000 --orders 37000000
+      --merchants 300000 --account-shards 10 --order-shards 90 --email-shards 18 --merchant-shards 36"
+    ledgerline bench load $flags --restore-load -- --memory 6GiB
+    ledgerline bench sweep $flags --loaded --unchanged --memory-cap 2288MiB \
+      --rates 30000,40000,55000,70000,85000 --duration 15s --warmup 5s
+
+| Offered | Answered | Lookup p99, ms | Slowest write's | Nodes' µs |
+|--:|--:|--:|--:|--:|
+| 30,000 | all | 4.3 | 21 | 426 |
+| 40,000 | all | 4.8 | 28 | 355 |
+| 55,000 | all | 20 | 84 | 308 |
+| 70,000 | 69,500 | 38 | refusals | 268 |
+| 85,000, the goal | 75,900 | 61 | refusals | 254 |
+
+We did not run the earlier code at this size, nor PostgreSQL, nor half an hour. A long run has more compactions and more data, and would probably do worse.
+
+**The roofline.** About 0.35 of the operations read the engine: updates, closes of old orders, and a third of the lookups. About 0.2 reach the disk, which at 85,000 is 17,000 reads a second.
+This machine's disk has given nearly 20,000, so the figure above was too low. A read needs about 20 µs in Pebble and 40 in the kernel, so an operation could cost about 135 µs, against 120 on small data.
+It costs 254, and **the nodes' 21 cores are full before the disk is.** On a busy machine a prefetch took about 200 µs: a fifth for changing threads, a fifth in the kernel's reading, and the rest spread thinly
+over Pebble's levels, apparently waiting for memory. The next design would read on the loop and only submit what misses, but Pebble has no way to suspend a read.
+
+**Is the cap fair?** Its size is: 2,288 MiB is 18% of the 12,500 MiB that a node had on disk, with its log. But half an hour at 85,000 would nearly double the records, and so end with a tenth.
+Eviction takes no notice of which pages are used, so it is harsher than a cgroup, and three nodes share one disk. On the other hand the nodes are not charged for reclaiming, and the host probably answers many reads from its own memory.
+We did not compare it with a cgroup. Since the CPU gives out first, we do not expect one to close the gap.
+
 ## Large records
 
 Three nodes of two CPUs took 5,000 operations a second on records of 16 KB, which is nearly 30 MB a second for each log. Others used the same disk.
@@ -105,6 +134,15 @@ Three nodes of two CPUs took 5,000 operations a second on records of 16 KB, whic
   The longest syncs of five spans were then 15 to 76 ms, and the run's p99 was as before, so **the gain is not shown.** Pebble's own pacing lets a second's worth go at once, and holds up `Close`.
 - A sync that lengthens a new file of the log took 4 to 7 ms, and others 0.6. There was one for each megabyte.
 - Making the writers of tables rest after 32 KB, as well as after 100 µs, changed nothing, and went again.
+
+On 32 cores, 500,000 records of 2 KB took 60,000 operations a second for 40 s, in one run each. The host withheld about 75 s of CPU from each.
+
+| | Lookup p99, ms | Slowest write's | A sign-up's, in single seconds |
+|---|--:|--:|---|
+| 4f2335ca | 4.9 | 86 | 65 to 147 for 18 s, and then 14 to 58 |
+| 13a1587e, which also fills the log's next file ahead of the syncer | 3.5 | 58 | mostly 9 to 14 for 19 s, and then 20 to 114 |
+
+**The writes' limit is still missed.** The later half is worse than before, and we do not know why. It is about when compactions would begin, but a host that was short of CPU would look the same.
 
 ## What can still hold a lane up
 

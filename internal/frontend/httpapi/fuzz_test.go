@@ -16,7 +16,10 @@ import (
 // refusing is a Backend that refuses every call.
 type refusing struct{ *failing }
 
-func (r refusing) Get(context.Context, *api.GetRequest) (*api.GetReply, error)    { return nil, r.err }
+func (r refusing) GetThen(_ context.Context, _ *api.GetRequest, then func(*api.GetReply, error)) {
+	then(nil, r.err)
+}
+
 func (r refusing) Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error) { return nil, r.err }
 
 func (r refusing) BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error) {
@@ -54,6 +57,8 @@ func FuzzEveryPath(f *testing.F) {
 		`{"writes":[{"put":{"record":{"id":1},"if_version":3}},{"delete":{"key":{"id":2}}}]}`,
 		`{"writes":[{"table":"t","update":{"key":{"id":1},"upsert":true}},{"table":"t","check":{"key":{"id":2}}}]}`,
 		`{"gets":[{"table":"t","key":{"id":1}}]}`,
+		`{"key":{"id":1}}`,
+		`{}`,
 		`{"keys":[{"id":1}]}`,
 		`{"key":["id"],"shards":2,"types":[{"field":"id","kind":"text"}],"indexes":[{"name":"x","partition":["a"]}]}`,
 		`{"start":"now","segment":1,"segments":2,"limit":5}`,

@@ -90,3 +90,35 @@ func TestOfTwoTwinsOnlyOneKeepsANewReplica(t *testing.T) {
 		}
 	}
 }
+
+// For all that the leader can tell, they have had another leader meanwhile, and have then been set back.
+func TestALeaderEndsItsTermOnceBothFollowersHaveRebooted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w, _ := worldWithTables(t, seed, 3)
+		id, _, followers := w.baseShardWith()
+		term := w.termOf(id)
+		for _, m := range followers {
+			m.reboot()
+		}
+		w.sleep(5 * time.Second)
+		if w.serves("after the reboots"); w.termOf(id) == term {
+			w.fail("the leader goes on in its term")
+		}
+	}
+}
+
+// The first writes put the group on the fast path.
+func TestASteadyGroupAcknowledgesNoWriteThatItsDisksHaveNotSynced(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 3)
+	for n := range uint64(20) {
+		if _, err := w.putOnce(w.trueTime(), n, false); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.syncOnlyEvery(time.Minute, w.machines)
+	if _, err := w.putOnce(w.trueTime(), 20, false); err == nil {
+		w.fail("a write is acknowledged that no disk has")
+	}
+}

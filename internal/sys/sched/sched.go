@@ -138,6 +138,7 @@ func (l *Lane) Turn() bool {
 	if worked {
 		l.owner.Flush()
 	}
+	l.fitWriteTime(now)
 	return worked
 }
 
@@ -160,10 +161,12 @@ func (l *Lane) runUrgent() bool {
 		return false
 	}
 	events, _ := l.urgent.take()
+	began := l.Now()
 	for _, f := range events {
 		f()
 	}
 	l.urgent.done(events)
 	l.owner.FlushUrgent()
+	l.urgentTime += l.Now() - began
 	return true
 }

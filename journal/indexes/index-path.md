@@ -72,6 +72,16 @@ Our first runs showed no gain at all. They had counted the warming of the nodes'
 **A feed** added 0.12 by the medians in the last row's runs, and 0.17 with a reader (99, 99, 120 and 104, 84, 123), which is within their noise. Changes reached the reader in 52 ms at p99, as in all six runs on the quiet machine.
 There the feed seemed to add 0.18 to 0.74, before and after alike. All tables then shared a cluster, and the feed's turn followed that of 16 indexes, so we suspect their compactions.
 
+**Again at 7ecd93b7,** with `-duration 2s` on ten CPUs of a machine whose load average was over 150. In µs for an insert, three runs each:
+
+| Bare | 2 indexes | 16 | A feed | With a reader |
+|--:|--:|--:|--:|--:|
+| 104, 90, 88 | 199, 137, 139 | 495, 480, 361 | 89, 96, 127 | 109, 96, 123 |
+
+By the medians each index adds 0.27, a feed 0.06, and with its reader 0.21. Changes took 243 ms at p99. A single run half an hour earlier had 0.27 for each of two indexes and 0.11 for each of 16.
+With 16, some 20,000 inserts were refused, and their CPU is charged to the others. **So neither goal is confirmed, and these runs miss both.**
+A profile with 16 indexes was flat again: no part of their code had over 5%. In that of a feed, capturing had 2% and answering its reader 2%, besides what the engine and the network do for them.
+
 ## `by_status`
 
 On a 32-core machine of its own, with three nodes at 100,000 a second (3ee75bed; `bench sweep`, and `bench hot --runs on --shard-limit 0`, which loads 150,000 orders instead of a million). Its host was busy, most of all in the first run.
@@ -107,6 +117,7 @@ A close that changes two indexes still marks first. We tried three ways round th
 We looked again later, with `model/two_indexes.pml`. It breaks for committing first, and for marking only one shard first. Holding the change back is safe, but one shard that is down stops the other's feed.
 Every source has such a close within milliseconds, so each election of an index shard would stall the token holders of all the others. An index shard could instead keep the old entry, marked, until it hears that the change is revealed.
 But that takes a third message, so it saves neither a message nor a round: a close is a commit and a round trip either way. Two rules remain.
+That overlooked the pages' reads, and we [built it after all](primary-index-shard.md).
 
 Nor does a close commit first while the second index is only being built. A restored source could not tell that it had already sent the end of its scan.
 Instead a leader coalesces pages once eight checks are under way. A merchant's marks grow with its writes, and its checks with marks times pages.

@@ -88,3 +88,6 @@ And an index shard now renews a subscription before its 256 KB run out, which fo
 
 In the last row other keys noticed. So a write's gap now grows with its mutations, which makes that key's pace 8,000.
 That has run only on a busy machine: it kept 99% in overload, and the others' p99 was 41 ms, where it was 24 and 34 for the other two tables.
+
+We ran `bench/hotkey` once more at 7ecd93b7, on ten CPUs of an overloaded machine. Offered three times its rate, the key kept 55%, 42% and 82% of that, and the others' p99 was 424, 321 and 144 ms.
+When calm it was 14, 20 and 315 ms, so this run cannot tell the key's effect from the machine's. The row with two indexes is still to be confirmed on a quiet one.

@@ -118,7 +118,7 @@ One run of 13a1587e on 32 cores, with 15 s at each rate after 5 s of warming up,
 We did not run the earlier code at this size, nor PostgreSQL, nor half an hour. A long run has more compactions and more data, and would probably do worse.
 
 **The roofline.** About 0.35 of the operations read the engine: updates, closes of old orders, and a third of the lookups. About 0.2 reach the disk, which at 85,000 is 17,000 reads a second.
-This machine's disk has given nearly 20,000, so the figure above was too low. A read needs about 20 µs in Pebble and 40 in the kernel, so an operation could cost about 135 µs, against 120 on small data.
+In run 6 one of three nodes alone made 6,600, so the 32-core machine's disk gives more than the figure above. By our estimate a read needs 20 µs in Pebble and 40 in the kernel, so an operation could cost about 135 µs, against 120 on small data.
 It costs 254, and **the nodes' 21 cores are full before the disk is.** On a busy machine a prefetch took about 200 µs: a fifth for changing threads, a fifth in the kernel's reading, and the rest spread thinly
 over Pebble's levels, apparently waiting for memory. The next design would read on the loop and only submit what misses, but Pebble has no way to suspend a read.
 

@@ -819,6 +819,7 @@ The hole that `model/moves.pml` found is held by that model alone. Just before t
 ## A reading of `3ee75bed`
 
 [An attack on transactions and the new data path](attack-data-path.md) has its runs, the failed ones too, and its four finds.
+[An attack on HTTP on the loops and on primaries](attack-loops-and-primaries.md) likewise has its runs, and two finds.
 
 ## A reading of `f650b484`
 

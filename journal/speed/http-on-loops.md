@@ -65,6 +65,18 @@ The lanes hand the socket over themselves. To add a socket no longer takes the p
 On one node at 19,000 a second, four lanes used 79, 75, 60 and 58% of a CPU in one run without this, and 64 to 66% in another. Lookups took 28 and 3.7 ms. With it they used 62 to 64%, and lookups took 5.2;
 a second run lost its CPUs to other work. Two more runs of each at 21,000 showed no gain: 8.7 and 14 ms without, and 15 twice with it. The machine had a load of 150 throughout.
 
+A quiet machine of 32 cores then ran 89dfb52e with and without the drift, three times in turn, for 9 s at each rate. The command is otherwise the one above. Waits are p99s in ms.
+
+| By HTTP | Slower lookup | A page, in the median second | Slowest write | The nodes' µs | Runs that held |
+|---|--:|--:|--:|--:|--:|
+| 60,000, without | 9.8, 3.4, 3.0 | 5.4, 2.6, 2.5 | 45, 21, 22 | 252, 230, 228 | 2 |
+| **60,000, with** | 2.6, 3.6, 3.1 | 2.2, 2.3, 2.3 | 16, 24, 22 | 224, 227, 228 | 3 |
+| 80,000, without | 19, 9.4, 9.1 | 12, 3.6, 3.3 | 91, 54, 74 | 209, 196, 193 | 0 |
+| **80,000, with** | 9.5, 8.3, 8.6 | 3.2, 3.3, 3.1 | 71, 61, 68 | 196, 192, 192 | 0 |
+
+So the drift gains about a tenth in a usual second, and may prevent bad runs like the first. At 80,000 every run had a second of 24 to 34 ms, which largely decides its p99. We take that for a collection, but did not match the times.
+Plain gRPC keeps its goroutines, and does not mind that the lanes read its second hop: at 25,000 it took 3.3 to 3.7 ms and 479 to 493 µs, against 3.0 to 4.1 and 478 to 486.
+
 ## Tried, and not kept
 
 The profiles of the gateway and of the Go client are flat, and mostly cache misses. 5971b71f fetches a call's memory ahead in both, keeps an asynchronous call's callbacks in fields instead of closures,

@@ -38,6 +38,7 @@ Nodes were killed, stopped and frozen. The machine's load average was between 70
 - **Assertions that are now on in releases,** at `d0a74e19`. 9,177 queries, scans and reads of the feed had damaged or
   misplaced cursors and tokens, and odd ranges. Each got a page or `invalid`.
 - **A give-up during a claim** failed twice by the second bug, and passed with its fix.
+- **The log's file that is filled ahead,** at `6a2358d0`. `TestRealProcessesLosePower` passed with three replicas and with five.
 
 ## Changed tests
 
@@ -50,7 +51,7 @@ Three replaced tests were weaker than the old ones, and were made stricter.
 
 ## What was not tried
 
-Data larger than memory, power cuts, full or hung disks, restores of the backups, and the Go client under load.
+Data larger than memory, reboots under this load, full or hung disks, restores of the backups, and the Go client under load.
 The changes for slow machines were only read, and the division of the base leader into packages was only run.
 Whether any connection moved between loops was not measured.
 

@@ -228,6 +228,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A few large records cut a filtered page short](bug-short-page-beside-large-records.md)
 - [Where every disk was slow, elections never ended](bug-slow-elections.md)
 - [A start waited for a witness that had been given up](bug-claim-waits-for-the-given-up.md)
+- [A node panicked when a fence overtook a shard's first era](bug-era-behind-a-fence-panics.md)
 - [Slow nodes refused the ids that a right caller draws itself](bug-slow-nodes-refuse-own-ids.md)
 - [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
 - [A spread value's pages held memory that nobody was charged for](bug-spread-pages-are-not-charged.md)

@@ -115,6 +115,9 @@ func (r *reconciliation) askToAgree(to api.ShardID) {
 // that the lost history abandoned, and the index has then ended its claim without any lost change.
 func (r *reconciliation) agrees(index *wire.ReconcileReply) bool {
 	l := r.leader
+	if l.fenced {
+		return false // The fence may have come before the era, which then never began. The next tick ends the asking.
+	}
 	eras := l.timelines.Eras
 	return l.hasAllOf(index.Has) && (!index.Denies || !l.resuming && index.Has.Checkpoint > eras[len(eras)-1].After)
 }

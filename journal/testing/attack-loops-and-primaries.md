@@ -57,3 +57,4 @@ Whether any connection moved between loops was not measured.
 
 From reading alone: a connection that is lent to a loop is not read while that lane is blocked, as by a hung disk.
 Its call then cannot end at its `timeout_ms`, and the caller needs a timeout of its own.
+A second reading doubts that: another goroutine takes a blocked loop over, and `TestTheSocketsOfEveryStuckLoopAreStillRead` holds it to reading the sockets. No test makes a call by HTTP beside a hung disk.

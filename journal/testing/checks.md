@@ -922,3 +922,16 @@ Five no longer compiled, which the ordinary test of their fit does not notice. W
 
 Two changes to safety rules have no model yet: [testimony past an unapplied definition](../bugs/bug-testimony-after-a-new-definition.md), and validating a unique build off the lane (b65a95dd).
 `TestAJointGroupGoesBackToItsOldVoters` fails on about one other seed in forty, which is not traced.
+
+## Schedules, planted bugs, models and fuzzing before the release
+
+The load was 60 to 300 on 32 cores. The runner wrote the fixes below.
+
+| Commit | Run | Result |
+|---|---|---|
+| From `4f2335ca` to `a7fa6843`, some with changes that were not yet committed | 5,200 schedules, from seed 4,000,000 | **Two failed,** and no answer was wrong: [4003320](../bugs/bug-claim-waits-for-the-given-up.md) did not settle, and in [4004814](../bugs/bug-era-behind-a-fence-panics.md) a node panicked. Both are fixed. |
+| `7c655857` | 60 schedules, from seed 4,100,000 | held |
+| Several, up to `a7fa6843` | All 389 planted bugs | The whole hunt **missed twelve,** and could not build the catalog's tests. After [mending](planted-bugs.md#a-fifth-hunt), each of those was caught in a later run. |
+| `a7fa6843` | The full models | **Stopped** after 56 of 439 checks, which were all as expected |
+| `0e122969` | 34 fuzz targets, for 30 s each | One found [a fault of `import`](planted-bugs.md#fuzzing). One ended with the fuzzer's own deadline, and no failing input. |
+| `a7fa6843` | Five of them, for about a minute each | One **failed** in the test's own fake, which lacked a new method. |

@@ -935,3 +935,24 @@ The load was 60 to 300 on 32 cores. The runner wrote the fixes below.
 | `a7fa6843` | The full models | **Stopped** after 56 of 439 checks, which were all as expected |
 | `0e122969` | 34 fuzz targets, for 30 s each | One found [a fault of `import`](planted-bugs.md#fuzzing). One ended with the fuzzer's own deadline, and no failing input. |
 | `a7fa6843` | Five of them, for about a minute each | One **failed** in the test's own fake, which lacked a new method. |
+
+## Several indexes, gRPC and the upgrade, from outside
+
+The runner wrote none of the product. The load was 80 to 180 on 32 cores, and "spare CPUs" are ten that had little other work.
+The runs of test/outside had `--for` at 40 to 120 s. [Another entry](check-of-several-indexes.md) traces the failures.
+
+| Commit | Run | Result |
+|---|---|---|
+| `20796429` | The saved check, seed 270931, 33 plans, 1,394,288 calls | 24 held, and 9 **broke**. No write was lost, and no answer was wrong. `restore-uneven`, `restore-moved`, `restore-halves` and `damage` reported over 2 s of lag. `fork`, `two-reboots`, `reboot-early` and `links` did not serve within 20 s. In `twin`, which also reported such lag, the copy ended by itself and the cluster did not heal. |
+| `20796429`, `07279f2b` | `two-reboots`, side by side | both held |
+| `a7fa6843` | The other eight of those plans | 7 held, and `links` **broke** its 20 s again |
+| `a7fa6843`, `07279f2b` | `links`, side by side on spare CPUs | both held |
+| `9202bf00` | The reproductions | 125 of 127 passed, and none failed. `late_snapshot_answer_crashes_the_follower` and `flapping_leader_rebuilds_index` **could not be staged**, as before. The latter's copy passed at `a7fa6843`. |
+| `20796429` | test/outside 950, 52,125 calls | held |
+| `20796429` | 951, 53,814 calls | **Broke `heals`**, by an error of the check. It was not run again. |
+| `20796429`, with `page-shows-hidden` planted | 952 and 956 | The first **missed** the bug, and the second caught it. |
+| `a7fa6843` | 956, 957, 958 begun on `07279f2b`, and 960 with `--losses`: 257,103 calls | held |
+| `598ae45b` | 962, on spare CPUs, 125,357 calls | held |
+| `20796429` | An upgrade of three nodes from `07279f2b`, under that release's generator, recorder and example shop. Then its checker, its audit and its 26 Python tests. | **Failed**: the shop was refused as overloaded, and the old checker refused two documented changes. The audit and the Python tests passed. |
+| `8b833e6a` | The same, with those two changes kept from the checker | **Failed**: the shop was refused as overloaded. All else held. |
+| `a7fa6843` | The same, on spare CPUs | held, with no error in the shop or the main job |

@@ -38,6 +38,7 @@ Nodes were killed, stopped and frozen. The machine's load average was between 70
 - **Assertions that are now on in releases,** at `d0a74e19`. 9,177 queries, scans and reads of the feed had damaged or
   misplaced cursors and tokens, and odd ranges. Each got a page or `invalid`.
 - **A give-up during a claim** failed twice by the second bug, and passed with its fix.
+- **The log's file that is filled ahead,** at `6a2358d0`. `TestRealProcessesLosePower` passed with three replicas and with five.
 
 ## Changed tests
 
@@ -50,9 +51,10 @@ Three replaced tests were weaker than the old ones, and were made stricter.
 
 ## What was not tried
 
-Data larger than memory, power cuts, full or hung disks, restores of the backups, and the Go client under load.
+Data larger than memory, reboots under this load, full or hung disks, restores of the backups, and the Go client under load.
 The changes for slow machines were only read, and the division of the base leader into packages was only run.
 Whether any connection moved between loops was not measured.
 
 From reading alone: a connection that is lent to a loop is not read while that lane is blocked, as by a hung disk.
 Its call then cannot end at its `timeout_ms`, and the caller needs a timeout of its own.
+A second reading doubts that: another goroutine takes a blocked loop over, and `TestTheSocketsOfEveryStuckLoopAreStillRead` holds it to reading the sockets. No test makes a call by HTTP beside a hung disk.

@@ -55,4 +55,4 @@ One node of 7 CPUs served 20,000 operations a second, for 4 s with each command.
 An export's pages had waited in the lane's fair queue of reads, with the lookups behind them. A bulk scan waits among the builds' jobs instead, and reads 64 rows at a time while the lane has clients.
 Answers of 128 rows for a backup, instead of 512, gave 3.2 and 5.1 ms against calm runs of 3.1 and 8.1. That says nothing, so we did not keep it.
 
-**So the limit of 1.5 is not shown for any of them**, and `backup` and `restore` plainly miss it. Nothing has been run on 20 million rows.
+**So the limit of 1.5 is not shown for any of them**, and `backup` and `restore` plainly miss it. [Later runs](../speed/final-runs.md#bulk-work) had 20 million rows, on an idle cluster.

@@ -1,5 +1,5 @@
 /*
- * The restart rule (internal/rejoin) while a replica is moved.
+ * The restart rule (internal/replication/rejoin) while a replica is moved.
  *
  * Of four replicas, NEW starts as a learner and is promoted, and then OUT is removed. A change of
  * the group counts from when it is applied, as in the library. In between the group is joint: a majority is one of the old

@@ -1,5 +1,5 @@
 /*
- * The restart rule (internal/rejoin), on top of a small Raft with N fixed voters. demotion.pml has it beside an absent voter.
+ * The restart rule (internal/replication/rejoin), on top of a small Raft with N fixed voters. demotion.pml has it beside an absent voter.
  *
  * A leader adds one entry per term, so a log is a set of terms, one bit each, and the greater
  * number is the more up-to-date log. Votes and acknowledgements may be counted long after they

@@ -3,6 +3,7 @@ package frontend
 import (
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,7 +70,9 @@ func TestAChangeIsDrawnAgainOnlyIfNoCopyOfItWasSent(t *testing.T) {
 type slowCatalog struct {
 	heldHost
 	errs []*api.Error
-	ids  []uint64
+	// The race detector cannot see that the reply, which goes out by a bare system call, orders the test's read.
+	idsMu sync.Mutex
+	ids   []uint64
 }
 
 func (h *slowCatalog) CallFor(
@@ -77,10 +80,12 @@ func (h *slowCatalog) CallFor(
 ) {
 	reply := &wire.Reply{Result: &wire.Reply_Catalog{Catalog: &wire.CatalogReply{Alter: &api.AlterReply{}}}}
 	if change := req.GetCatalog().GetAlter(); change != nil {
+		h.idsMu.Lock()
 		if len(h.ids) < len(h.errs) {
 			reply = &wire.Reply{Error: h.errs[len(h.ids)]}
 		}
 		h.ids = append(h.ids, change.RequestId)
+		h.idsMu.Unlock()
 	}
 	done(reply)
 }
@@ -105,6 +110,8 @@ func TestADropIsAwaitedForAsLongAsItsCallerHasTime(t *testing.T) {
 			if wantCode(t, err, test.want); err != nil && !strings.Contains(err.Error(), underWay.Message) {
 				t.Errorf("the error does not say what the drop waits for: %v", err)
 			}
+			host.idsMu.Lock()
+			defer host.idsMu.Unlock()
 			if len(host.ids) != test.tries || len(slices.Compact(host.ids)) != 1 {
 				t.Errorf("it was sent under the ids %v", host.ids)
 			}

@@ -239,3 +239,4 @@ The causes of the second worst hour's failures are [traced and mended](slow-mach
 6. **Do 24 servers now hold 3.2 times that rate?** This time with rates between 300,000 and 400,000.
 7. **Does the worst hour hold now?** It needs the same 24 servers, since 15 or 16 must carry the peak while a zone is cut off.
 8. **The third worst hour failed on a few slow machines that stood in for sick ones. Does it hold once such lanes cede leaderships, and does the build end?** Again 24 servers. A lane cedes only to another machine.
+9. **The fourth came ten times nearer, and still missed. Would half as many machines again hold it?** We ask that of the same 24, at two thirds of the rate, which loads each as the peak would load 36.

@@ -227,6 +227,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Searches for a detour kept a busy catalog down](bug-searches-keep-the-catalog-down.md)
 - [A few large records cut a filtered page short](bug-short-page-beside-large-records.md)
 - [Where every disk was slow, elections never ended](bug-slow-elections.md)
+- [A start waited for a witness that had been given up](bug-claim-waits-for-the-given-up.md)
+- [A node panicked when a fence overtook a shard's first era](bug-era-behind-a-fence-panics.md)
 - [Slow nodes refused the ids that a right caller draws itself](bug-slow-nodes-refuse-own-ids.md)
 - [A scene of TestRaces took 167 s of its 180](bug-slow-scene-of-testraces.md)
 - [A spread value's pages held memory that nobody was charged for](bug-spread-pages-are-not-charged.md)
@@ -246,3 +248,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`--accept-data-loss` accepted later losses too](bug-word-outlasts-its-start.md)
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)
 - [A query by HTTP of an index that was being built stopped a node with costly checks](bug-query-of-a-build-on-a-loop.md)
+- [A give-up failed when it made its own node start again](bug-give-up-is-cut-off.md)

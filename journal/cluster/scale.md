@@ -1,6 +1,6 @@
 # Hundreds of processes, and hundreds of machines
 
-**The latest runs** are [at the end](#the-new-data-path-on-eight-core-machines). The sections before it are about the first version.
+**The latest runs** are [at the end](#after-the-work-on-slow-machines), after [the first ones of the new data path](#the-new-data-path-on-eight-core-machines). The sections before those are about the first version.
 
 **In short.** The largest cluster that ran had 300 one-core machines, and the most data was 20 million records, on 275 of them. There was no wrong
 answer and no collapse. In the last of three runs, 300 machines kept the limits at 16,000 operations a second, went through their faults unaided, and answered 184,000 of
@@ -240,3 +240,62 @@ The causes of the second worst hour's failures are [traced and mended](slow-mach
 7. **Does the worst hour hold now?** It needs the same 24 servers, since 15 or 16 must carry the peak while a zone is cut off.
 8. **The third worst hour failed on a few slow machines that stood in for sick ones. Does it hold once such lanes cede leaderships, and does the build end?** Again 24 servers. A lane cedes only to another machine.
 9. **The fourth came ten times nearer, and still missed. Would half as many machines again hold it?** We ask that of the same 24, at two thirds of the rate, which loads each as the peak would load 36.
+
+The machines were of [the same kind](#the-machines), and a new set each time. Every figure is one run, with default flags. Waits are p99s in ms. The answer to question 5 is [yes](slow-machines.md#loops-waited-for-a-cpu-while-others-were-idle).
+
+### Four times the machines gave less than twice the rate (e3ed5043)
+
+Both sizes ran at once, with 2.6 million records and 15 s for each rate. Every answer was right, and both audits passed.
+
+| Servers | Offered | Slower lookup | Floor | Slowest write | Failed | Busy: median; most | Stolen |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 85,000 | 23 | 20 | 98 | 0 | 59%; 61% | 1.5% |
+| 6 | 100,000 | 89 | 49 | 287 | 0 | 59%; 67% | 1.6% |
+| 6 | 115,000 | 36 | 29 | 153 | 0 | 63%; 70% | 1.8% |
+| 6 | 130,000 | 52 | 44 | 186 | 0.003% | 63%; 71% | 0.6% |
+| 6 | 145,000 | 160 | 132 | 387 | 0.004% | 68%; 75% | 1.7% |
+| 6 | **160,000**, the most offered | 124 | 98 | 377 | 0.002% | 75%; 76% | 2.8% |
+| 24 | **280,000** | 50 | 29 | 178 | 0 | 57%; 64% | 3.5% |
+| 24 | 320,000 | failed | 37 | failed | 2.7% | 62%; 71% | 3.7% |
+| 24 | 350,000 | failed | 61 | failed | 1.3% | 60%; 77% | 4.3% |
+| 24 | 380,000 | failed | 133 | failed | 8.1% | 69%; 79% | 4.1% |
+| 24 | 420,000 | failed | 224 | failed | 20% | 70%; 83% | 3.8% |
+| 24 | 460,000 | failed | 299 | failed | 33% | 76%; 84% | 3.1% |
+
+Six held 160,000, where they had held 125,000. Their last two rates pass only because the floor had tripled. **The 24 did worse than before,** when they held 300,000 and failed 0.67% at 400,000.
+Their failures began as nodes called themselves sick, four of them in turn, and one machine had lost a sixth of its CPU. We suspect the top merchant's machine, whose load grows with the rate however many others there are.
+But we took no metrics, and did not run the earlier version on these machines. So **we cannot rule out that patient admission or ceding has made a large cluster's overload worse.** That is the first thing to measure next.
+A million a second was not tried, since this is far from linear.
+
+### Three more worst hours, and none held
+
+Each had 24 servers, 100 million records and the plan of the second. The zone was cut off for 30 s from about 500 s. The limits are a lookup p99 of twice the floor, 0.01% failing, and 2 s for a match to appear.
+
+| | Third (9cb6cbb5) | Fourth (e3ed5043) | Fifth (b4a5c484) |
+|---|--:|--:|--:|
+| Operations a second | 200,000 | 200,000 | 133,000 |
+| Failed | 4.3% | 0.39% | 0.15% |
+| In the best minute; in the worst | 0.3%; 23% | 0.001%; 1.4% | under 0.001%; 0.7% |
+| Slower lookup; floor | failed; 28 | 221; 23 | **37; 21** |
+| Seconds of 600 in which pages and failures kept their limits | not counted | 253 | 496 |
+| A match appears: p99; at most | 9,306; failed | 279; 10,027 | 81; 7,012 |
+| `by_status` was built after | 639 s, of which 79 idle | **280 s** | **200 s** |
+| Tokens held across the death; those that got an error | 10,549; 787 | 3,181; 151 | 4,929; **0** |
+| Servers busy; stolen | 71%; 3.4% | 70%; 2.0% | 67%; 2.9% |
+| Wrong answers | 0 | 0 | 0 |
+| The benchmark's audit passed after | 219 s | 167 s | 147 s |
+| The checker's calls, with no violation among them | 271,554 | 296,438 | H5CALLS |
+| The checker's audit | **did not run** | passed | **did not run** |
+
+The third had the first half of [the changes](slow-machines.md), and showed the need for the second. Once it had plainly failed we raised its loops' priority from outside for 100 s, so it is not a clean run.
+
+- **What fails now comes in spells, at one to three nodes.** In the fourth they followed the death, the return of the dead node, which was one of the slow ones and took all its shards back, and the cut. Nearly nothing failed from 310 s to 470 s.
+- **A third less load hardly made the machines less busy,** since fewer messages then share a packet: 13.4 packets an operation, against 10.6.
+- **In the fifth, the healing cost far more than the cut.** Two slow nodes became sick again as soon as their peers were back, before those had taken any leadership. Two others then led 55 shards each, and one refused 2,000 calls a second.
+- **The checker's audit waits for the cluster to settle,** with every shard at its preferred leader, and twice gave up. In the third replicas were still moving. In the fifth one node still led nothing, and `status` found all well.
+- Checking such a history takes 7 to 10 minutes of one core. The third's was checked with a cache in the search for unique values' owners. That gained nothing on the fourth's, and was not kept.
+
+**900 nodes on these machines were not run.** They would share fewer packets still, and 24 nodes were not near enough to holding for that to tell us anything new.
+
+**What to try next.** Count a peer as down, for sickness, until it leads again. Give a restarted node its shards back only for as long as it stays at ease.
+Let a lane that is about to refuse cede to any node that is less behind. It now waits for one that is at ease.

@@ -3,6 +3,9 @@
 **The problem.** [The worst hour](scale.md) failed twice on 24 virtual machines that were about 70% busy. Nearly all refusals came from two or three nodes at a time.
 We traced the second run's metrics, staged what we could on one machine, and then traced a third run. Every figure here is one run, unless it says otherwise.
 
+**The result.** With all of this, [the next worst hour](scale.md#three-more-worst-hours-and-none-held) failed 0.39% of its operations instead of 4.3%, on other machines. The changes to sickness and ceding were not measured alone.
+A sweep of 24 servers beyond their capacity did worse than before.
+
 ## Loops waited for a CPU while others were idle
 
 Each loop is confined to one or two CPUs. These machines carry their packets on two threads of a higher priority, and a loop that shared its CPU with one got a tenth of it.

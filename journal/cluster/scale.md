@@ -284,7 +284,7 @@ Each had 24 servers, 100 million records and the plan of the second. The zone wa
 | Servers busy; stolen | 71%; 3.4% | 70%; 2.0% | 67%; 2.9% |
 | Wrong answers | 0 | 0 | 0 |
 | The benchmark's audit passed after | 219 s | 167 s | 147 s |
-| The checker's calls, with no violation among them | 271,554 | 296,438 | H5CALLS |
+| The checker's calls, with no violation among them | 271,554 | 296,438 | 301,603 |
 | The checker's audit | **did not run** | passed | **did not run** |
 
 The third had the first half of [the changes](slow-machines.md), and showed the need for the second. Once it had plainly failed we raised its loops' priority from outside for 100 s, so it is not a clean run.
@@ -292,7 +292,7 @@ The third had the first half of [the changes](slow-machines.md), and showed the 
 - **What fails now comes in spells, at one to three nodes.** In the fourth they followed the death, the return of the dead node, which was one of the slow ones and took all its shards back, and the cut. Nearly nothing failed from 310 s to 470 s.
 - **A third less load hardly made the machines less busy,** since fewer messages then share a packet: 13.4 packets an operation, against 10.6.
 - **In the fifth, the healing cost far more than the cut.** Two slow nodes became sick again as soon as their peers were back, before those had taken any leadership. Two others then led 55 shards each, and one refused 2,000 calls a second.
-- **The checker's audit waits for the cluster to settle,** with every shard at its preferred leader, and twice gave up. In the third replicas were still moving. In the fifth one node still led nothing, and `status` found all well.
+- **The checker's audit waits for the cluster to settle,** with every shard at its preferred leader, and twice gave up. In the third replicas were still moving. In the fifth one node still led nothing, and `status` found all well. Both checks therefore failed, each with six complaints of the missing audit and no others.
 - Checking such a history takes 7 to 10 minutes of one core. The third's was checked with a cache in the search for unique values' owners. That gained nothing on the fourth's, and was not kept.
 
 **900 nodes on these machines were not run.** They would share fewer packets still, and 24 nodes were not near enough to holding for that to tell us anything new.

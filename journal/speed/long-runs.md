@@ -77,3 +77,24 @@ Between spikes a sign-up now takes 10 to 18 ms. But the spikes, which come about
 
 **By HTTP** the lookups have such spikes too. One node of six CPUs at 20,000 a second answered them in 2 to 15 ms in most seconds, and in 30 to 60 in one or two seconds of eight.
 That was so with 6 to 16 processors, and with two lanes or five (seven runs of 8 s, on a busy machine). In a trace, calls were runnable for 1 ms on average while the CPUs were 40% idle.
+
+## Ten minutes
+
+**Neither of our two runs of ten minutes held the limits.** Both were on an otherwise idle machine of 32 cores, whose host has other tenants and takes unused memory back. No answer was wrong, and both audits passed.
+
+    ledgerline bench sweep --rates RATE --duration 600s --seconds
+
+| | Offered | Answered | Writes refused | Slower lookup's p99, ms | Floor's p99 | Nodes, µs | Generator, µs |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 4f2335ca | 130,000 | 117,500 | 15% | 171, nearly all of it the generator's lateness | 8.3 | 148 | 70 |
+| 6d9b5984, 100 minutes later | 100,000 | 97,100 | 4.8% | 18 | 6.1 | 174 | 80 |
+
+[slow-cpus](slow-cpus.md) and [collections](collections.md) trace the first. The second refused under 1% of the writes for four minutes, with lookups at 11 to 12 ms, and about a tenth in the last three.
+Its cost rose from 159 µs to 189, as the data grew from 1.3 million records to 15 million.
+
+The second looked like a regression, so we ran both versions under one generator straight afterwards, once each for 40 s at 100,000. The older answered 97,600 at 168 µs, and the newer 95,700 at 163. Both refused writes.
+The newer's lookups were the worse, at 50 ms against 13, but its generator was 37 ms late. So **the machine had become slower**: the generator took 79 and 82 µs, where a quiet host gives 60 at that rate.
+On another machine, a version between the two refused nothing in 160 s at 130,000, at 124 µs. Its lookups had a p99 of 4.7 ms, and its writes 76.
+
+**What limits it.** Three quarters of the nodes' CPU is the loops, and [their profile is flat](cache-misses.md): a quarter is the kernel's sockets, and no function of ours has 3%.
+Flushes and compactions add an eighth once a run is long. So at 100,000 a second and above a loop has little time to spare, and whatever takes a third of it for a moment sets the tail.

@@ -956,3 +956,10 @@ The runs of test/outside had `--for` at 40 to 120 s. [Another entry](check-of-se
 | `20796429` | An upgrade of three nodes from `07279f2b`, under that release's generator, recorder and example shop. Then its checker, its audit and its 26 Python tests. | **Failed**: the shop was refused as overloaded, and the old checker refused two documented changes. The audit and the Python tests passed. |
 | `8b833e6a` | The same, with those two changes kept from the checker | **Failed**: the shop was refused as overloaded. All else held. |
 | `a7fa6843` | The same, on spare CPUs | held, with no error in the shop or the main job |
+
+## The last checks of 0.1.0
+
+| Commit | Run | Result |
+|---|---|---|
+| `4f2335ca` | 900 idle nodes with 300 base shards, on one machine | They formed in 28 s and had their tables at 77 s. At rest a node took 1.26% of a core, which **misses** the goal of 1%. |
+| `6d9b5984`'s code | `.ci/run` in a fresh clone, 17 minutes | One test **failed**, by a data race in its own fake (`slowCatalog`). It now has a lock. |

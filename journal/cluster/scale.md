@@ -299,3 +299,6 @@ The third had the first half of [the changes](slow-machines.md), and showed the 
 
 **What to try next.** Count a peer as down, for sickness, until it leads again. Give a restarted node its shards back only for as long as it stays at ease.
 Let a lane that is about to refuse cede to any node that is less behind. It now waits for one that is at ease.
+
+The first two have tests that are expected to fail: `TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead` and `TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead`. They show the decisions, and not the refusals.
+Each bug went away in its test with one changed line: a peer counted as down for 5 s after its return, and a node that is not at ease called itself unready. Neither change was tested further, or kept.

@@ -18,7 +18,8 @@ in 1.7 and 7.9 s against the old program's 3.6 and 2.0 s. We did not compare the
 
 **`twin`: both processes gave way.** The copy took four seconds to start, and was cut off before it had heard the catalog. When the cut healed, the original learned of the copy and stood by.
 Within 1.1 s the copy, which had found the original, ended with its message that it is a copy. The plan killed the original meanwhile, so that node stayed down.
-By the code, the original would have started again after three unanswered looks. So the race costs one node a few seconds, and no answer. It has no fix and no test.
+By the code, the original would have started again after three unanswered looks. So the race costs one node a few seconds, and no answer. It has no fix.
+`TestANodeAndItsCopyDoNotBothGiveWay` stages that order by hand, and is expected to fail. There the original starts again after 3 s.
 
 **Seed 951 of test/outside.** One fault took 111 s, and the check had killed every run of `backup --follow` before its first cut. It then demanded a cut.
 Run again on the same disks, the backup ended in 0.9 s and was whole. The check now does that itself, within a minute, and judges the restores as before.

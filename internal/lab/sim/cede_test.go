@@ -1,54 +1,100 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
-// One machine has too much work for its speed, which is no sickness.
-func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
-	t.Parallel()
-	const shards = 15 // So some lane leads two.
-	w := plainWorld(t, 1, func(s *settings) { s.networkDelay = 16 * time.Millisecond })
-	create := &api.CreateTable{Name: users, Key: []string{"id"}, Shards: shards}
+const overworkedShards = 15 // So some lane leads two.
+
+// overworked is a cluster in which one machine has too much work for its speed, which is no sickness.
+type overworked struct {
+	*world
+	slow   *machine
+	load   *workload
+	writer *client
+	lastID int64
+}
+
+func newOverworked(t *testing.T) *overworked {
+	w := &overworked{world: plainWorld(t, 1, func(s *settings) { s.networkDelay = 16 * time.Millisecond })}
+	create := &api.CreateTable{Name: users, Key: []string{"id"}, Shards: overworkedShards}
 	w.operator.alter(&api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}, func() {})
 	w.await("the table", func() bool { return w.altering == 0 })
 	w.rest()
-	ledBy := func(m *machine) (count int) {
-		for _, r := range w.view.TableNamed(users).Ranges {
-			if leader := w.truths[r.Shard].leader(); leader != nil && leader.machine == m {
-				count++
-			}
-		}
-		return count
-	}
-	slow := w.machines[0]
+	w.slow = w.machines[0]
 	for _, m := range w.machines {
-		if ledBy(m) > ledBy(slow) {
-			slow = m
+		if w.ledBy(m) > w.ledBy(w.slow) {
+			w.slow = m
 		}
 	}
-	atFirst, slowUntil := ledBy(slow), w.now+11*time.Second
-	slow.cpuShare = 1
+	w.slow.cpuShare = 1
+	w.load, w.writer = newWorkload(w.world), w.newClient("client")
+	w.writer.timeout = 2 * time.Second
+	return w
+}
 
-	load, c := newWorkload(w), w.newClient("client")
-	c.timeout = 2 * time.Second
-	least := atFirst
-	for id := int64(0); w.now < slowUntil && w.err == nil; {
-		for range 4 * shards {
-			id++
-			c.write(load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{}), func(*api.WriteReply) {})
+func (w *overworked) ledBy(m *machine) (count int) {
+	for _, r := range w.view.TableNamed(users).Ranges {
+		if leader := w.truths[r.Shard].leader(); leader != nil && leader.machine == m {
+			count++
 		}
-		slow.process.freeze(25 * time.Millisecond)
-		w.wait(27*time.Millisecond, func() bool { return false })
-		if least = min(least, ledBy(slow)); ledBy(slow) > least {
+	}
+	return count
+}
+
+// labour sends a round of writes, for most of which the slow machine stands still.
+func (w *overworked) labour() {
+	for range 4 * overworkedShards {
+		w.lastID++
+		put := w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": w.lastID}, fields{})
+		w.writer.write(put, func(*api.WriteReply) {})
+	}
+	w.slow.process.freeze(25 * time.Millisecond)
+	w.sleep(27 * time.Millisecond)
+}
+
+func TestALaneThatStaysBehindCedesLeadershipsUntilItHasRecovered(t *testing.T) {
+	t.Parallel()
+	w := newOverworked(t)
+	atFirst := w.ledBy(w.slow)
+	least := atFirst
+	for slowUntil := w.now + 11*time.Second; w.now < slowUntil && w.err == nil; {
+		w.labour()
+		if least = min(least, w.ledBy(w.slow)); w.ledBy(w.slow) > least {
 			t.Fatal("it was handed a leadership back while it was behind")
 		}
 	}
 	if least == 0 || least == atFirst {
 		t.Fatalf("it has kept %d of its %d leaderships", least, atFirst)
 	}
-	w.await("its leaderships to return", func() bool { return ledBy(slow) > least })
+	w.await("its leaderships to return", func() bool { return w.ledBy(w.slow) > least })
+}
+
+// Only a node that has ceded something declines its leaderships, and a new process has ceded nothing.
+func TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead(t *testing.T) {
+	t.Parallel()
+	w := newOverworked(t)
+	atFirst := w.ledBy(w.slow)
+	w.slow.crash(false)
+	w.await("others to lead", func() bool { return w.ledBy(w.slow) == 0 })
+	w.sleep(time.Second)
+	w.slow.boot()
+
+	most := 0
+	for deadline := w.now + 20*time.Second; w.ledBy(w.slow) >= most && w.now < deadline && w.err == nil; w.labour() {
+		most = w.ledBy(w.slow)
+	}
+	var broken error
+	if most >= atFirst {
+		if w.ledBy(w.slow) >= most {
+			t.Fatal("it has ceded nothing, so it was not too slow for its leaderships")
+		}
+		broken = fmt.Errorf("it took all %d leaderships back, and then had to cede", most)
+	}
+	xfail.Known(t, "a slow node that restarts takes all its shards back", broken)
 }

@@ -1,11 +1,13 @@
 package liveness
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -315,4 +317,26 @@ func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
 	if w.run(2 * time.Second); p.Sick() {
 		t.Error("with a peer down, it leaves all the work to the other")
 	}
+}
+
+// A node bears more stolen time while a peer is down. That ends as soon as the peer is heard, although it leads
+// nothing yet, and the third node still has a part of its work.
+func TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead(t *testing.T) {
+	const settleTime = 2 * time.Second // Package replica gives a node none of its leaderships back any sooner.
+	w := newWard(3)
+	w.run(time.Second)
+	slow, away := w.nodes[1], w.nodes[2]
+	away.delay = time.Hour
+	w.run(2 * time.Second)
+	slow.stolen = margins[stolenTime] * 5 / 4
+	if slices.Contains(w.run(30*time.Second), slow.id) {
+		t.Fatal("it was sick while its peer was down")
+	}
+
+	away.delay = step
+	var broken error
+	if slices.Contains(w.run(settleTime), slow.id) {
+		broken = errors.New("it is sick before the peer can have any of its leaderships back")
+	}
+	xfail.Known(t, "a slow node hands over as soon as a zone is back", broken)
 }

@@ -88,3 +88,38 @@ and the README says so.
 Tests that are new since `07279f2b` were read only where their authors had listed a change, or a commit's subject told
 of one. The tests of `40ab17a` that stayed behind with its speed work and its own fixes were not judged.
 No test in `./test.sh` draws chaos's faults `long-absence` and `unadopted-copy`.
+
+## The last changes before 0.1.0
+
+These came after the review above. Each was again judged by somebody who had not written it.
+
+### Left looser
+
+| Test | The change, and why | Verdict |
+|---|---|---|
+| The old checker across the upgrade | It found [197 violations](check-of-several-indexes.md#the-failures), which were put down to two documented changes. The script that drives the upgrade now filters its input. | **Looser than those changes need.** All tokens of one write and version are made alike, where `sameToken` allows only the table's name to differ. Versions, rows and pages are still judged. Both random tables are left out whole, so a lost write or a wrong page there would pass. Of their 15 violations of order, 12 were never read. Today's checker on the unfiltered history should close both gaps. Read, not run. |
+| The rule `heals` of test/outside | Seed 951 had one fault of 111 s in a run of 100 s, at a load of 170. It killed both runs of `backup --follow` before a first cut, and then demanded one. Now, only if the backup is incomplete, the command runs once more on the healed cluster, and must end within a minute. | The old rule was wrong. The new one is **slightly looser**: no cut need come during the faults, so a `--follow` that never cuts would pass. Restores are judged as before. |
+| 106 planted bugs that took many seeds | They also name a directed test (`says:`), which the ordinary hunt uses. `stale-catalog-does-not-poll` also takes "differ at entry". `expiry-covers-all-earlier-times` and `feed-timeline-outlasts-switch` name other scenarios. | As strict for the product, and **looser for the simulation**. Only a hunt with `-by-schedules` shows that schedules catch them. |
+
+### Weaker at first, and made strict
+
+| Test | The change, and why | Verdict |
+|---|---|---|
+| `TestAPowerCutNeedsAnOperatorOnlyUntilACopyHasCaughtUp`, `TestTwoRebootedDisksWaitUntilACopyIsAdopted` | They replace `OneCopyCatchesUpThroughAPowerCut` and `TwoRebootedDisksGoOnBesideACopy`, which demanded going on in a history that looks like a lost write. They demand the advice of `status`, `adopt`, and then service. Chaos's `unadopted-copy` waits until the copy is the node's own. Two expected failures became demands. | The old tests were wrong, since data comes before availability. But no simulated test still demanded that a copy ever catches up unaided. Now every fourth seed awaits that, and a copy that had caught up before the cut may not be adopted. |
+| `TestNoCallFailsWhileATableIsSplitAndMerged` | A write of a large entry may repeat "cannot keep up" for 10 s. `TestASplitOrAMergeAloneRefusesNoLargeEntry` forbids that refusal on a simulated clock. | The old test was wrong on a starved machine, where the refusal is documented. But the scenario allowed any error except `overloaded`. Now each write must succeed, or be sent on to a child. |
+| `TestNoWriteFailsOrRepeatsWhileNodesDo` | Its nodes get `--shed-after 2s`. The assertions are the same. | The old test was wrong in the same way, but nothing then tested the default. `TestAKillOrAFreezeAloneRefusesNoWrite` now does, in the simulation. **A gap stays:** simulated lanes take no time, so only admission's unit tests cover shedding under a failover's burst of CPU. |
+
+### As strict, or sound
+
+| Test | The change, and why | Verdict |
+|---|---|---|
+| `TestAJointGroupGoesBackToItsOldVoters` | On seed 17 the newcomer's arrival moved the very follower that the test cuts off. It now cuts off one that stays. | Only the staging changed. |
+| `lostGiveUp.demand` | On seeds 56 and 64 the operator ended the documented standoff of only one shard. It now ends each shard's. | The three conditions are the same, and all shards must still commit. The old test was wrong to allow that wait to only one. |
+| Planted bugs that had escaped | Four name other tests. `later-backup-not-rebuilt` and `rebuilt-replica-forgets-its-history` expect the message that now comes first. The planted edits of the latter and of `feed-cut-not-logged` changed too. Seeds 87 mod 100 play the calm plot of gathering, in place of an ordinary resharding. | No test was removed or loosened. Two of the bugs are now caught by unit tests, and not by the simulation. |
+| The leader's death in `TestRaces` | It is staged again within the same minute, if the armed node did not die because its shard had moved. | The node must still die at the step, and the same demands follow. |
+| Plan `disks`, seed 270801 | The fault "backup from before a re-imaging" of test/outside replaces it, and ends with an audit. | The wait is required, since the rebooted disk could be a snapshot. The fault demands the wait, the name in `status` and the give-up. Read, not run. |
+| `TestACatalogOutrunsTheVersionsThatAShardHasFromALostBranch`, `TestACheckReachesTheLastSpan` | Under `-shift 1000` neither could be staged: one shard was on the catalog's machines, and another had no writes. Both pass over such seeds. | A precondition chooses the seeds, and no outcome does. The demands are the same. |
+| The simulation's rule for shadows (`leases.go`) | It skips a primary index shard's mutations that are flagged `Hidden`. It changed before its first run. | The old rule forbade what a primary does by design. The new one trusts the product's flag, but the checker's P4, two planted bugs and a load across indexes cover those changes. |
+| The scheduler's test of its pace | Its case "nearly full" became "full", with `longestCycle`, and `TestCyclesGrowWithTheLoad` was added. It is no fault test. | The design changed, and `longCycle` is still demanded at `heavyLoad`. |
+| `TestADropIsAwaitedForAsLongAsItsCallerHasTime` | Its fake catalog locks its list of ids, after the race detector reported it. | The cases and assertions are the same, and the lock covers only that list. |
+| `TestAnIndexMayAnswerAParentWhoseFenceHasOvertakenItsFirstEra` | It is new with [a fix](../bugs/bug-era-behind-a-fence-panics.md), the only change to the product from `1e8ea67f` to `443c9b7c`. | The fix only withholds agreement, and the children inherit the era that is due. No older test changed. This one panics without the fix, and passes with it. |

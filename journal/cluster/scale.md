@@ -299,3 +299,11 @@ The third had the first half of [the changes](slow-machines.md), and showed the 
 
 **What to try next.** Count a peer as down, for sickness, until it leads again. Give a restarted node its shards back only for as long as it stays at ease.
 Let a lane that is about to refuse cede to any node that is less behind. It now waits for one that is at ease.
+
+## A regression, or the machines?
+
+### The question, written before the machines were started
+
+10. **Did the work on slow machines make 24 servers fail sooner?** They failed 2.7% at 320,000 a second and 20% at 420,000, where the earlier version had failed 0.67% at 400,000 on another set.
+    One machine cannot tell, since its nodes never cede, lose no CPU to a host one by one, and have no slow network to be patient with. Six servers showed no loss. So it takes the same 24, and 22 generators for 380,000 a second.
+    Under one generator binary we run 4f2335ca, 443c9b7c, and 443c9b7c without ceding, in turn and twice each, at 280,000 and 380,000 for 15 s. The limit is 80 core-hours.

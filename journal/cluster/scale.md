@@ -264,7 +264,7 @@ Both sizes ran at once, with 2.6 million records and 15 s for each rate. Every a
 
 Six held 160,000, where they had held 125,000. Their last two rates pass only because the floor had tripled. **The 24 did worse than before,** when they held 300,000 and failed 0.67% at 400,000.
 Their failures began as nodes called themselves sick, four of them in turn, and one machine had lost a sixth of its CPU. We suspect the top merchant's machine, whose load grows with the rate however many others there are.
-But we took no metrics, and did not run the earlier version on these machines. So **we cannot rule out that patient admission or ceding has made a large cluster's overload worse.** That is the first thing to measure next.
+But we took no metrics, and did not run the earlier version on these machines. So **we cannot rule out that patient admission or ceding has made a large cluster's overload worse.** [A later comparison](#on-the-same-machines-the-newer-version-failed-less) on one set of machines did not find that.
 A million a second was not tried, since this is far from linear.
 
 ### Three more worst hours, and none held
@@ -307,3 +307,37 @@ Let a lane that is about to refuse cede to any node that is less behind. It now 
 10. **Did the work on slow machines make 24 servers fail sooner?** They failed 2.7% at 320,000 a second and 20% at 420,000, where the earlier version had failed 0.67% at 400,000 on another set.
     One machine cannot tell, since its nodes never cede, lose no CPU to a host one by one, and have no slow network to be patient with. Six servers showed no loss. So it takes the same 24, and 22 generators for 380,000 a second.
     Under one generator binary we run 4f2335ca, 443c9b7c, and 443c9b7c without ceding, in turn and twice each, at 280,000 and 380,000 for 15 s. The limit is 80 core-hours.
+
+### On the same machines, the newer version failed less
+
+Each sweep had a new cluster on the same 24 servers, with 2.6 million records and default flags. The generator and its client were 443c9b7c's throughout. Ceding was switched off by a condition in `ceder.tick`, which was not committed.
+The rows are in the order in which they ran. The first round had seed 5101. The second had 5102, and we added 420,000 to it, since the first had not overloaded 443c9b7c. It all took 68 core-hours.
+
+Waits are p99s in ms, and a rate in bold kept the limits. Every answer was right, and all six audits passed.
+
+| Round | Servers ran | Offered | Slower lookup | Floor | Slowest write | Failed | Busy: median; most | Stolen |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 4f2335ca | 280,000 | failed | 32 | 230 | 0.61% | 52%; 65% | 3.1% |
+| 1 | 4f2335ca | 380,000 | failed | 71 | failed | 2.9% | 60%; 70% | 1.6% |
+| 1 | 443c9b7c | **280,000** | 45 | 25 | 140 | under 0.001% | 51%; 67% | 1.2% |
+| 1 | 443c9b7c | 380,000 | 217 | 38 | 291 | 0.0104% | 60%; 73% | 1.6% |
+| 1 | without ceding | 280,000 | 74 | 24 | 142 | 0.001% | 53%; 63% | 1.7% |
+| 1 | without ceding | 380,000 | 256 | 35 | 733 | 0.27% | 63%; 75% | 2.0% |
+| 2 | 4f2335ca | **280,000** | 30 | 22 | 128 | 0 | 51%; 63% | 1.5% |
+| 2 | 4f2335ca | **380,000** | 52 | 28 | 198 | under 0.001% | 58%; 67% | 1.4% |
+| 2 | 4f2335ca | 420,000 | failed | 79 | failed | 3.4% | 58%; 65% | 1.2% |
+| 2 | 443c9b7c | **280,000** | 27 | 19 | 116 | 0 | 53%; 61% | 2.1% |
+| 2 | 443c9b7c | 380,000 | 67 | 32 | 297 | 0.023% | 61%; 72% | 2.1% |
+| 2 | 443c9b7c | 420,000 | 83 | 38 | 245 | 0.002% | 61%; 71% | 1.6% |
+| 2 | without ceding | **280,000** | 30 | 21 | 132 | 0 | 53%; 60% | 1.6% |
+| 2 | without ceding | **380,000** | 48 | 27 | 200 | under 0.001% | 62%; 69% | 1.2% |
+| 2 | without ceding | 420,000 | 69 | 30 | 260 | 0.006% | 59%; 68% | 1.2% |
+
+**The collapse did not recur, so we put it down to that set of machines, and changed nothing.** The newer version failed at most 0.023% at 380,000, where it had failed 8.1%, and 0.002% at 420,000, where it had failed 20%.
+It was 4f2335ca that failed about 3%, once in each round. At 420,000 six of its nodes called themselves sick within 15 s.
+
+- **Two runs of one version differ as much as the versions do.** 4f2335ca failed 2.9% at 380,000, and five minutes later held that rate. So one run on each of two sets of machines could not have shown a regression.
+- **443c9b7c never kept all the limits at 380,000, and each of the others did once.** In its second sweep one machine lost 30% of its CPU at the first rate and 16% at the second. In the other sweeps the worst machine lost 5 to 16% at those rates.
+- **These runs show neither a gain nor a loss from ceding.** At 380,000 it was better with it in one round, and worse in the other.
+- **What is still open.** The set that collapsed lost 3.1 to 4.3% of its CPU, about twice what this one did, and we have not compared the versions on such a set.
+  That sweep also reached 420,000 as its fifth rate, after three that had failed. Here the newer version was never far beyond its capacity, so we have not compared them in a lasting overload either.

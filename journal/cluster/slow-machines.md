@@ -4,7 +4,7 @@
 We traced the second run's metrics, staged what we could on one machine, and then traced a third run. Every figure here is one run, unless it says otherwise.
 
 **The result.** With all of this, [the next worst hour](scale.md#three-more-worst-hours-and-none-held) failed 0.39% of its operations instead of 4.3%, on other machines. The changes to sickness and ceding were not measured alone.
-A sweep of 24 servers beyond their capacity did worse than before.
+A sweep of 24 servers beyond their capacity did worse than before, on another set of machines. [On one set](scale.md#on-the-same-machines-the-newer-version-failed-less), the newer version's worst run failed 0.023% and the older one's 3.4%.
 
 ## Loops waited for a CPU while others were idle
 

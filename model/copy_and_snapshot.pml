@@ -1,5 +1,5 @@
 /*
- * No replica in doubt goes on by a copy's answer (leansOnCopy in internal/replication/rejoin/copied.go).
+ * No unconfirmed replica goes on by a copy's answer (leansOnCopy in internal/replication/rejoin/copied.go).
  *
  * Three nodes hold a shard whose catalog is elsewhere, so every copy has the latest view. A disk is reduced to whether
  * it has the one write. Node 0 may reboot on an old copy that nobody adopts, and node 1 on an old block-exact snapshot,

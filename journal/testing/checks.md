@@ -963,3 +963,8 @@ The runs of test/outside had `--for` at 40 to 120 s. [Another entry](check-of-se
 |---|---|---|
 | `4f2335ca` | 900 idle nodes with 300 base shards, on one machine | They formed in 28 s and had their tables at 77 s. At rest a node took 1.26% of a core, which **misses** the goal of 1%. |
 | `6d9b5984`'s code | `.ci/run` in a fresh clone, 17 minutes | One test **failed**, by a data race in its own fake (`slowCatalog`). It now has a lock. |
+| `6d9b5984` | The saved check, seed 270931, on 20 CPUs beside the reproductions | All 33 plans held, with 55 promises. We had stopped a first start after half a minute, to measure something else. |
+| `6d9b5984` | The reproductions | 125 of 127 passed, and none failed. The usual two **could not be staged**. |
+| `6d9b5984` | test/outside 971, 974 with cuts alone, 975 with `--losses`, and 976 begun on `07279f2b`: 506,664 calls | held |
+| `6d9b5984` | The upgrade under `07279f2b`'s generator and shop, then its audit, its 26 Python tests, and its checker on 33,915 calls | held. With the two random tables left in, that checker **objects** to 102 updates inside a map, which are now allowed, and so to the order of all 15 of their keys. We did not read each, and today's checker cannot read that release's record. |
+| `6d9b5984` | The three scripts for fleets, with 90 nodes for the bad week | passed |

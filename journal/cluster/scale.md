@@ -299,12 +299,9 @@ The third had the first half of [the changes](slow-machines.md), and showed the 
 
 **What to try next.** Count a peer as down, for sickness, until it leads again. Give a restarted node its shards back only for as long as it stays at ease.
 Let a lane that is about to refuse cede to any node that is less behind. It now waits for one that is at ease.
-<<<<<<< HEAD
 
 The first two have tests that are expected to fail: `TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead` and `TestASlowNodeThatRestartsTakesBackOnlyWhatItCanLead`. They show the decisions, and not the refusals.
 Each bug went away in its test with one changed line: a peer counted as down for 5 s after its return, and a node that is not at ease called itself unready. Neither change was tested further, or kept.
-||||||| 443c9b7c
-=======
 
 ## A regression, or the machines?
 
@@ -347,4 +344,3 @@ It was 4f2335ca that failed about 3%, once in each round. At 420,000 six of its 
 - **These runs show neither a gain nor a loss from ceding.** At 380,000 it was better with it in one round, and worse in the other.
 - **What is still open.** The set that collapsed lost 3.1 to 4.3% of its CPU, about twice what this one did, and we have not compared the versions on such a set.
   That sweep also reached 420,000 as its fifth rate, after three that had failed. Here the newer version was never far beyond its capacity, so we have not compared them in a lasting overload either.
->>>>>>> w-ab

@@ -969,3 +969,4 @@ The runs of test/outside had `--for` at 40 to 120 s. [Another entry](check-of-se
 | `6d9b5984` | The upgrade under `07279f2b`'s generator and shop, then its audit, its 26 Python tests, and its checker on 33,915 calls | held. With the two random tables left in, that checker **objects** to 102 updates inside a map, which are now allowed, and so to the order of all 15 of their keys. We did not read each, and today's checker cannot read that release's record. |
 | `6d9b5984` | The three scripts for fleets, with 90 nodes for the bad week | passed |
 | `6d9b5984` | The bad week with 300 nodes | All six events passed. Just after its load, an idle node took 3.1% of a core. |
+| `6d9b5984`'s code | A rolling reboot of 300 nodes, with three dead throughout, under four callers | No call failed. |

@@ -970,3 +970,8 @@ The runs of test/outside had `--for` at 40 to 120 s. [Another entry](check-of-se
 | `6d9b5984` | The three scripts for fleets, with 90 nodes for the bad week | passed |
 | `6d9b5984` | The bad week with 300 nodes | All six events passed. Just after its load, an idle node took 3.1% of a core. |
 | `6d9b5984`'s code | A rolling reboot of 300 nodes, with three dead throughout, under four callers | No call failed. |
+| `6d9b5984` | The bad week with 900 nodes | Its set-up **failed:** an index was not ready within 60 s. Not traced, and not run again. |
+| `6d9b5984` | 1,600 schedules from seed 5,000,000, and 1,600 from 6,100,000 | [Two **failed**](../bugs/bug-two-last-seeds.md), and are open. |
+| `c9211fee` | All 389 planted bugs | 388 were caught within a cap of 150 s of CPU, and `dropping-index-not-found` without the cap. |
+| `c9211fee` | The full models | **Stopped** for lack of time after 194 of 439 checks, which were all as expected |
+| `c9211fee` | `.ci/run` in a fresh clone | passed, in 16 minutes |

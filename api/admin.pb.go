@@ -169,9 +169,15 @@ type AlterRequest struct {
 	// under any id, this one shares its outcome. So a call that ended in doubt does nothing once it has been made again.
 	SeenVersion uint64 `protobuf:"varint,27,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	// As in WriteRequest: the tries of this change may differ in request_ms.
-	Stamped       bool `protobuf:"varint,115,opt,name=stamped,proto3" json:"stamped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamped bool `protobuf:"varint,115,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// Unless 0, the change is for this table alone. If its name is another table's by now, the answer is NOT_FOUND, with NO_TABLE.
+	IfTable TableID `protobuf:"varint,116,opt,name=if_table,json=ifTable,proto3" json:"if_table,omitempty"`
+	// Unless 0, that table must also still have this version, since the change was worked out from it. Otherwise the answer is
+	// CONDITION_FAILED, with TABLE_CHANGED. Neither field is part of what a request id names, and this refusal is not kept,
+	// so the change may be worked out again and sent under the same id.
+	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AlterRequest) Reset() {
@@ -390,6 +396,20 @@ func (x *AlterRequest) GetStamped() bool {
 		return x.Stamped
 	}
 	return false
+}
+
+func (x *AlterRequest) GetIfTable() TableID {
+	if x != nil {
+		return x.IfTable
+	}
+	return 0
+}
+
+func (x *AlterRequest) GetIfTableVersion() uint64 {
+	if x != nil {
+		return x.IfTableVersion
+	}
+	return 0
 }
 
 type isAlterRequest_Change interface {
@@ -2801,7 +2821,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\xc2\b\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\x94\t\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2833,7 +2853,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_ms\x18\x1a \x01(\x03R\trequestMs\x12!\n" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
-	"\astamped\x18s \x01(\bR\astampedB\b\n" +
+	"\astamped\x18s \x01(\bR\astamped\x12&\n" +
+	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
+	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersionB\b\n" +
 	"\x06change\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

@@ -50,6 +50,8 @@ func (m *AlterRequest) CloneVT() *AlterRequest {
 	r.RequestMs = m.RequestMs
 	r.SeenVersion = m.SeenVersion
 	r.Stamped = m.Stamped
+	r.IfTable = m.IfTable
+	r.IfTableVersion = m.IfTableVersion
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isAlterRequest_Change }).CloneVT()
 	}
@@ -1075,6 +1077,12 @@ func (this *AlterRequest) EqualVT(that *AlterRequest) bool {
 		return false
 	}
 	if this.Stamped != that.Stamped {
+		return false
+	}
+	if this.IfTable != that.IfTable {
+		return false
+	}
+	if this.IfTableVersion != that.IfTableVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2770,6 +2778,20 @@ func (m *AlterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IfTableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfTableVersion))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.IfTable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfTable))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Stamped {
 		i--
@@ -5336,6 +5358,12 @@ func (m *AlterRequest) SizeVT() (n int) {
 	if m.Stamped {
 		n += 3
 	}
+	if m.IfTable != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfTable))
+	}
+	if m.IfTableVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfTableVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7272,6 +7300,44 @@ func (m *AlterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stamped = bool(v != 0)
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfTable", wireType)
+			}
+			m.IfTable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfTable |= TableID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 117:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfTableVersion", wireType)
+			}
+			m.IfTableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfTableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -246,6 +246,7 @@ func (m *Table) CloneVT() *Table {
 	r.NarrowNumbers = m.NarrowNumbers
 	r.Replicas = m.Replicas
 	r.Dropping = m.Dropping
+	r.NameFreedMs = m.NameFreedMs
 	r.RestartedSteps = m.RestartedSteps
 	r.Expires = m.Expires
 	r.CreatedShards = m.CreatedShards
@@ -524,6 +525,7 @@ func (m *Index) CloneVT() *Index {
 	r.State = m.State
 	r.Paused = m.Paused
 	r.Rebuild = m.Rebuild
+	r.WithTable = m.WithTable
 	r.Incomplete = m.Incomplete
 	r.Unfinished = m.Unfinished
 	r.Failure = m.Failure
@@ -1259,6 +1261,9 @@ func (this *Table) EqualVT(that *Table) bool {
 			return false
 		}
 	}
+	if this.NameFreedMs != that.NameFreedMs {
+		return false
+	}
 	if this.Expires != that.Expires {
 		return false
 	}
@@ -1812,6 +1817,9 @@ func (this *Index) EqualVT(that *Index) bool {
 		return false
 	}
 	if this.MinShards != that.MinShards {
+		return false
+	}
+	if this.WithTable != that.WithTable {
 		return false
 	}
 	if this.DuplicateCount != that.DuplicateCount {
@@ -2961,6 +2969,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.NameFreedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameFreedMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.EarlyIds) > 0 {
 		for iNdEx := len(m.EarlyIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3588,6 +3603,18 @@ func (m *Index) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x98
+	}
+	if m.WithTable {
+		i--
+		if m.WithTable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.MinShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinShards))
@@ -4699,6 +4726,9 @@ func (m *Table) SizeVT() (n int) {
 	if len(m.EarlyIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.EarlyIds)*8)) + len(m.EarlyIds)*8
 	}
+	if m.NameFreedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameFreedMs))
+	}
 	l = len(m.Expires)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5050,6 +5080,9 @@ func (m *Index) SizeVT() (n int) {
 	}
 	if m.MinShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinShards))
+	}
+	if m.WithTable {
+		n += 3
 	}
 	if m.DuplicateCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DuplicateCount))
@@ -7257,6 +7290,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlyIds", wireType)
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameFreedMs", wireType)
+			}
+			m.NameFreedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameFreedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 30:
 			if wireType != 2 {
@@ -9481,6 +9533,26 @@ func (m *Index) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 116:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithTable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithTable = bool(v != 0)
 		case 275:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DuplicateCount", wireType)

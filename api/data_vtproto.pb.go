@@ -34,6 +34,7 @@ func (m *Error) CloneVT() *Error {
 	r.Avoid = m.Avoid
 	r.Reason = m.Reason
 	r.Version = m.Version
+	r.Cut = m.Cut
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Index = m.Index
 	if rhs := m.LagMs; rhs != nil {
@@ -358,6 +359,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.Retry = m.Retry
 	r.Stamped = m.Stamped
 	r.MayMove = m.MayMove
+	r.MaxReplyBytes = m.MaxReplyBytes
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -812,6 +814,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if this.Cut != that.Cut {
+		return false
+	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
 		return false
 	}
@@ -1255,6 +1260,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 		return false
 	}
 	if this.MayMove != that.MayMove {
+		return false
+	}
+	if this.MaxReplyBytes != that.MaxReplyBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1917,6 +1925,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Cut {
+		i--
+		if m.Cut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -2702,6 +2720,11 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MayMove {
 		i--
@@ -4018,6 +4041,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.Cut {
+		n += 2
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -4316,6 +4342,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	}
 	if m.MayMove {
 		n += 2
+	}
+	if m.MaxReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5042,6 +5071,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cut = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
@@ -6910,6 +6959,25 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayMove = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplyBytes", wireType)
+			}
+			m.MaxReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplyBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

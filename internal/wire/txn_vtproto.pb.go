@@ -49,6 +49,8 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.Goal = m.Goal
 	r.InOrder = m.InOrder
 	r.Stamped = m.Stamped
+	r.StampedRetry = m.StampedRetry
+	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Fingerprint = m.Fingerprint
 	r.MayMove = m.MayMove
 	r.Others = m.Others.CloneVT()
@@ -168,6 +170,7 @@ func (m *TxnSize) CloneVT() *TxnSize {
 	r := new(TxnSize)
 	r.Bytes = m.Bytes
 	r.Gained = m.Gained
+	r.ReplyBytes = m.ReplyBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -343,6 +346,12 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 	if this.MayMove != that.MayMove {
 		return false
 	}
+	if this.StampedRetry != that.StampedRetry {
+		return false
+	}
+	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
 	if !this.Others.EqualVT(that.Others) {
 		return false
 	}
@@ -492,6 +501,9 @@ func (this *TxnSize) EqualVT(that *TxnSize) bool {
 		return false
 	}
 	if this.Gained != that.Gained {
+		return false
+	}
+	if this.ReplyBytes != that.ReplyBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -697,6 +709,21 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.MaxReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.StampedRetry {
+		i--
+		if m.StampedRetry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MayMove {
 		i--
@@ -1025,6 +1052,11 @@ func (m *TxnSize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Gained != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gained))
 		i--
@@ -1320,6 +1352,12 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.MayMove {
 		n += 2
 	}
+	if m.StampedRetry {
+		n += 2
+	}
+	if m.MaxReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
+	}
 	if m.Others != nil {
 		l = m.Others.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1423,6 +1461,9 @@ func (m *TxnSize) SizeVT() (n int) {
 	}
 	if m.Gained != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gained))
+	}
+	if m.ReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1873,6 +1914,45 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayMove = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampedRetry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StampedRetry = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplyBytes", wireType)
+			}
+			m.MaxReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplyBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 290:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)
@@ -2502,6 +2582,25 @@ func (m *TxnSize) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Gained |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBytes", wireType)
+			}
+			m.ReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -192,7 +192,9 @@ func (x *ChangesRequest) GetBackup() *BackupRead {
 type BackupRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless 0, the changes end at this time, and no later write gets one as early.
-	UntilUs       int64 `protobuf:"varint,1,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	UntilUs int64 `protobuf:"varint,1,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// Unless 0, this table is read, whichever has the name now. It may be one that is dropped, and kept for backups.
+	Table         TableID `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (*BackupRead) Descriptor() ([]byte, []int) {
 func (x *BackupRead) GetUntilUs() int64 {
 	if x != nil {
 		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *BackupRead) GetTable() TableID {
+	if x != nil {
+		return x.Table
 	}
 	return 0
 }
@@ -873,10 +882,11 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"\x06OLDEST\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\f\n" +
-	"\bSNAPSHOT\x10\x02\"'\n" +
+	"\bSNAPSHOT\x10\x02\"J\n" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
-	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\"\xba\x01\n" +
+	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xba\x01\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +

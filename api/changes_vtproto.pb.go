@@ -52,6 +52,7 @@ func (m *BackupRead) CloneVT() *BackupRead {
 	}
 	r := new(BackupRead)
 	r.UntilUs = m.UntilUs
+	r.Table = m.Table
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -315,6 +316,9 @@ func (this *BackupRead) EqualVT(that *BackupRead) bool {
 		return false
 	}
 	if this.UntilUs != that.UntilUs {
+		return false
+	}
+	if this.Table != that.Table {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -721,6 +725,11 @@ func (m *BackupRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Table != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Table))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.UntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUs))
@@ -1308,6 +1317,9 @@ func (m *BackupRead) SizeVT() (n int) {
 	if m.UntilUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUs))
 	}
+	if m.Table != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Table))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1860,6 +1872,25 @@ func (m *BackupRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
+			}
+			m.Table = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Table |= TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

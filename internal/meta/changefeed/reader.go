@@ -77,12 +77,16 @@ func (r *Reader) Bind(view *topology.View) error {
 // Source returns the reader's table, and may be called from any goroutine once Bind has succeeded. It leaves it to the
 // shards to say whether the table has a feed, since the view may be old.
 func (r *Reader) Source(view *topology.View) (*api.Table, error) {
-	switch table, refusal := view.ServingTable(r.req.Table); {
+	table, refusal := view.ServingTable(r.req.Table)
+	if id := r.req.Backup.GetTable(); id != 0 {
+		table, refusal = view.TableForBackup(id)
+	}
+	switch {
 	case refusal != nil:
 		return nil, refusal
 	case r.table == 0, r.cluster == view.Cluster && r.table == table.Id:
 		return table, nil
-	case r.cluster == view.Cluster && view.Table(r.table) != nil:
+	case r.cluster == view.Cluster && view.Table(r.table) != nil && !topology.Dropped(view.Table(r.table)):
 		return nil, api.Errorf(api.Error_INVALID, "the cursor is from another table than %q", table.Name)
 	default:
 		return nil, api.Errorf(api.Error_CURSOR_EXPIRED, "the cursor is from another cluster, or from before "+

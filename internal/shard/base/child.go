@@ -85,7 +85,8 @@ func (c *child) next() {
 	switch {
 	case c.table != nil, listed != nil && !listed.Child:
 		c.serve()
-	case table.GetDropping():
+	// After the cutover a backup can read the records only here, so it has the child finish.
+	case table.GetDropping() && (!table.KeptForBackups || step.GetCutover() == 0):
 		c.term.Propose(wire.Encode(&wire.BaseCommand{Define: table}), func(any) { c.next() })
 	// After the cutover little is left to copy, and nobody else can serve the records, so that may use the reserve.
 	case step == nil, step.Cutover == 0 && c.term.FullDisk() != nil:

@@ -25,8 +25,12 @@ func (l *leader) noteForBackups(e *edit) {
 	for _, id := range slices.Sorted(maps.Keys(e.tables)) {
 		switch old, next := e.from.Table(id), e.tables[id]; {
 		case next == nil, next.Restoring:
-		case next.Dropping:
-			next.KeptForBackups = len(next.Backups) > 0 && (next.KeptForBackups || !old.Dropping)
+		case old.GetDropping():
+			next.KeptForBackups = next.KeptForBackups && len(next.Backups) > 0
+		case next.Dropping && len(next.Backups) > 0:
+			l.dateDefinition(old, next)
+			// The table will lose its indexes before a backup may have seen them.
+			next.KeptForBackups, next.Definitions[len(next.Definitions)-1].Table = true, wire.Encode(topology.Definition(next))
 		case old == nil, old.Restoring:
 			inheritHolds(e, next)
 			next.Definitions = []*api.DatedDefinition{{SinceUs: l.term.ClusterTime().UnixMicro()}}

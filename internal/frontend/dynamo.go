@@ -61,7 +61,7 @@ func (s *Server) signer(r *http.Request) (_ *sigv4.Signature, secret string) {
 		return nil, bearerSecret(header)
 	}
 	if signature, err := sigv4.Parse(header); err == nil {
-		if secret, found := auth.SecretOf(b.Host.View(), signature.AccessKeyID); found {
+		if secret, found := auth.SecretOf(b.Host.View(), s.Certs.DerivationKey(), signature.AccessKeyID); found {
 			return &signature, secret
 		}
 	}

@@ -118,6 +118,10 @@ func settle[Reply limits.Message](
 	case o.Write:
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())
 	default:
+		if err := s.checkStillValid(ctx); err != nil {
+			var none Reply
+			return none, err
+		}
 		reply, err = limits.ReserveReply(ctx, reply)
 	}
 	s.throttle.Delay(ctx, cost)

@@ -380,8 +380,9 @@ type Commit struct {
 	Request      []byte     `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	ReturnRecord bool       `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
 	Refusal      *api.Error `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Of the write, to keep with its result.
+	// These are of the write, to keep with its result. The digest begins with data format 5.
 	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest      []byte `protobuf:"bytes,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The leader's timeline. It is left out once a commit has begun that.
 	Timeline uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// No change up to here is hidden any more.
@@ -523,6 +524,13 @@ func (x *Commit) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Commit) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 func (x *Commit) GetTimeline() uint64 {
@@ -905,6 +913,7 @@ type IdempotencyRecord struct {
 	Version     api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Refusal     *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest      []byte                 `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The answer had the record.
 	ReturnedRecord bool `protobuf:"varint,5,opt,name=returned_record,json=returnedRecord,proto3" json:"returned_record,omitempty"`
 	// It had the record at this earlier version.
@@ -964,6 +973,13 @@ func (x *IdempotencyRecord) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *IdempotencyRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 func (x *IdempotencyRecord) GetReturnedRecord() bool {
@@ -2631,7 +2647,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\x9c\b\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xb4\b\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -2645,7 +2661,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\x12.\n" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x1a\n" +
+	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\x0f \x01(\fR\x06digest\x12\x1a\n" +
 	"\btimeline\x18\x11 \x01(\x06R\btimeline\x12#\n" +
 	"\brevealed\x18\r \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x1b\n" +
 	"\thad_patch\x18\x12 \x01(\bR\bhadPatch\x12)\n" +
@@ -2690,11 +2707,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x15\n" +
-	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x80\x02\n" +
+	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x98\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x12'\n" +
 	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\x12*\n" +
 	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
 	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +

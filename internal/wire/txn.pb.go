@@ -206,6 +206,9 @@ type TxnStep struct {
 	// As in v1.TransactRequest.
 	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
 	Fingerprint   uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	// All parts of the transaction are checks, so no branch will be logged.
+	OnlyChecks bool `protobuf:"varint,21,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`
 	// The branch is to fail if one of its records is busy, as v1.TransactRequest.may_move asks.
 	MayMove bool `protobuf:"varint,10,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
 	// How much of a transaction's limits the branch must leave to the others.
@@ -311,6 +314,20 @@ func (x *TxnStep) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *TxnStep) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *TxnStep) GetOnlyChecks() bool {
+	if x != nil {
+		return x.OnlyChecks
+	}
+	return false
 }
 
 func (x *TxnStep) GetMayMove() bool {
@@ -810,7 +827,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc8\x04\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x81\x05\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -821,7 +838,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\astamped\x18\x06 \x01(\bR\astamped\x12#\n" +
 	"\rstamped_retry\x18\v \x01(\bR\fstampedRetry\x12&\n" +
 	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x19\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vonly_checks\x18\x15 \x01(\bR\n" +
+	"onlyChecks\x12\x19\n" +
 	"\bmay_move\x18\n" +
 	" \x01(\bR\amayMove\x121\n" +
 	"\x06others\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x06others\x12\x11\n" +

@@ -52,6 +52,7 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.StampedRetry = m.StampedRetry
 	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Fingerprint = m.Fingerprint
+	r.OnlyChecks = m.OnlyChecks
 	r.MayMove = m.MayMove
 	r.Others = m.Others.CloneVT()
 	r.Job = m.Job
@@ -67,6 +68,11 @@ func (m *TxnStep) CloneVT() *TxnStep {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
+	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
 	}
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
@@ -350,6 +356,12 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 		return false
 	}
 	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.OnlyChecks != that.OnlyChecks {
 		return false
 	}
 	if !this.Others.EqualVT(that.Others) {
@@ -709,6 +721,27 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.OnlyChecks {
+		i--
+		if m.OnlyChecks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.MaxReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
@@ -1358,6 +1391,13 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.MaxReplyBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
 	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyChecks {
+		n += 3
+	}
 	if m.Others != nil {
 		l = m.Others.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1953,6 +1993,57 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChecks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyChecks = bool(v != 0)
 		case 290:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)

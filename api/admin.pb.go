@@ -745,7 +745,11 @@ type SetChanges struct {
 	// Without it, the feed or the hold ends.
 	Retention *ChangeRetention `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Unless 0, this is about a backup's hold instead of the feed. That lapses after keep_s, unless it is set again.
-	Backup        uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Unless 0, the hold is on this table, whichever has the name now. The hold on a dropped table can only be ended.
+	TableId TableID `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The hold is on no present table, but on each that begins to serve while it lasts.
+	NewTables     bool `protobuf:"varint,5,opt,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +803,20 @@ func (x *SetChanges) GetBackup() uint64 {
 		return x.Backup
 	}
 	return 0
+}
+
+func (x *SetChanges) GetTableId() TableID {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *SetChanges) GetNewTables() bool {
+	if x != nil {
+		return x.NewTables
+	}
+	return false
 }
 
 // FinishRestore lets a table serve, with the settings that had to wait for that.
@@ -2973,12 +2991,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tSetLabels\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12&\n" +
 	"\x03set\x18\x02 \x03(\v2\x14.ledgerline.v1.LabelR\x03set\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"x\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xbf\x01\n" +
 	"\n" +
 	"SetChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12<\n" +
 	"\tretention\x18\x02 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\tretention\x12\x16\n" +
-	"\x06backup\x18\x03 \x01(\x06R\x06backup\"\xd3\x01\n" +
+	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12&\n" +
+	"\btable_id\x18\x04 \x01(\rB\v\xca\xf3\x18\aTableIDR\atableId\x12\x1d\n" +
+	"\n" +
+	"new_tables\x18\x05 \x01(\bR\tnewTables\"\xd3\x01\n" +
 	"\rFinishRestore\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +

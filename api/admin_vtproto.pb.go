@@ -307,6 +307,8 @@ func (m *SetChanges) CloneVT() *SetChanges {
 	r.Table = m.Table
 	r.Retention = m.Retention.CloneVT()
 	r.Backup = m.Backup
+	r.TableId = m.TableId
+	r.NewTables = m.NewTables
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1684,6 +1686,12 @@ func (this *SetChanges) EqualVT(that *SetChanges) bool {
 		return false
 	}
 	if this.Backup != that.Backup {
+		return false
+	}
+	if this.TableId != that.TableId {
+		return false
+	}
+	if this.NewTables != that.NewTables {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3474,6 +3482,21 @@ func (m *SetChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewTables {
+		i--
+		if m.NewTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TableId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Backup != 0 {
 		i -= 8
@@ -5840,6 +5863,12 @@ func (m *SetChanges) SizeVT() (n int) {
 	}
 	if m.Backup != 0 {
 		n += 9
+	}
+	if m.TableId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableId))
+	}
+	if m.NewTables {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8257,6 +8286,45 @@ func (m *SetChanges) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Backup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableId", wireType)
+			}
+			m.TableId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableId |= TableID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NewTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

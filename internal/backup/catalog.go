@@ -114,7 +114,7 @@ func definitionsUntil(cutUs int64, before, after *api.Table) (all []archive.Date
 		table := new(api.Table)
 		if len(d.Table) == 0 {
 			table = topology.Definition(after)
-		} else if err := table.UnmarshalVT(d.Table); err != nil {
+		} else if err := table.UnmarshalVTUnsafe(d.Table); err != nil {
 			return nil, err
 		}
 		all = append(all, archive.Dated{SinceUs: d.SinceUs, Table: table})

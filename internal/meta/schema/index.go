@@ -20,9 +20,9 @@ type Index struct {
 	def *api.IndexDefinition
 	// names lists the path of every field that an entry has, once. The rest refer to it by position.
 	names   []string
-	heads   heads // of the names
-	nested  bool  // some path has a dot
-	indexed []int // the partition fields, then the sort fields
+	paths   pathSet // of the names
+	nested  bool    // some path has a dot
+	indexed []int   // the partition fields, then the sort fields
 	where   []whereTerm
 	each    int // the field whose elements have the entries, or -1
 	// identity ties a cursor to this order of this table, in whichever build.
@@ -68,7 +68,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 		x.position(name)
 	}
 	x.each = slices.Index(x.names, def.Each)
-	x.heads = headsOf(x.names)
+	x.paths = newPathSet(x.names)
 	x.nested = slices.ContainsFunc(x.names, isNested)
 	return x
 }
@@ -111,11 +111,11 @@ func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, k
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	whole, large := doc, len(doc) > MaxCarriedBytes
 	if large && x.nested {
-		doc = project(doc, x.names) // Each path would otherwise be sought in all of it.
+		doc = x.paths.project(doc) // Each path would otherwise be sought in all of it.
 	}
 	missing := len(x.names)
 	for name, v := range doc.All() {
-		if large && !x.heads[string(name)] {
+		if large && x.paths.after(name).empty() {
 			continue
 		}
 		for i := range x.names {
@@ -146,7 +146,7 @@ func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, k
 		fields = whole
 	case x.def.Unique:
 	case x.nested:
-		fields = project(doc, x.names)
+		fields = x.paths.project(doc)
 	default:
 		flat = values
 	}

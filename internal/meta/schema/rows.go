@@ -144,8 +144,9 @@ func (p *Plan) Trim(page *api.QueryReply) {
 	case p.count:
 		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
 	case len(p.project) > 0:
+		paths := newPathSet(p.project)
 		for i, row := range page.Records {
-			page.Records[i] = project(row, p.project)
+			page.Records[i] = paths.project(row)
 		}
 	}
 }

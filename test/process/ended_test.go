@@ -112,3 +112,28 @@ func TestAnAccessKeyIDGivesItsSecretOnlyWithANodesCertificate(t *testing.T) {
 		return err
 	}))
 }
+
+// The connection belongs to another key, as behind a proxy with a pool, and so stays open.
+func TestACallThatWaitsGetsNothingOnceItsKeyHasEnded(t *testing.T) {
+	t.Parallel()
+	s, _ := startApart(t, local.Config{Nodes: 1})
+	if code, text := s.http(s.TLS(), 0, "PUT /v1/tables/orders", `{"key": ["id"], "shards": 1, "changes": {"keep_s": 3600}}`); code != http.StatusOK {
+		t.Fatal(text)
+	}
+	pool := &http.Client{Transport: &http.Transport{TLSClientConfig: s.anonymous.Clone()}}
+	defer pool.CloseIdleConnections()
+	url := s.URL(s.Nodes()[0]) + "/v1/tables"
+	request(pool, http.MethodGet, url, "", "Authorization", "Bearer "+s.cli(t, "api-key", "create", "other", "other:read"))
+	key, answer := s.cli(t, "api-key", "create", "lent", "*:read", "--expires", "4s"), make(chan string)
+	go func() {
+		_, text := request(pool, http.MethodPost, url+"/orders/changes", `{"start": "now", "wait_ms": 25000}`, "Authorization", "Bearer "+key)
+		answer <- text
+	}()
+	eventually(t, "the key to expire", func() bool { return s.codeOfKey(0, key) == http.StatusUnauthorized })
+	if code, text := s.http(s.TLS(), 0, "POST /v1/tables/orders/put", `{"record": {"id": "afterwards"}}`); code != http.StatusOK {
+		t.Error(text)
+	}
+	if text := <-answer; !strings.Contains(text, "unauthenticated") {
+		t.Errorf("the call got %s", text)
+	}
+}

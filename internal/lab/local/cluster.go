@@ -158,7 +158,7 @@ func (c *Cluster) secure() (err error) {
 			return err
 		}
 		// The certificates lie beside the nodes' directories and were copied with them, so nobody knows of further revocations.
-		for i := range c.cfg.Nodes {
+		for i := range c.ports.first {
 			if err := certs.EndDoubt(c.plan(i).Dir); err != nil {
 				return err
 			}

@@ -214,7 +214,10 @@ func (x *Index) Carries(doc record.Doc) bool {
 }
 
 // Uses reports whether an entry that does not carry its record can depend on a top-level field.
-func (x *Index) Uses(field []byte) bool { return x.heads[string(field)] }
+func (x *Index) Uses(field []byte) bool {
+	ends, inner := x.paths.follow(field)
+	return ends || !inner.empty()
+}
 
 // Digest hashes what an entry shows of its record. One that carries the record shows its version too.
 func (x *Index) Digest(fields []byte, version api.LSN) uint64 {

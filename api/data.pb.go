@@ -1424,6 +1424,7 @@ type ScanRequest struct {
 	Project  []string   `protobuf:"bytes,26,rep,name=project,proto3" json:"project,omitempty"`
 	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
 	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Tokens   []string   `protobuf:"bytes,30,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
 	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
 	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
@@ -1548,6 +1549,13 @@ func (x *ScanRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 func (x *ScanRequest) GetSpan() *HashSpan {
@@ -1757,7 +1765,10 @@ type QueryRequest struct {
 	// The reply has only the number of rows. Without a limit that is as many as there was time for, so add up the pages.
 	Count bool `protobuf:"varint,23,opt,name=count,proto3" json:"count,omitempty"`
 	// Unless 0, the page ends with the row that brings it to this size.
-	MaxBytes      uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Native protocol only, and with `count`. An index that is not local counts all of the range, whatever the limit.
+	// If it has no time for that, the reply has `stopped_early`, and neither a count nor a cursor.
+	Total         bool `protobuf:"varint,25,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1902,6 +1913,13 @@ func (x *QueryRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetTotal() bool {
+	if x != nil {
+		return x.Total
+	}
+	return false
 }
 
 // Bound is one end of a range of the sort fields.
@@ -2592,7 +2610,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xa9\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xc1\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2605,7 +2623,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05after\x18\x19 \x01(\fR\x05after\x12\x18\n" +
 	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
-	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12+\n" +
+	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12\x16\n" +
+	"\x06tokens\x18\x1e \x03(\tR\x06tokens\x12+\n" +
 	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
@@ -2625,7 +2644,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicatesB\t\n" +
-	"\a_lag_ms\"\xcf\x03\n" +
+	"\a_lag_ms\"\xe5\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -2645,7 +2664,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05after\x18\x15 \x01(\fR\x05after\x12\x18\n" +
 	"\aproject\x18\x16 \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x17 \x01(\bR\x05count\x12\x1b\n" +
-	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\"=\n" +
+	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05total\x18\x19 \x01(\bR\x05total\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
 	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x87\x02\n" +

@@ -88,10 +88,10 @@ func MarshalValue(from any) (Value, error) {
 	return ValueFromJSON(text)
 }
 
-// SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. A set
-// is never empty. One without members is stored as a mere map, so tag a field that may have none with omitzero.
+// SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. One without
+// members is stored as {"$set": []}, to which members can be added.
 type SetOf[T any] struct {
-	Members []T `json:"$set"`
+	Members []T `json:"$set,format:emitempty"`
 }
 
 // Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any], and an integer takes a whole number however it is spelled.

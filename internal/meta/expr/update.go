@@ -289,7 +289,7 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 		return nil, invalid(text).Because(api.Error_WRONG_KIND)
 	case !isSet:
 		return nil, invalid("only a number or a set can be added, and only a set deleted, and not %v", operand.Kind()).Because(api.Error_WRONG_KIND)
-	case old != nil && KindName(old) != KindName(operand):
+	case old != nil && !old.IsEmptySet() && KindName(old) != KindName(operand):
 		return nil, invalid("its kind is %s, and not %s", KindName(old), KindName(operand)).Because(api.Error_WRONG_KIND)
 	case !u.spendOn(old, operand):
 		return nil, errSpent

@@ -75,7 +75,10 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		if size.Bytes += uint32(bytes); part.Write != nil {
 			size.Gained += uint32(len(b.writes[i].claims))
 		}
-		if refusal := txn.CheckSize(size, b.step.Others); refusal != nil && outcome.GetResult().GetToken() == "" {
+		if outcome == nil && b.step.MaxReplyBytes != 0 {
+			size.ReplyBytes += txn.ReplyBytes(part, b.writes[i].returned, b.writes[i].returnedOld)
+		}
+		if refusal := txn.CheckSize(size, b.step); refusal != nil && outcome.GetResult().GetToken() == "" {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
@@ -117,7 +120,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
 	// No other refusal may come before the look for a result, since Refuse may log one under this key.
-	if err := cmp.Or(b.untimely(w.request), b.reads.withheldAny(w.key)); err != nil {
+	if err := cmp.Or(b.untimely(w.request, b.step.StampedRetry), b.reads.withheldAny(w.key)); err != nil {
 		return &wire.TxnOutcome{Refusal: err}, 0, true
 	}
 	c := w.slot.parts.Reset()

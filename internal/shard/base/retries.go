@@ -37,17 +37,22 @@ func (f *resultFinder) mayHaveExpired(request []byte) bool {
 	return idtime.Spans(f.state.Expired).Hold(millisOf(request))
 }
 
-// mayBeInherited reports whether a dropped table of this name may have decided another try.
-func (f *resultFinder) mayBeInherited(request []byte) bool {
+// mayBeInherited reports whether a dropped table of this name may have decided another try, or this one was meant for it.
+func (f *resultFinder) mayBeInherited(request []byte, retry bool, now time.Time) bool {
 	inherited := idtime.Spans(f.table.TakenIds)
 	if stamped(request) {
-		return inherited.HoldStampNear(millisOf(request), 0)
+		// A first try that was signed after the drop has no other before it. A retry's may be a whole spread earlier.
+		var spread time.Duration
+		if retry {
+			spread = schema.StampSpread(f.options.Retention)
+		}
+		return inherited.HoldStampNear(millisOf(request), spread) || idtime.Predates(millisOf(request), f.table, now)
 	}
 	return inherited.Hold(millisOf(request)) || idtime.Early(f.table.EarlyIds).Hold(digestOf(request))
 }
 
 // untimely refuses a try that has no result, if another try of it may have had one, or if its id is far ahead.
-func (f *resultFinder) untimely(request []byte) *api.Error {
+func (f *resultFinder) untimely(request []byte, retry bool) *api.Error {
 	if len(request) == 0 {
 		return nil
 	}
@@ -57,7 +62,7 @@ func (f *resultFinder) untimely(request []byte) *api.Error {
 	switch {
 	case f.mayHaveExpired(request):
 		problem = "is too old to tell whether another try has taken effect: read the record to find out"
-	case f.mayBeInherited(request):
+	case f.mayBeInherited(request, retry, now):
 		problem = fmt.Sprintf("is too old for table %q, which may have been dropped and created again since: to write to the new one, use a new id", f.table.Name)
 	case idtime.Ahead(millis, now, schema.MaxClockLead+f.term.ClockDispute(), expired, inherited):
 		problem = fmt.Sprintf("is ahead of the cluster's, %s, by more than %v", now.UTC().Format(time.RFC3339), schema.MaxClockLead)
@@ -98,11 +103,10 @@ func (f *resultFinder) takenIDs() *wire.IdTimes {
 }
 
 // withOtherStamps widens the stamps that a dropped shard has decided, to cover all other tries of those writes that have
-// been sent by now. Later stamps stay free, or the next table could take no such write for minutes.
+// been sent by now. Later stamps stay free for first tries, or the next table could take no such write for minutes.
 func (f *resultFinder) withOtherStamps(spans idtime.Spans) idtime.Spans {
 	spread := schema.StampSpread(f.options.Retention).Milliseconds()
-	// SDKs sign in whole seconds, so the next table must wait until this one is over.
-	now := idtime.OfStamp(f.term.ClusterTime().Truncate(time.Second).UnixMilli() + 999)
+	now := idtime.OfStamp(idtime.LastStampBy(f.term.ClusterTime()))
 	wider := idtime.Union(spans)
 	for _, s := range spans {
 		if s.Last < 0 {
@@ -181,7 +185,7 @@ func (l *leader) repeat(w *write, request []byte) {
 	}
 	result := l.idempotencyRecord(request)
 	if result == nil { // It has expired since.
-		w.req.Fail(l.untimely(request))
+		w.req.Fail(l.untimely(request, w.Retry))
 		return
 	}
 	if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {

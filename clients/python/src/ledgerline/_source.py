@@ -36,7 +36,8 @@ class SourceCalls:
     def _wait_until_resharded(self, timeout: float = float("inf")) -> Steps[None]:
         """Raises TimeoutError if the time is up. The resharding goes on."""
         deadline = time.monotonic() + timeout
-        while (yield from self._status()).get("resharding"):
+        # A node that cannot reach the catalog may not have heard that a resharding has begun.
+        while (status := (yield from self._status())).get("resharding") or status.get("unconfirmed"):
             if time.monotonic() >= deadline:
                 raise TimeoutError("it is still being resharded")
             yield POLL

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -206,6 +207,8 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.Others, step.Job = a.sizeBeside(s), a.job
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
+		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
+		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
 	}
 	if s.shard != a.home.shard {
@@ -347,7 +350,7 @@ func (a *attempt) logRefusal(refusal *api.Error) {
 	a.finish()
 	b := a.home.local.branches[idOf(a.id)]
 	b.resolving = true
-	b.work.Refuse(refusal, func(logged bool) {
+	b.work.Refuse(asLogged(refusal), func(logged bool) {
 		b.end(nil, nil)
 		if refusal.Logged = logged; logged {
 			a.req.Fail(refusal)

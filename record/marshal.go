@@ -89,9 +89,9 @@ func MarshalValue(from any) (Value, error) {
 }
 
 // SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. One without
-// members is stored as {"$set": []}, to which members can be added.
+// members is stored as a mere map, but its size is 0, and members can be added.
 type SetOf[T any] struct {
-	Members []T `json:"$set,format:emitempty"`
+	Members []T `json:"$set"`
 }
 
 // Unmarshal is the reverse of [Marshal]. An empty interface is filled as by [Value.Any], and an integer takes a whole number however it is spelled.

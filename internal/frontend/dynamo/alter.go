@@ -55,6 +55,33 @@ func (c *call) alter(req *api.AlterRequest) error {
 	return err
 }
 
+// switchStream makes the changes that planStream has worked out from a table. A stream is a label and a feed, which are
+// set one after the other. So each change is made only while those two are as this call has left them.
+func (c *call) switchStream(t table, changes []*api.AlterRequest) error {
+	label, hasFeed := labelled(t.Labels).get(streamLabel), t.Changes != nil
+	for len(changes) > 0 {
+		now, err := c.tableToChange(onTable{&t.Name}, nil)
+		if err != nil {
+			return err
+		}
+		if labelled(now.Labels).get(streamLabel) != label || (now.Changes != nil) != hasFeed {
+			return except("ResourceInUseException", "Attempt to change a resource which is still in use: The stream of table %s is being changed", t.Name)
+		}
+		switch err := c.alter(changes[0].CloneVT()); {
+		case asError(err).GetReason() == api.Error_TABLE_CHANGED:
+			continue
+		case err != nil:
+			return err
+		case changes[0].GetSetLabels() != nil:
+			label = labelled(changes[0].GetSetLabels().Set).get(streamLabel)
+		default:
+			hasFeed = changes[0].GetSetChanges().Retention != nil
+		}
+		changes = changes[1:]
+	}
+	return nil
+}
+
 // forgo returns the refusal of a change that this node will not ask for. An earlier try may yet ask for it, when
 // the reason has gone. So a retry first uses up the change's id, on one that does nothing.
 func (c *call) forgo(req *api.AlterRequest, refusal error) error {

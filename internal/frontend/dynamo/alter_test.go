@@ -106,3 +106,12 @@ func TestATableIsCreatingUntilItsFirstIndexesAreReady(t *testing.T) {
 		}
 	}
 }
+
+// The fake keeps no label, so to the call it looks as if a rival had replaced its own.
+func TestNoFeedIsSwitchedOnUnderAnotherCallersStream(t *testing.T) {
+	f := newContested(t, nil)
+	reply := f.try(t, 1, "UpdateTable", `,"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}`)
+	if len(f.made) != 1 || !strings.Contains(reply, "ResourceInUseException") {
+		t.Errorf("it made %v, and got %.200s", f.made, reply)
+	}
+}

@@ -151,8 +151,8 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err == nil {
 		err = c.setLabels(t, u.set, u.remove)
 	}
-	for i := 0; i < len(ofStream) && err == nil; i++ {
-		err = c.alter(ofStream[i])
+	if err == nil {
+		err = c.switchStream(t, ofStream)
 	}
 	if err != nil {
 		return err

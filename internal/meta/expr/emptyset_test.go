@@ -8,17 +8,16 @@ import (
 )
 
 func TestAnEmptySetHasNoMembersAndTakesAny(t *testing.T) {
-	fromGo, err := record.Marshal(map[string]any{"s": record.SetOf[string]{}})
-	if fromGo.String() != `{"s":{"$set":[]}}` {
-		t.Fatalf("Go's is stored as %v (%v)", fromGo, err)
-	}
 	for want, action := range map[string]*api.Action{
 		`{"s":{"$set":["a"]}}`: act(api.Action_ADD, "s", value(`{"$set":["a"]}`)),
 		`{}`:                   act(api.Action_DELETE, "s", value(`{"$set":[1]}`)),
 		`{"s":0}`:              act(api.Action_SET, "s", Call(api.Operand_SIZE, at("s"))),
 	} {
-		if got, err := new(Evaluator).Update(fromGo, &api.WriteRequest{Actions: []*api.Action{action}}); got.String() != want {
-			t.Errorf("%v made %v (%v), and not %s", action, got, err, want)
+		for _, empty := range []any{record.Set(), record.SetOf[string]{}} {
+			old, _ := record.Marshal(map[string]any{"s": empty})
+			if got, err := new(Evaluator).Update(old, &api.WriteRequest{Actions: []*api.Action{action}}); got.String() != want || err != nil {
+				t.Errorf("%v made %v of %v (%v), and not %s", action, got, old, err, want)
+			}
 		}
 	}
 }

@@ -28,6 +28,9 @@ func clipRecords(reply *api.NativeReply) {
 		for _, c := range page.Changes {
 			clip(&c.Key, &c.Record, &c.Old)
 		}
+		if place := page.To.GetSnapshot(); place != nil {
+			clip(&place.Key)
+		}
 	}
 	for _, result := range reply.BulkWrite.GetResults() {
 		clipWrite(result.Reply)

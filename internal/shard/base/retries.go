@@ -41,12 +41,11 @@ func (f *resultFinder) mayHaveExpired(request []byte) bool {
 func (f *resultFinder) mayBeInherited(request []byte, retry bool, now time.Time) bool {
 	inherited := idtime.Spans(f.table.TakenIds)
 	if stamped(request) {
+		millis, spread := millisOf(request), schema.StampSpread(f.options.Retention)
 		// A first try that was signed after the drop has no other before it. A retry's may be a whole spread earlier.
-		var spread time.Duration
-		if retry {
-			spread = schema.StampSpread(f.options.Retention)
-		}
-		return inherited.HoldStampNear(millisOf(request), spread) || idtime.Predates(millisOf(request), f.table, now)
+		repeated := retry && inherited.HoldStampNear(millis, spread) &&
+			idtime.MayHoldCall(f.table.TakenCalls, callOf(request), millis-spread.Milliseconds())
+		return repeated || inherited.HoldStampNear(millis, 0) || idtime.Predates(millis, f.table, now)
 	}
 	return inherited.Hold(millisOf(request)) || idtime.Early(f.table.EarlyIds).Hold(digestOf(request))
 }
@@ -97,10 +96,33 @@ func (f *resultFinder) takenIDs() *wire.IdTimes {
 			break
 		}
 	}
-	f.taken = &wire.IdTimes{}
+	f.taken = &wire.IdTimes{TakenCalls: f.takenCalls(spans)}
 	f.taken.Spans, f.taken.EarlyIds = idtime.Bound(f.withOtherStamps(spans), early, most)
 	return f.taken
 }
+
+// takenCalls lists the stamped writes whose results are kept, unless they are too many. It takes the times of all decided ids.
+func (f *resultFinder) takenCalls(decided idtime.Spans) *api.TakenCalls {
+	var calls [][]byte
+	most := 2*idtime.MaxCalls/len(f.table.Ranges) + 8
+	for _, epoch := range f.state.Epochs {
+		// Their results are kept under no time, and so come first in an epoch.
+		f.space.Scan(idempotencyKey(nil, epoch.Number, nil), idempotencyKey(nil, epoch.Number+1, nil), false, func(key, _ []byte) bool {
+			request := key[1+epochBytes:]
+			if stamped(request) {
+				calls = append(calls, bytes.Clone(callOf(request)))
+			}
+			return millisOf(request) == 0 && len(calls) <= most
+		})
+	}
+	if len(calls) > most {
+		return nil
+	}
+	return idtime.ListCalls(calls, decided)
+}
+
+// callOf returns what all the tries of a stamped write have in common.
+func callOf(request []byte) []byte { return request[timeBytes:len(schema.RequestID{})] }
 
 // withOtherStamps widens the stamps that a dropped shard has decided, to cover all other tries of those writes that have
 // been sent by now. Later stamps stay free for first tries, or the next table could take no such write for minutes.

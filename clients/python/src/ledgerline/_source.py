@@ -115,6 +115,9 @@ class SourceCalls:
 
     def _count(self, /, match: Fields | None = None, **options: Any) -> Steps[int]:
         """Counts the rows in all pages of a query, or without a match of a scan. It takes their options."""
+        # Pages of a given size would not add up, since rows move between them.
+        for size in ("limit", "page_size"):
+            options.pop(size, None)
         total, options["count"] = 0, True
         while True:
             page = yield from self._any_page(match, options)

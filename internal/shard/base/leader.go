@@ -125,7 +125,7 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.endsTransaction(req):
 		return
-	case l.table.Dropping, l.fencing && !outlastsFence(req):
+	case l.table.Dropping && !l.outlastsDrop(req), l.fencing && !outlastsFence(req):
 		req.Fail(l.gone())
 		return
 	case l.table.Restoring && isClients(req):

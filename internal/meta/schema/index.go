@@ -73,6 +73,23 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	return x
 }
 
+// Local reports whether the index lies on its table's shards.
+func (x *Index) Local() bool { return x.def.Local }
+
+// RowsIdentity is the same for two definitions just if they give the same records the same places. It is never 0.
+func (x *Index) RowsIdentity() uint64 {
+	d := x.def
+	var terms []string
+	for _, term := range x.where {
+		terms = append(terms, fmt.Sprintf("%q=%x", x.names[term.at], []byte(term.value)))
+	}
+	for _, t := range d.Types {
+		terms = append(terms, fmt.Sprintf("%q:%d", t.Field, t.Kind))
+	}
+	slices.Sort(terms)
+	return Hash(fmt.Appendf(nil, "%d %q %q %t %t", x.identity, terms, d.Each, d.CaseInsensitive, d.Normalized)) | 1
+}
+
 func (x *Index) position(name string) int {
 	if !slices.Contains(x.names, name) {
 		x.names = append(x.names, name)

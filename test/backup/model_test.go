@@ -114,7 +114,7 @@ func TestEveryRestoreAgreesWithAModel(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &story{
-				rig: newRig(t, local.Config{Nodes: 1}), other: newRig(t, local.Config{Nodes: 1}),
+				rig: newRig(t, local.Config{}), other: newRig(t, local.Config{Nodes: 1}),
 				random: rand.New(rand.NewPCG(seed, 0)), tables: model{},
 			}
 			s.place = &unlucky{Store: s.folder()}
@@ -176,7 +176,8 @@ func (s *story) write() {
 	}
 	var parts []client.Part
 	for _, name := range slices.Sorted(maps.Keys(s.tables)) {
-		if a := next(s.tables[name]); s.random.IntN(3) > 0 {
+		count := len(s.tables[name].records)
+		if a := next(s.tables[name]); len(s.tables[name].records) > count || s.random.IntN(2) > 0 {
 			parts = append(parts, client.Put(a).In(name))
 		} else {
 			delete(s.tables[name].records, a.ID)

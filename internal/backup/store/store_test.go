@@ -98,8 +98,9 @@ func breakOff(w http.ResponseWriter, _ *http.Request, reply *httptest.ResponseRe
 }
 
 func stall(w http.ResponseWriter, r *http.Request, reply *httptest.ResponseRecorder) {
-	breakOff(w, r, reply)
-	<-r.Context().Done()
+	if breakOff(w, r, reply); reply.Body.Len() > 0 {
+		<-r.Context().Done()
+	}
 }
 
 func loseReply(http.ResponseWriter, *http.Request, *httptest.ResponseRecorder) {

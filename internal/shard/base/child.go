@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 // new progress. So a crash on either side costs one round. It has no definition, and takes no write, until it has every parent's last row.
 
 const (
-	pullTimeout = time.Second
+	// A pull that has run out of time gets twice as much for its next try, since a slow link may need that for one row.
+	minPullTimeout, maxPullTimeout = time.Second, 16 * time.Second
 	// A round in which a pull has failed is followed by this pause.
 	pullRetry = 20 * time.Millisecond
 )
@@ -32,10 +34,22 @@ type child struct {
 	busy bool // a round is under way, or the table's drop is being logged
 	// caughtUp says that in the last round every parent sent all that it had.
 	caughtUp bool
+	pulls    map[api.ShardID]*pulling
+}
+
+// pulling is how the pulls from one parent have fared.
+type pulling struct {
+	timeout time.Duration
+}
+
+func (p *pulling) note(took time.Duration, failure *api.Error) {
+	if failure == nil || took >= p.timeout/2 {
+		p.timeout = min(max(2*took, minPullTimeout), maxPullTimeout)
+	}
 }
 
 func newChild(m *machine, term shard.Term) *child {
-	c := &child{machine: m, term: term}
+	c := &child{machine: m, term: term, pulls: map[api.ShardID]*pulling{}}
 	c.Tick()
 	return c
 }
@@ -130,7 +144,7 @@ func (c *child) round(step *api.ReshardStep, finish func()) {
 			continue
 		}
 		left++
-		c.term.Call(parent.Shard, &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}, pullTimeout, func(reply *wire.Reply) {
+		c.pull(from, func(reply *wire.Reply) {
 			if pulled := reply.GetPulled(); pulled != nil {
 				answers = append(answers, pulled)
 			} else {
@@ -140,6 +154,17 @@ func (c *child) round(step *api.ReshardStep, finish func()) {
 		})
 	}
 	ended()
+}
+
+func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
+	began := c.term.Now()
+	p := cmp.Or(c.pulls[from.Parent], &pulling{timeout: minPullTimeout})
+	c.pulls[from.Parent] = p
+	req := &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}
+	c.term.Call(from.Parent, req, p.timeout, func(reply *wire.Reply) {
+		p.note(c.term.Now()-began, reply.Error)
+		done(reply)
+	})
 }
 
 func (c *child) endRound(answers []*wire.Pulled, failed bool, finish func()) {

@@ -8,7 +8,6 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -124,7 +123,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 		return absent
 	case absent != nil:
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "this cursor's feed has been switched off: %s", absent.Message)
-	case from.TimeUs < l.state.Captured.FloorUs:
+	case from.TimeUs < captured.FloorOf(l.state.Captured, changefeed.Span(from)):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "table %q no longer has all the changes after this cursor; begin again with a snapshot, and keep changes for longer or read them sooner", l.table.Name)
 	case !l.goesOnFrom(from, ask.Backup):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "since this cursor, the feed of table %q has been switched off, or "+
@@ -141,7 +140,7 @@ func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	case api.ChangesRequest_SNAPSHOT:
 		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
-		oldestUs := max(s.FloorUs, s.SinceUs)
+		oldestUs := max(captured.FloorOf(s, changefeed.Span(start)), s.SinceUs)
 		if !ask.Backup { // A feed does not begin with the changes that are about to go.
 			keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
 			oldestUs = max(oldestUs, l.term.AgreedTime().Add(-keep).UnixMicro())
@@ -217,7 +216,7 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 func (ws *watchers) noteSkipped(from, to *api.FeedPosition) {
 	l := ws.leader
 	s := l.state.Captured
-	if from.Snapshot != nil && s.Version > from.Snapshot.Version && !version.Lacks(l.term.View().Format, version.Format5) {
+	if from.Snapshot != nil && s.Version > from.Snapshot.Version && l.hasFormat5() {
 		to.SkippedUs, to.Timeline = s.TimeUs, s.Timeline
 	}
 	if to.SkippedUs <= to.TimeUs {

@@ -1,7 +1,6 @@
 package base
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,12 +15,8 @@ import (
 // A child begins empty, and goes in rounds: it pulls from all its parents (parent.go), and logs their answers together with its
 // new progress. So a crash on either side costs one round. It has no definition, and takes no write, until it has every parent's last row.
 
-const (
-	// A pull that has run out of time gets twice as much for its next try, since a slow link may need that for one row.
-	minPullTimeout, maxPullTimeout = time.Second, 16 * time.Second
-	// A round in which a pull has failed is followed by this pause.
-	pullRetry = 20 * time.Millisecond
-)
+// A round in which a pull has failed is followed by this pause.
+const pullRetry = 20 * time.Millisecond
 
 // child leads a shard that was still being filled when its term began, or may have been.
 type child struct {
@@ -35,17 +30,6 @@ type child struct {
 	// caughtUp says that in the last round every parent sent all that it had.
 	caughtUp bool
 	pulls    map[api.ShardID]*pulling
-}
-
-// pulling is how the pulls from one parent have fared.
-type pulling struct {
-	timeout time.Duration
-}
-
-func (p *pulling) note(took time.Duration, failure *api.Error) {
-	if failure == nil || took >= p.timeout/2 {
-		p.timeout = min(max(2*took, minPullTimeout), maxPullTimeout)
-	}
 }
 
 func newChild(m *machine, term shard.Term) *child {
@@ -154,17 +138,6 @@ func (c *child) round(step *api.ReshardStep, finish func()) {
 		})
 	}
 	ended()
-}
-
-func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
-	began := c.term.Now()
-	p := cmp.Or(c.pulls[from.Parent], &pulling{timeout: minPullTimeout})
-	c.pulls[from.Parent] = p
-	req := &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}
-	c.term.Call(from.Parent, req, p.timeout, func(reply *wire.Reply) {
-		p.note(c.term.Now()-began, reply.Error)
-		done(reply)
-	})
 }
 
 func (c *child) endRound(answers []*wire.Pulled, failed bool, finish func()) {

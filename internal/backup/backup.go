@@ -80,7 +80,7 @@ type Backup struct {
 	stale bool
 
 	// mu guards these while segments are being read.
-	mu sync.Mutex
+	mu       sync.Mutex
 	manifest *archive.Manifest
 	savedAt  time.Time
 }

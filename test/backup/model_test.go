@@ -89,8 +89,8 @@ func (m model) clone() model {
 type moment struct {
 	at     time.Time
 	tables model
-	// promised says that the restore may not be refused.
-	promised bool
+	// lost says that the cluster was set back before the next cut, and newcomer that it made a table before that.
+	lost, newcomer bool
 }
 
 // story makes random changes to a cluster and to its model, and remembers the moment after each.
@@ -148,12 +148,8 @@ func (s *story) play(steps ...func()) {
 func (s *story) remember() {
 	const margin = 20 * time.Millisecond // The cluster's time may differ a little from this machine's.
 	time.Sleep(margin)
-	m := moment{time.Now(), s.tables.clone(), true}
+	s.moments = append(s.moments, moment{at: time.Now(), tables: s.tables.clone()})
 	time.Sleep(margin)
-	for _, t := range s.tables {
-		m.promised = m.promised && t.copied
-	}
-	s.moments = append(s.moments, m)
 }
 
 func (s *story) pick() (string, *modelTable) {
@@ -164,6 +160,9 @@ func (s *story) pick() (string, *modelTable) {
 func (s *story) create(name string) {
 	s.check(s.Table(name).Create(s.Context(), client.TableSpec{Key: []string{"id"}, Shards: 2}))
 	s.tables[name] = &modelTable{records: accounts{}}
+	for i := s.uncut; i < len(s.moments); i++ {
+		s.moments[i].newcomer = true
+	}
 }
 
 // write makes one transaction over all tables, and a plain write. It uses no email twice.
@@ -243,7 +242,7 @@ func (s *story) setBack() {
 		t.copied = false
 	}
 	for i := s.uncut; i < len(s.moments); i++ {
-		s.moments[i].promised = false
+		s.moments[i].lost = true
 	}
 }
 
@@ -287,12 +286,17 @@ func (s *story) checkRestore(m moment) {
 	if errors.Is(err, errFaulty) {
 		err = s.other.restore(s.place, options)
 	}
-	if err != nil && !m.promised {
+	copied := maps.Clone(m.tables)
+	maps.DeleteFunc(copied, func(_ string, t *modelTable) bool { return m.lost || !t.copied })
+	// A new table may have writes of any time since the last cut, if clocks differ. The others can still be had by name.
+	if err != nil && (m.newcomer || len(copied) < len(m.tables)) {
 		s.refused(err, "does not have table")
-		m.tables = nil
-	} else {
-		s.check(err)
+		if m.tables, err = copied, nil; len(copied) > 0 {
+			options.Tables = slices.Collect(maps.Keys(copied))
+			err = s.other.restore(s.place.Store, options)
+		}
 	}
+	s.check(err)
 	s.compare(m.tables)
 }
 

@@ -96,6 +96,17 @@ func OpenJSON(input io.Reader, format Format, file string, at Position) (Source,
 	return newJSONLines(text, decoders[format]), err
 }
 
+// Check reads a source to its end, and returns what would stop an import of it.
+func Check(items Source) error {
+	for {
+		if _, err := items.next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
 func skipLines(text *bufio.Reader, to Position) error {
 	for lines := to.Lines; lines > 0; {
 		switch _, err := text.ReadSlice('\n'); {

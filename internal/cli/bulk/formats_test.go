@@ -84,7 +84,7 @@ func TestFormats(t *testing.T) {
 		"MongoDB": {Mongo, `{"_id":{"$oid":"65a1b2c3d4e5f60718293a4b"},"at":{"$date":"2024-01-02T03:04:05.006Z"},` +
 			`"a":[{"n":{"$numberLong":"9007199254740993"}},{"$numberDecimal":"19.90"},1.5,null]}` + "\n" + `{"a":{"$numberDouble":"NaN"}}` + "\n{} {}", nil,
 			[]string{`{"_id":"65a1b2c3d4e5f60718293a4b","at":"2024-01-02T03:04:05.006000000Z","a":[{"n":9007199254740993},19.90,1.5,null]}`,
-				"a record cannot hold", "3 invalid"}},
+				"a record cannot hold", "line 3 is malformed"}},
 		"MongoDB's array":  {Mongo, `[{"id":{"$numberInt":"1"}}]`, nil, []string{`{"id":1}`}},
 		"MongoDB, unnamed": {Unnamed, `{"id":1,"a":[{"$date":0}]}`, nil, []string{"add --format mongo"}},
 		"a map of $date":   {JSONLines, `{"id":1,"a":{"$date":0}}`, nil, []string{`{"id":1,"a":{"$date":0}}`}},

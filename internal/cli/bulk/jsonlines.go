@@ -33,7 +33,7 @@ type jsonLines struct {
 	given  item
 }
 
-func newJSONLines(input io.Reader, decode decoder) Source {
+func newJSONLines(input io.Reader, decode decoder) *jsonLines {
 	j := &jsonLines{decode: decode}
 	j.input.input = &lineReader{input: bufio.NewReader(input), tee: &j.unused}
 	j.parser = newParser(&j.input)

@@ -56,6 +56,12 @@ func (a *accounts) Query(_ context.Context, req *api.QueryRequest) (*api.QueryRe
 	return &api.QueryReply{}, nil
 }
 
+func (a *accounts) importer() Import {
+	im := importInto(a)
+	im.Table.Indexes = []*api.Index{{Definition: &api.IndexDefinition{Partition: []string{"email"}, Unique: true}}}
+	return im
+}
+
 // signUps takes pairs of an id and an email.
 func signUps(pairs ...int) (text string) {
 	for i := 0; i < len(pairs); i += 2 {
@@ -66,7 +72,7 @@ func signUps(pairs ...int) (text string) {
 
 func TestAValueThatALineGivesUpGoesToTheNextThatTakesIt(t *testing.T) {
 	into := newAccounts(map[int64]int64{1: 100})
-	at, err := importInto(into).Run(t.Context(), linesOf(signUps(1, 200, 2, 100, 3, 100)), Position{})
+	at, err := into.importer().Run(t.Context(), linesOf(signUps(1, 200, 2, 100, 3, 100)), Position{})
 	if err != nil || at.Refused != 1 || into.emails[2] != 100 {
 		t.Errorf("ended at %+v with %v, and the emails are %v", at, err, into.emails)
 	}
@@ -77,7 +83,7 @@ func TestTheFirstLineWinsWhereverAnImportIsKilled(t *testing.T) {
 	for saves := 1; saves <= 3; saves++ {
 		into := newAccounts(map[int64]int64{9: 100})
 		var saved []Position
-		im := importInto(into)
+		im := into.importer()
 		im.Reached = func(at Position) error {
 			if len(saved) == saves {
 				return errors.New("killed")
@@ -86,7 +92,7 @@ func TestTheFirstLineWinsWhereverAnImportIsKilled(t *testing.T) {
 			return nil
 		}
 		im.Run(t.Context(), linesOf(text), Position{})
-		if _, err := importInto(into).Run(t.Context(), linesOf(text), saved[len(saved)-1]); err != nil || into.emails[1] != 200 || into.lsn != 2 {
+		if _, err := into.importer().Run(t.Context(), linesOf(text), saved[len(saved)-1]); err != nil || into.emails[1] != 200 || into.lsn != 2 {
 			t.Errorf("killed after %d rounds, it ends with %v after %d writes, and the emails are %v", saves, err, into.lsn, into.emails)
 		}
 	}

@@ -64,7 +64,7 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	if !slices.ContainsFunc(lines, func(l *line) bool { return l.mark == sent }) {
 		due = unwritten
 		marks, order := marksOf(lines), byLines
-		if slices.ContainsFunc(soundLines(lines, unwritten), func(l *line) bool { return !l.heldBack }) {
+		if holdBackRuns(lines); slices.ContainsFunc(soundLines(lines, unwritten), func(l *line) bool { return !l.heldBack }) {
 			order = byRuns
 		}
 		for i, l := range lines {
@@ -93,6 +93,18 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 		return setback
 	}
 	return err
+}
+
+// holdBackRuns lets no line overtake one of its run that is held back.
+func holdBackRuns(lines []*line) {
+	if !slices.ContainsFunc(lines, func(l *line) bool { return l.heldBack }) {
+		return
+	}
+	for _, run := range runsOf(lines, unwritten) {
+		for i, l := range run[1:] {
+			l.heldBack = l.heldBack || run[i].heldBack
+		}
+	}
 }
 
 // runsOfRound groups the lines whose ids have just been saved.

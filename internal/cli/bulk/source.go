@@ -92,8 +92,9 @@ func OpenJSON(input io.Reader, format Format, file string, at Position) (Source,
 		items := newJSONArray(text, decoders[format])
 		return items, skipItems(items, at)
 	}
-	err := skipLines(text, at)
-	return newJSONLines(text, decoders[format]), err
+	items := newJSONLines(text, decoders[format])
+	items.given.lines = at.Lines
+	return items, skipLines(text, at)
 }
 
 // Check reads a source to its end, and returns what would stop an import of it.

@@ -218,7 +218,7 @@ func (u *updater) places(p *api.Path, creates bool) (places []place, err *api.Er
 	for i := range places {
 		at := &places[i]
 		for _, s := range steps {
-			if !stepOf(s).fits(at.value) {
+			if !u.fits(stepOf(s), at.value) {
 				return nil, badPath()
 			}
 			at.steps, at.value = append(at.steps, stepOf(s)), u.child(at.value, stepOf(s))
@@ -237,7 +237,7 @@ func (u *updater) existing(places []place, steps []step, doc record.Doc, path st
 			places = append(places, place{append(slices.Clip(steps), step{path, byName}), v})
 		case enters && v.Kind() == record.KindList:
 			return nil, badPath()
-		case enters && hasFields(v):
+		case enters && u.hasFields(v):
 			if places, err = u.existing(places, append(slices.Clip(steps), step{string(name), byName}), v.Raw(), rest); err != nil {
 				return nil, err
 			}
@@ -261,7 +261,7 @@ func (u *updater) vacant(path string) ([]place, *api.Error) {
 		if outer == nil {
 			break
 		}
-		if !hasFields(outer) {
+		if !u.hasFields(outer) {
 			return nil, badPath()
 		}
 		steps, doc, path = append(steps, step{path[:len(path)-len(rest)-1], byName}), outer.Raw(), rest

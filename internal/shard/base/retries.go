@@ -210,8 +210,8 @@ func (l *leader) repeat(w *write, request []byte) {
 		w.req.Fail(l.untimely(request, w.Retry))
 		return
 	}
-	if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {
-		l.recallReturned(w, result)
+	digest := schema.DigestOf(w.WriteRequest)
+	if isResultOf(result, schema.Fingerprint(w.WriteRequest), digest[:]) && l.recallReturned(w, result) {
 		l.answer(w, result)
 		return
 	}
@@ -220,12 +220,20 @@ func (l *leader) repeat(w *write, request []byte) {
 	w.req.Fail(reused)
 }
 
+// isResultOf reports whether a result is that of a write. Anybody can make two fingerprints collide, and two keys' hashes,
+// so the digest decides. It is missing only from what was stored or sent before data format 5.
+func isResultOf(result *wire.IdempotencyRecord, fingerprint uint64, digest []byte) bool {
+	return result.Fingerprint == fingerprint && (len(result.Digest) == 0 || len(digest) == 0 || bytes.Equal(result.Digest, digest))
+}
+
 // recallReturned gives a write the records that the answer to its earlier try had.
-func (l *leader) recallReturned(w *write, result *wire.IdempotencyRecord) {
+// It reports whether they are versions of the write's own record.
+func (l *leader) recallReturned(w *write, result *wire.IdempotencyRecord) bool {
 	if result.ReturnedRecord {
 		w.returned = l.recall(w.key, result.Version)
 	}
 	if result.ReturnedOld != 0 {
 		w.returnedOld = l.recall(w.key, result.ReturnedOld)
 	}
+	return (!result.ReturnedRecord || w.returned != nil) && (result.ReturnedOld == 0 || w.returnedOld != nil)
 }

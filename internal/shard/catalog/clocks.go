@@ -144,3 +144,13 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 	}
 	return reply
 }
+
+// cannotDate has a backup's hold wait until the leader's node is sure of the time. One that a slow clock had dated would lapse at once.
+func (l *leader) cannotDate(req *api.AlterRequest) *api.Error {
+	if c := req.GetSetChanges(); c.GetBackup() != 0 && c.Retention != nil {
+		if _, sure := l.term.SureTime(); !sure {
+			return notYet("the catalog has yet to compare the nodes' clocks")
+		}
+	}
+	return nil
+}

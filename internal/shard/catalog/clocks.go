@@ -14,8 +14,8 @@ import (
 const (
 	// clockCall is how long a new leader waits to read the clock of every node that is up.
 	clockCall = 2 * downAfter
-	// A clock that has gained more than maxGain between two heartbeats has been set forward.
-	maxGain = time.Second
+	// A clock that has gained or lost more than maxSlip between two heartbeats has been set.
+	maxSlip = time.Second
 )
 
 // timekeeper is a leader's vote on the time, among the clocks in the heartbeats.
@@ -27,9 +27,11 @@ type timekeeper struct {
 	since time.Duration
 	// readings has the nodes that are up, and have been heard since then.
 	readings map[api.NodeID]reading
-	// turn rises when a clock is first read, or has been set forward. Only readings of the present turn have a vote, or
+	// turn rises when a clock is first read, or has been set. Only readings of the present turn have a vote, or
 	// a clock that has just gone wrong could make a majority with one that has been mended since its last heartbeat.
 	turn uint64
+	// clocks is how many had a say in the last vote.
+	clocks int
 
 	// origin is that of the cluster's time, or zero. Some clocks that may be right are dispute ahead of it.
 	origin  time.Time
@@ -48,11 +50,11 @@ type reading struct {
 
 func (r reading) origin() time.Time { return r.wall.Add(-r.at) }
 
-// now reads the leader's monotonic clock. After a leap it forgets everything, since all origins rest on that clock.
+// now reads the leader's monotonic clock. After a leap it forgets every time, since all origins rest on that clock.
 func (k *timekeeper) now() time.Duration {
 	at := clustertime.At(k.own)
 	if k.readings == nil || at.LeaptSince(k.last) {
-		*k = timekeeper{own: k.own, since: at.Now, readings: map[api.NodeID]reading{}}
+		*k = timekeeper{own: k.own, clocks: k.clocks, since: at.Now, readings: map[api.NodeID]reading{}}
 	}
 	k.last = at
 	return at.Now
@@ -67,7 +69,7 @@ func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
 		if heartbeat.ToldAheadMs != nil {
 			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)
 		}
-		if before.wall.IsZero() || r.origin().Sub(before.origin()) > maxGain {
+		if before.wall.IsZero() || r.origin().Sub(before.origin()).Abs() > maxSlip {
 			k.turn++
 		}
 		r.turn = k.turn
@@ -95,8 +97,12 @@ func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
 			votes, shown = append(votes, r.origin()), append(shown, r.wall)
 		}
 	}
-	// For deleting, one node is never most of a cluster that has had three.
 	clocks := clocksWithASay(view, heard)
+	if !waited { // A leap makes every node seem to have been long gone.
+		clocks = max(clocks, k.clocks)
+	}
+	k.clocks = clocks
+	// For deleting, one node is never most of a cluster that has had three.
 	k.agreed = cmp.Or(clustertime.Agreed(shown, max(clocks, min(view.Size(), api.DefaultReplicas))), k.agreed)
 	if !called || len(origins) == 0 || len(origins) < len(heard) && !waited {
 		return
@@ -122,14 +128,18 @@ func dispute(origins []time.Time, cluster time.Time) time.Duration {
 	return most
 }
 
-// clocksWithASay leaves out the nodes that are long gone.
-func clocksWithASay(view *topology.View, heard census) (clocks int) {
+// clocksWithASay leaves out the nodes that are long gone. But one node is most of three only if the others were given up.
+func clocksWithASay(view *topology.View, heard census) int {
+	present, kept := 0, 0
 	for _, n := range view.Nodes() {
 		if n.State == api.Node_ACTIVE || heard.up(n.Id) {
-			clocks++
+			present++
+		}
+		if current(n) && !n.GivenUp {
+			kept++
 		}
 	}
-	return clocks
+	return max(present, min(kept, api.DefaultReplicas))
 }
 
 // reply begins the answer to a heartbeat.

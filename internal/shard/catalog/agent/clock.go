@@ -65,8 +65,12 @@ func (a *agent) toldAhead(at clustertime.Instant) *int64 {
 
 // hearTime takes the time from the answer to a heartbeat, unless that sat in the socket of a frozen node.
 func (a *agent) hearTime(reply *wire.CatalogReply) {
-	at, told := a.readOwnClocks(), reply.GetClusterTimeMs()
-	if told == 0 || at.Since(clustertime.Instant{Now: a.sentAt, Wall: a.sentWall}) > beatTimeout {
+	told := reply.GetClusterTimeMs()
+	if told == 0 {
+		return
+	}
+	at := a.readOwnClocks()
+	if at.Since(clustertime.Instant{Now: a.sentAt, Wall: a.sentWall}) > beatTimeout {
 		return
 	}
 	var agreed time.Time

@@ -1,7 +1,6 @@
 // Package store is where a backup's files lie: a folder, or a bucket of S3-compatible storage.
 //
-// It promises that a file appears whole or not at all, and is durable once Put has returned. All calls of one Store go to
-// the same place, or fail.
+// It promises that a file appears whole or not at all, and is durable once Put has returned.
 package store
 
 import (
@@ -46,5 +45,5 @@ func Open(place string) (Store, error) {
 		return nil, errors.New("name a folder or a bucket for the backup")
 	}
 	path, err := filepath.Abs(place)
-	return &folder{path: path}, err
+	return folder(path), err
 }

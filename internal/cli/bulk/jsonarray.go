@@ -8,8 +8,6 @@ import (
 	"io"
 
 	"github.com/go-json-experiment/json/jsontext"
-
-	"github.com/ledgerline/ledgerline/record"
 )
 
 // jsonArray reads the elements of one JSON array, each of which counts as a line.
@@ -28,7 +26,8 @@ func beginsWithArray(text *bufio.Reader) bool {
 
 func newJSONArray(text io.Reader, decode decoder) Source {
 	a := &jsonArray{input: bounded{input: text}, decode: decode}
-	a.parser = newParser(&a.input)
+	// These faults are left to the decoder, so that they cost only their own record.
+	a.parser = jsontext.NewDecoder(&a.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	_, _ = a.parser.ReadToken() // It is the bracket that beginsWithArray has seen.
 	return a
 }
@@ -53,6 +52,6 @@ func (a *jsonArray) next() (item, error) {
 		return item{}, fmt.Errorf("record %d of the array is malformed: %w", a.elements+1, err)
 	}
 	a.elements++
-	text = bytes.Clone(text)
-	return item{lines: 1, bytes: int64(len(text)), parse: func() (record.Doc, error) { return a.decode(text) }}, nil
+	doc, refusal := a.decode(text)
+	return item{lines: 1, bytes: int64(len(text)), doc: doc, refusal: refusal}, nil
 }

@@ -3,7 +3,6 @@ package dynamo
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -40,13 +39,10 @@ func (c *call) tableToChange(r onTable, k constraints) (table, error) {
 		return table{}, err
 	}
 	t, err := c.freshTable(r.name(), false)
-	switch {
-	case err != nil:
-		return t, err
-	case t.Dropping:
-		return t, except("ResourceInUseException", "Attempt to change a resource which is still in use: Table is being deleted: %s", t.Name)
+	if err == nil && t.Dropping {
+		err = except("ResourceInUseException", "Attempt to change a resource which is still in use: Table is being deleted: %s", t.Name)
 	}
-	return t, c.aimAt(t)
+	return t, err
 }
 
 func (c *call) deleteTable(r *onTable) error {
@@ -56,19 +52,15 @@ func (c *call) deleteTable(r *onTable) error {
 	t, err := c.freshTable(r.name(), false)
 	// Only the catalog knows whether an earlier try has deleted it. If none has, it must note the refusal, for one that is still on its way.
 	if err != nil && IsRetry(c.request) && translate(err).name == "ResourceNotFoundException" {
-		t, err = table{&api.Table{Name: r.name(), Id: math.MaxUint32}}, nil // No table that is made meanwhile has this id.
-	}
-	if err == nil {
-		err = c.aimAt(t)
+		t, err = table{&api.Table{Name: r.name()}}, nil
 	}
 	if err != nil {
 		return err
 	}
-	drop := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.Name}}
 	if labelled(t.Labels).get(protectionLabel) == "true" {
-		return c.forgo(drop, invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first."))
+		return invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first.")
 	}
-	if err := c.alter(drop); err != nil {
+	if err := c.alter(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.Name}}); err != nil {
 		return err
 	}
 	if t.Key == nil { // Nothing is left to describe.
@@ -141,7 +133,7 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err != nil {
 		return err
 	}
-	u, err := r.plan(t, IsRetry(c.request))
+	u, err := r.plan(t)
 	ofStream, streamErr := c.planStream(t, r.StreamSpecification)
 	err = first(err, streamErr)
 	// The index goes first, since it is the one that the catalog may refuse.
@@ -151,8 +143,8 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err == nil {
 		err = c.setLabels(t, u.set, u.remove)
 	}
-	if err == nil {
-		err = c.switchStream(t, ofStream)
+	for i := 0; i < len(ofStream) && err == nil; i++ {
+		err = c.alter(ofStream[i])
 	}
 	if err != nil {
 		return err
@@ -160,8 +152,7 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	return c.answerTable("TableDescription", t.Name)
 }
 
-// plan refuses no retry for what an earlier try may have done. The catalog knows that by the change's id.
-func (r *updateTableRequest) plan(t table, retry bool) (u tableUpdate, err error) {
+func (r *updateTableRequest) plan(t table) (u tableUpdate, err error) {
 	old := labelled(t.Labels)
 	mode := cmp.Or(text(r.BillingMode), old.billingMode())
 	switch u.set, err = r.labels(mode); {
@@ -173,7 +164,7 @@ func (r *updateTableRequest) plan(t table, retry bool) (u tableUpdate, err error
 		return u, invalid("At least one of ProvisionedThroughput, BillingMode, UpdateStreamEnabled, GlobalSecondaryIndexUpdates or SSESpecification or ReplicaUpdates is required")
 	case mode == provisioned && old.billingMode() != provisioned && r.ProvisionedThroughput == nil:
 		return u, invalidValues("ProvisionedThroughput must be specified when BillingMode is PROVISIONED")
-	case !retry && r.ProvisionedThroughput != nil && old.billingMode() == provisioned && len(r.GlobalSecondaryIndexUpdates) == 0 &&
+	case r.ProvisionedThroughput != nil && old.billingMode() == provisioned && len(r.GlobalSecondaryIndexUpdates) == 0 &&
 		r.ProvisionedThroughput.label("").Value == old.get(throughputLabel):
 		return u, invalid("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Requested ReadCapacityUnits: %[1]d. "+
@@ -197,8 +188,8 @@ func (r *updateTableRequest) plan(t table, retry bool) (u tableUpdate, err error
 		case spec != change.Update && u.index != nil:
 			err = except("LimitExceededException", "Subscriber limit exceeded: Only 1 online index can be created or deleted simultaneously per table")
 		case spec == change.Create:
-			err = r.planIndex(&u, t, *spec, retry)
-		case x == nil && (!retry || spec != change.Delete), x.GetDefinition().GetLocal():
+			err = r.planIndex(&u, t, *spec)
+		case x == nil || x.Definition.Local:
 			err = notFound(": Index %s for table %s", name, t.Name)
 		case spec == change.Delete:
 			u.index = &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: t.Name, Index: name}}}
@@ -213,14 +204,14 @@ func (r *updateTableRequest) plan(t table, retry bool) (u tableUpdate, err error
 	return u, nil
 }
 
-func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec, retry bool) error {
+func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec) error {
 	create, labels, err := r.indexFrom(spec, false, slices.Concat(u.set, t.Labels))
 	switch name, others := *spec.IndexName, t.globalIndexes(); {
-	case !retry && t.index(name) != nil && t.index(name).State != api.Index_FAILED:
+	case t.index(name) != nil && t.index(name).State != api.Index_FAILED:
 		return invalidValues("Attempting to create an index which already exists: %s", name)
 	case err != nil:
 		return err
-	case len(others) >= maxGlobalIndexes && t.index(name) == nil:
+	case len(others) >= maxGlobalIndexes:
 		return except("LimitExceededException", "Subscriber limit exceeded: Number of global secondary indexes exceeds per-table limit of %d", maxGlobalIndexes)
 	}
 	for _, defined := range t.definitions() {

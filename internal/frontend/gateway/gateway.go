@@ -64,9 +64,7 @@ func New(cfg Config) *Gateway {
 }
 
 func hold(ctx context.Context, bytes int) error {
-	if memory := limits.ReservationOf(ctx); bytes < 0 {
-		memory.Shrink(-bytes)
-	} else if !memory.Grow(bytes) {
+	if !limits.ReservationOf(ctx).Grow(bytes) {
 		return limits.NoMemory()
 	}
 	return nil

@@ -11,11 +11,6 @@ import (
 )
 
 func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
-	tellsWritesApart(t, Fingerprint)
-	tellsWritesApart(t, DigestOf)
-}
-
-func tellsWritesApart[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
 	fields := func(text string) record.Doc {
 		d, err := record.FromJSON([]byte("{" + text + "}"))
 		if err != nil {
@@ -40,15 +35,15 @@ func tellsWritesApart[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest
 		{put(`"a":null`)}, {put(`"a":false`)}, {put(`"a":true`)}, {put(`"a":0`)}, {put(`"a":[]`)}, {put(`"a":{}`)}, {put(`"a":[null]`)},
 		{put(`"a":""`)}, {put(`"a":{"$bytes":""}`)}, {put(`"a":"0"`)}, {put(``)},
 	}
-	seen := map[Sum]int{}
+	seen := map[uint64]int{}
 	for i, spellings := range writes {
-		sum := sumOf(spellings[0])
+		sum := Fingerprint(spellings[0])
 		if other, taken := seen[sum]; taken {
 			t.Errorf("writes %d and %d have one fingerprint", other, i)
 		}
 		seen[sum] = i
 		for j, w := range spellings {
-			if sumOf(w) != sum {
+			if Fingerprint(w) != sum {
 				t.Errorf("spelling %d of write %d has a fingerprint of its own", j, i)
 			}
 		}
@@ -57,17 +52,12 @@ func tellsWritesApart[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest
 
 // Were a field forgotten, a write that differs only in it would be acknowledged with the other's result.
 func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
-	coversEveryField(t, Fingerprint)
-	coversEveryField(t, DigestOf)
-}
-
-func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
 	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "return_record", "return_old", "return_on_failure"}
 	w := &api.WriteRequest{}
 	var vary func(m protoreflect.Message, depth int)
 	vary = func(m protoreflect.Message, depth int) {
 		for i := range m.Descriptor().Fields().Len() {
-			field, before := m.Descriptor().Fields().Get(i), sumOf(w)
+			field, before := m.Descriptor().Fields().Get(i), Fingerprint(w)
 			var v protoreflect.Value
 			switch field.Kind() {
 			case protoreflect.MessageKind:
@@ -93,7 +83,7 @@ func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest
 			} else {
 				m.Set(field, v)
 			}
-			if covered := sumOf(w) != before; covered == slices.Contains(without, field.Name()) {
+			if covered := Fingerprint(w) != before; covered == slices.Contains(without, field.Name()) {
 				t.Errorf("%s: covered is %t", field.FullName(), covered)
 			}
 			m.Clear(field)
@@ -108,6 +98,5 @@ func BenchmarkFingerprint(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		Fingerprint(w)
-		DigestOf(w)
 	}
 }

@@ -28,8 +28,8 @@ func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutco
 	}
 	subject.Table = t.Id
 	if c.Backup == 0 {
-		if !c.Retention.EqualVT(t.Changes) {
-			e.table(t.Id).Changes = c.Retention
+		if !withKeptSize(c.Retention, t.Changes).EqualVT(t.Changes) {
+			e.table(t.Id).Changes = withKeptSize(c.Retention, t.Changes)
 		}
 		return nil
 	}

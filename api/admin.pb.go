@@ -169,9 +169,15 @@ type AlterRequest struct {
 	// under any id, this one shares its outcome. So a call that ended in doubt does nothing once it has been made again.
 	SeenVersion uint64 `protobuf:"varint,27,opt,name=seen_version,json=seenVersion,proto3" json:"seen_version,omitempty"`
 	// As in WriteRequest: the tries of this change may differ in request_ms.
-	Stamped       bool `protobuf:"varint,115,opt,name=stamped,proto3" json:"stamped,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamped bool `protobuf:"varint,115,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// Unless 0, the change is for this table alone. If its name is another table's by now, the answer is NOT_FOUND, with NO_TABLE.
+	IfTable TableID `protobuf:"varint,116,opt,name=if_table,json=ifTable,proto3" json:"if_table,omitempty"`
+	// Unless 0, that table must also still have this version, since the change was worked out from it. Otherwise the answer is
+	// CONDITION_FAILED, with TABLE_CHANGED. Neither field is part of what a request id names, and this refusal is not kept,
+	// so the change may be worked out again and sent under the same id.
+	IfTableVersion uint64 `protobuf:"varint,117,opt,name=if_table_version,json=ifTableVersion,proto3" json:"if_table_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AlterRequest) Reset() {
@@ -390,6 +396,20 @@ func (x *AlterRequest) GetStamped() bool {
 		return x.Stamped
 	}
 	return false
+}
+
+func (x *AlterRequest) GetIfTable() TableID {
+	if x != nil {
+		return x.IfTable
+	}
+	return 0
+}
+
+func (x *AlterRequest) GetIfTableVersion() uint64 {
+	if x != nil {
+		return x.IfTableVersion
+	}
+	return 0
 }
 
 type isAlterRequest_Change interface {
@@ -725,7 +745,11 @@ type SetChanges struct {
 	// Without it, the feed or the hold ends.
 	Retention *ChangeRetention `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Unless 0, this is about a backup's hold instead of the feed. That lapses after keep_s, unless it is set again.
-	Backup        uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup uint64 `protobuf:"fixed64,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Unless 0, the hold is on this table, whichever has the name now. The hold on a dropped table can only be ended.
+	TableId TableID `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The hold is on no present table, but on each that begins to serve while it lasts.
+	NewTables     bool `protobuf:"varint,5,opt,name=new_tables,json=newTables,proto3" json:"new_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +803,20 @@ func (x *SetChanges) GetBackup() uint64 {
 		return x.Backup
 	}
 	return 0
+}
+
+func (x *SetChanges) GetTableId() TableID {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *SetChanges) GetNewTables() bool {
+	if x != nil {
+		return x.NewTables
+	}
+	return false
 }
 
 // FinishRestore lets a table serve, with the settings that had to wait for that.
@@ -1659,7 +1697,12 @@ type RevocationLists struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// X.509 revocation lists that the cluster's CA has signed. They add to those
 	// that a node has: nothing takes a revocation back.
-	Pem           []byte `protobuf:"bytes,1,opt,name=pem,proto3" json:"pem,omitempty"`
+	Pem []byte `protobuf:"bytes,1,opt,name=pem,proto3" json:"pem,omitempty"`
+	// An operator says that the cluster now knows of every revocation, of API keys too. Restored nodes accept
+	// credentials again from then on. It takes a rescue certificate.
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// A node says that it may lack revocations, since its directory is new or was restored.
+	InDoubt       bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1744,100 @@ func (x *RevocationLists) GetPem() []byte {
 	return nil
 }
 
+func (x *RevocationLists) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *RevocationLists) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+type NewSecretRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewSecretRequest) Reset() {
+	*x = NewSecretRequest{}
+	mi := &file_api_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewSecretRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewSecretRequest) ProtoMessage() {}
+
+func (x *NewSecretRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewSecretRequest.ProtoReflect.Descriptor instead.
+func (*NewSecretRequest) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
+}
+
+type NewSecretReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewSecretReply) Reset() {
+	*x = NewSecretReply{}
+	mi := &file_api_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewSecretReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewSecretReply) ProtoMessage() {}
+
+func (x *NewSecretReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewSecretReply.ProtoReflect.Descriptor instead.
+func (*NewSecretReply) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NewSecretReply) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
 type RevokeReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodesTold uint32                 `protobuf:"varint,1,opt,name=nodes_told,json=nodesTold,proto3" json:"nodes_told,omitempty"`
@@ -1712,7 +1849,7 @@ type RevokeReply struct {
 
 func (x *RevokeReply) Reset() {
 	*x = RevokeReply{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1861,7 @@ func (x *RevokeReply) String() string {
 func (*RevokeReply) ProtoMessage() {}
 
 func (x *RevokeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1874,7 @@ func (x *RevokeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeReply.ProtoReflect.Descriptor instead.
 func (*RevokeReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RevokeReply) GetNodesTold() uint32 {
@@ -1768,7 +1905,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1917,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1930,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditRequest) GetRefusals() bool {
@@ -1829,7 +1966,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1978,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1991,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditReply) GetEntries() []*AuditEntry {
@@ -1894,7 +2031,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2043,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2056,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditEntry) GetTime() string {
@@ -1993,7 +2130,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2142,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2155,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type StatusReply struct {
@@ -2042,7 +2179,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2191,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2204,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusReply) GetCluster() uint64 {
@@ -2155,7 +2292,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2304,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2317,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -2277,7 +2414,7 @@ type OtherHistories struct {
 
 func (x *OtherHistories) Reset() {
 	*x = OtherHistories{}
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2426,7 @@ func (x *OtherHistories) String() string {
 func (*OtherHistories) ProtoMessage() {}
 
 func (x *OtherHistories) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[25]
+	mi := &file_api_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2439,7 @@ func (x *OtherHistories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherHistories.ProtoReflect.Descriptor instead.
 func (*OtherHistories) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OtherHistories) GetSetAside() []string {
@@ -2346,7 +2483,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2495,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[26]
+	mi := &file_api_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2508,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Damage) GetFound() uint64 {
@@ -2401,7 +2538,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2550,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[27]
+	mi := &file_api_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2563,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Traffic) GetReads() []*Latency {
@@ -2462,7 +2599,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2611,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[28]
+	mi := &file_api_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2624,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Latency) GetFromMs() float32 {
@@ -2532,7 +2669,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2681,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[29]
+	mi := &file_api_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2694,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardStatus) GetShard() *Shard {
@@ -2626,7 +2763,7 @@ type GiveUpRequest struct {
 
 func (x *GiveUpRequest) Reset() {
 	*x = GiveUpRequest{}
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2775,7 @@ func (x *GiveUpRequest) String() string {
 func (*GiveUpRequest) ProtoMessage() {}
 
 func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[30]
+	mi := &file_api_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2788,7 @@ func (x *GiveUpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpRequest.ProtoReflect.Descriptor instead.
 func (*GiveUpRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GiveUpRequest) GetNodes() []string {
@@ -2676,7 +2813,7 @@ type Risk struct {
 
 func (x *Risk) Reset() {
 	*x = Risk{}
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2825,7 @@ func (x *Risk) String() string {
 func (*Risk) ProtoMessage() {}
 
 func (x *Risk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[31]
+	mi := &file_api_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2838,7 @@ func (x *Risk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Risk.ProtoReflect.Descriptor instead.
 func (*Risk) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Risk) GetTable() string {
@@ -2744,7 +2881,7 @@ type GiveUpReply struct {
 
 func (x *GiveUpReply) Reset() {
 	*x = GiveUpReply{}
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2893,7 @@ func (x *GiveUpReply) String() string {
 func (*GiveUpReply) ProtoMessage() {}
 
 func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[32]
+	mi := &file_api_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2906,7 @@ func (x *GiveUpReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUpReply.ProtoReflect.Descriptor instead.
 func (*GiveUpReply) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GiveUpReply) GetNodesTold() uint32 {
@@ -2801,7 +2938,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x06R\x03era\"\xc2\b\n" +
+	"\x03era\x18\x03 \x01(\x06R\x03era\"\x94\t\n" +
 	"\fAlterRequest\x12?\n" +
 	"\fcreate_table\x18\x01 \x01(\v2\x1a.ledgerline.v1.CreateTableH\x00R\vcreateTable\x12\x1f\n" +
 	"\n" +
@@ -2833,7 +2970,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_ms\x18\x1a \x01(\x03R\trequestMs\x12!\n" +
 	"\fseen_version\x18\x1b \x01(\x04R\vseenVersion\x12\x18\n" +
-	"\astamped\x18s \x01(\bR\astampedB\b\n" +
+	"\astamped\x18s \x01(\bR\astamped\x12&\n" +
+	"\bif_table\x18t \x01(\rB\v\xca\xf3\x18\aTableIDR\aifTable\x12(\n" +
+	"\x10if_table_version\x18u \x01(\x04R\x0eifTableVersionB\b\n" +
 	"\x06change\"\xed\x03\n" +
 	"\vCreateTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2852,12 +2991,15 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tSetLabels\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12&\n" +
 	"\x03set\x18\x02 \x03(\v2\x14.ledgerline.v1.LabelR\x03set\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"x\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xbf\x01\n" +
 	"\n" +
 	"SetChanges\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12<\n" +
 	"\tretention\x18\x02 \x01(\v2\x1e.ledgerline.v1.ChangeRetentionR\tretention\x12\x16\n" +
-	"\x06backup\x18\x03 \x01(\x06R\x06backup\"\xd3\x01\n" +
+	"\x06backup\x18\x03 \x01(\x06R\x06backup\x12&\n" +
+	"\btable_id\x18\x04 \x01(\rB\v\xca\xf3\x18\aTableIDR\atableId\x12\x1d\n" +
+	"\n" +
+	"new_tables\x18\x05 \x01(\bR\tnewTables\"\xd3\x01\n" +
 	"\rFinishRestore\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x18\n" +
@@ -2934,9 +3076,14 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
-	"\vUNINDEXABLE\x10\x03\"#\n" +
+	"\vUNINDEXABLE\x10\x03\"Z\n" +
 	"\x0fRevocationLists\x12\x10\n" +
-	"\x03pem\x18\x01 \x01(\fR\x03pem\"J\n" +
+	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"\x12\n" +
+	"\x10NewSecretRequest\"(\n" +
+	"\x0eNewSecretReply\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\"J\n" +
 	"\vRevokeReply\x12\x1d\n" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12\x1c\n" +
@@ -3026,7 +3173,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\xc0\x05\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\x8d\x06\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -3036,7 +3183,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
 	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReply\x12D\n" +
-	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12?\n" +
+	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12K\n" +
+	"\tNewSecret\x12\x1f.ledgerline.v1.NewSecretRequest\x1a\x1d.ledgerline.v1.NewSecretReply\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
 
 var (
@@ -3052,7 +3200,7 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_admin_proto_goTypes = []any{
 	(Drift_Kind)(0),              // 0: ledgerline.v1.Drift.Kind
 	(*CatalogRequest)(nil),       // 1: ledgerline.v1.CatalogRequest
@@ -3073,38 +3221,40 @@ var file_api_admin_proto_goTypes = []any{
 	(*VerifyReply)(nil),          // 16: ledgerline.v1.VerifyReply
 	(*Drift)(nil),                // 17: ledgerline.v1.Drift
 	(*RevocationLists)(nil),      // 18: ledgerline.v1.RevocationLists
-	(*RevokeReply)(nil),          // 19: ledgerline.v1.RevokeReply
-	(*AuditRequest)(nil),         // 20: ledgerline.v1.AuditRequest
-	(*AuditReply)(nil),           // 21: ledgerline.v1.AuditReply
-	(*AuditEntry)(nil),           // 22: ledgerline.v1.AuditEntry
-	(*StatusRequest)(nil),        // 23: ledgerline.v1.StatusRequest
-	(*StatusReply)(nil),          // 24: ledgerline.v1.StatusReply
-	(*NodeStatus)(nil),           // 25: ledgerline.v1.NodeStatus
-	(*OtherHistories)(nil),       // 26: ledgerline.v1.OtherHistories
-	(*Damage)(nil),               // 27: ledgerline.v1.Damage
-	(*Traffic)(nil),              // 28: ledgerline.v1.Traffic
-	(*Latency)(nil),              // 29: ledgerline.v1.Latency
-	(*ShardStatus)(nil),          // 30: ledgerline.v1.ShardStatus
-	(*GiveUpRequest)(nil),        // 31: ledgerline.v1.GiveUpRequest
-	(*Risk)(nil),                 // 32: ledgerline.v1.Risk
-	(*GiveUpReply)(nil),          // 33: ledgerline.v1.GiveUpReply
-	(*APIKey)(nil),               // 34: ledgerline.v1.APIKey
-	(*FieldType)(nil),            // 35: ledgerline.v1.FieldType
-	(*Label)(nil),                // 36: ledgerline.v1.Label
-	(*ChangeRetention)(nil),      // 37: ledgerline.v1.ChangeRetention
-	(*Origin)(nil),               // 38: ledgerline.v1.Origin
-	(*IndexDefinition)(nil),      // 39: ledgerline.v1.IndexDefinition
-	(*Index)(nil),                // 40: ledgerline.v1.Index
-	(*Spread)(nil),               // 41: ledgerline.v1.Spread
-	(*HashSpan)(nil),             // 42: ledgerline.v1.HashSpan
-	(*Progress)(nil),             // 43: ledgerline.v1.Progress
-	(*Node)(nil),                 // 44: ledgerline.v1.Node
-	(*Disk)(nil),                 // 45: ledgerline.v1.Disk
-	(*Shard)(nil),                // 46: ledgerline.v1.Shard
-	(*Consistency)(nil),          // 47: ledgerline.v1.Consistency
-	(*CheckReplicasRequest)(nil), // 48: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 49: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 50: ledgerline.v1.CheckReplicasReply
+	(*NewSecretRequest)(nil),     // 19: ledgerline.v1.NewSecretRequest
+	(*NewSecretReply)(nil),       // 20: ledgerline.v1.NewSecretReply
+	(*RevokeReply)(nil),          // 21: ledgerline.v1.RevokeReply
+	(*AuditRequest)(nil),         // 22: ledgerline.v1.AuditRequest
+	(*AuditReply)(nil),           // 23: ledgerline.v1.AuditReply
+	(*AuditEntry)(nil),           // 24: ledgerline.v1.AuditEntry
+	(*StatusRequest)(nil),        // 25: ledgerline.v1.StatusRequest
+	(*StatusReply)(nil),          // 26: ledgerline.v1.StatusReply
+	(*NodeStatus)(nil),           // 27: ledgerline.v1.NodeStatus
+	(*OtherHistories)(nil),       // 28: ledgerline.v1.OtherHistories
+	(*Damage)(nil),               // 29: ledgerline.v1.Damage
+	(*Traffic)(nil),              // 30: ledgerline.v1.Traffic
+	(*Latency)(nil),              // 31: ledgerline.v1.Latency
+	(*ShardStatus)(nil),          // 32: ledgerline.v1.ShardStatus
+	(*GiveUpRequest)(nil),        // 33: ledgerline.v1.GiveUpRequest
+	(*Risk)(nil),                 // 34: ledgerline.v1.Risk
+	(*GiveUpReply)(nil),          // 35: ledgerline.v1.GiveUpReply
+	(*APIKey)(nil),               // 36: ledgerline.v1.APIKey
+	(*FieldType)(nil),            // 37: ledgerline.v1.FieldType
+	(*Label)(nil),                // 38: ledgerline.v1.Label
+	(*ChangeRetention)(nil),      // 39: ledgerline.v1.ChangeRetention
+	(*Origin)(nil),               // 40: ledgerline.v1.Origin
+	(*IndexDefinition)(nil),      // 41: ledgerline.v1.IndexDefinition
+	(*Index)(nil),                // 42: ledgerline.v1.Index
+	(*Spread)(nil),               // 43: ledgerline.v1.Spread
+	(*HashSpan)(nil),             // 44: ledgerline.v1.HashSpan
+	(*Progress)(nil),             // 45: ledgerline.v1.Progress
+	(*Node)(nil),                 // 46: ledgerline.v1.Node
+	(*Disk)(nil),                 // 47: ledgerline.v1.Disk
+	(*Shard)(nil),                // 48: ledgerline.v1.Shard
+	(*Consistency)(nil),          // 49: ledgerline.v1.Consistency
+	(*CheckReplicasRequest)(nil), // 50: ledgerline.v1.CheckReplicasRequest
+	(*Delta)(nil),                // 51: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -3119,61 +3269,63 @@ var file_api_admin_proto_depIdxs = []int32{
 	4,  // 9: ledgerline.v1.AlterRequest.set_labels:type_name -> ledgerline.v1.SetLabels
 	5,  // 10: ledgerline.v1.AlterRequest.set_changes:type_name -> ledgerline.v1.SetChanges
 	6,  // 11: ledgerline.v1.AlterRequest.finish_restore:type_name -> ledgerline.v1.FinishRestore
-	34, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
-	35, // 13: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
-	36, // 14: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
+	36, // 12: ledgerline.v1.AlterRequest.create_api_key:type_name -> ledgerline.v1.APIKey
+	37, // 13: ledgerline.v1.CreateTable.types:type_name -> ledgerline.v1.FieldType
+	38, // 14: ledgerline.v1.CreateTable.labels:type_name -> ledgerline.v1.Label
 	10, // 15: ledgerline.v1.CreateTable.indexes:type_name -> ledgerline.v1.CreateIndex
-	37, // 16: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
-	38, // 17: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
-	36, // 18: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
-	37, // 19: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
-	37, // 20: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
+	39, // 16: ledgerline.v1.CreateTable.changes:type_name -> ledgerline.v1.ChangeRetention
+	40, // 17: ledgerline.v1.CreateTable.origin:type_name -> ledgerline.v1.Origin
+	38, // 18: ledgerline.v1.SetLabels.set:type_name -> ledgerline.v1.Label
+	39, // 19: ledgerline.v1.SetChanges.retention:type_name -> ledgerline.v1.ChangeRetention
+	39, // 20: ledgerline.v1.FinishRestore.changes:type_name -> ledgerline.v1.ChangeRetention
 	11, // 21: ledgerline.v1.CreateIndex.name:type_name -> ledgerline.v1.IndexName
-	39, // 22: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
+	41, // 22: ledgerline.v1.CreateIndex.definition:type_name -> ledgerline.v1.IndexDefinition
 	11, // 23: ledgerline.v1.DeclareSpread.name:type_name -> ledgerline.v1.IndexName
-	40, // 24: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
-	41, // 25: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
-	42, // 26: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
+	42, // 24: ledgerline.v1.IndexStatusReply.index:type_name -> ledgerline.v1.Index
+	43, // 25: ledgerline.v1.IndexStatusReply.spreads:type_name -> ledgerline.v1.Spread
+	44, // 26: ledgerline.v1.VerifyRequest.span:type_name -> ledgerline.v1.HashSpan
 	17, // 27: ledgerline.v1.VerifyReply.drift:type_name -> ledgerline.v1.Drift
-	42, // 28: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
+	44, // 28: ledgerline.v1.VerifyReply.parts:type_name -> ledgerline.v1.HashSpan
 	0,  // 29: ledgerline.v1.Drift.kind:type_name -> ledgerline.v1.Drift.Kind
-	22, // 30: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
-	25, // 31: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
-	30, // 32: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
+	24, // 30: ledgerline.v1.AuditReply.entries:type_name -> ledgerline.v1.AuditEntry
+	27, // 31: ledgerline.v1.StatusReply.nodes:type_name -> ledgerline.v1.NodeStatus
+	32, // 32: ledgerline.v1.StatusReply.shards:type_name -> ledgerline.v1.ShardStatus
 	14, // 33: ledgerline.v1.StatusReply.indexes:type_name -> ledgerline.v1.IndexStatusReply
-	43, // 34: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
-	44, // 35: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
-	45, // 36: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
-	28, // 37: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
-	27, // 38: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
-	26, // 39: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
-	29, // 40: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
-	29, // 41: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
-	46, // 42: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
-	47, // 43: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
-	32, // 44: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
+	45, // 34: ledgerline.v1.StatusReply.progress:type_name -> ledgerline.v1.Progress
+	46, // 35: ledgerline.v1.NodeStatus.node:type_name -> ledgerline.v1.Node
+	47, // 36: ledgerline.v1.NodeStatus.disk:type_name -> ledgerline.v1.Disk
+	30, // 37: ledgerline.v1.NodeStatus.traffic:type_name -> ledgerline.v1.Traffic
+	29, // 38: ledgerline.v1.NodeStatus.damage:type_name -> ledgerline.v1.Damage
+	28, // 39: ledgerline.v1.NodeStatus.other_histories:type_name -> ledgerline.v1.OtherHistories
+	31, // 40: ledgerline.v1.Traffic.reads:type_name -> ledgerline.v1.Latency
+	31, // 41: ledgerline.v1.Traffic.writes:type_name -> ledgerline.v1.Latency
+	48, // 42: ledgerline.v1.ShardStatus.shard:type_name -> ledgerline.v1.Shard
+	49, // 43: ledgerline.v1.ShardStatus.consistency:type_name -> ledgerline.v1.Consistency
+	34, // 44: ledgerline.v1.GiveUpReply.risks:type_name -> ledgerline.v1.Risk
 	1,  // 45: ledgerline.v1.Admin.Catalog:input_type -> ledgerline.v1.CatalogRequest
 	2,  // 46: ledgerline.v1.Admin.Alter:input_type -> ledgerline.v1.AlterRequest
 	11, // 47: ledgerline.v1.Admin.IndexStatus:input_type -> ledgerline.v1.IndexName
-	43, // 48: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
+	45, // 48: ledgerline.v1.Admin.NoteProgress:input_type -> ledgerline.v1.Progress
 	15, // 49: ledgerline.v1.Admin.Verify:input_type -> ledgerline.v1.VerifyRequest
-	48, // 50: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
-	23, // 51: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
-	31, // 52: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
+	50, // 50: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
+	25, // 51: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
+	33, // 52: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
 	18, // 53: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	20, // 54: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	49, // 55: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	13, // 56: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	14, // 57: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	43, // 58: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	16, // 59: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	50, // 60: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	24, // 61: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	33, // 62: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	19, // 63: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	21, // 64: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	55, // [55:65] is the sub-list for method output_type
-	45, // [45:55] is the sub-list for method input_type
+	19, // 54: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	22, // 55: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	51, // 56: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	13, // 57: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	14, // 58: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	45, // 59: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	16, // 60: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	52, // 61: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	26, // 62: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	35, // 63: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	21, // 64: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	20, // 65: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	23, // 66: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	56, // [56:67] is the sub-list for method output_type
+	45, // [45:56] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name
@@ -3215,7 +3367,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Admin_Status_FullMethodName        = "/ledgerline.v1.Admin/Status"
 	Admin_GiveUp_FullMethodName        = "/ledgerline.v1.Admin/GiveUp"
 	Admin_Revoke_FullMethodName        = "/ledgerline.v1.Admin/Revoke"
+	Admin_NewSecret_FullMethodName     = "/ledgerline.v1.Admin/NewSecret"
 	Admin_Audit_FullMethodName         = "/ledgerline.v1.Admin/Audit"
 )
 
@@ -56,6 +57,8 @@ type AdminClient interface {
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.
 	Revoke(ctx context.Context, in *RevocationLists, opts ...grpc.CallOption) (*RevokeReply, error)
+	// NewSecret draws a secret for an API key. It gives no right until a key is created with its hash.
+	NewSecret(ctx context.Context, in *NewSecretRequest, opts ...grpc.CallOption) (*NewSecretReply, error)
 	// Audit reads the audit logs of all reachable nodes.
 	Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error)
 }
@@ -158,6 +161,16 @@ func (c *adminClient) Revoke(ctx context.Context, in *RevocationLists, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) NewSecret(ctx context.Context, in *NewSecretRequest, opts ...grpc.CallOption) (*NewSecretReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NewSecretReply)
+	err := c.cc.Invoke(ctx, Admin_NewSecret_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Audit(ctx context.Context, in *AuditRequest, opts ...grpc.CallOption) (*AuditReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AuditReply)
@@ -193,6 +206,8 @@ type AdminServer interface {
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.
 	Revoke(context.Context, *RevocationLists) (*RevokeReply, error)
+	// NewSecret draws a secret for an API key. It gives no right until a key is created with its hash.
+	NewSecret(context.Context, *NewSecretRequest) (*NewSecretReply, error)
 	// Audit reads the audit logs of all reachable nodes.
 	Audit(context.Context, *AuditRequest) (*AuditReply, error)
 	mustEmbedUnimplementedAdminServer()
@@ -231,6 +246,9 @@ func (UnimplementedAdminServer) GiveUp(context.Context, *GiveUpRequest) (*GiveUp
 }
 func (UnimplementedAdminServer) Revoke(context.Context, *RevocationLists) (*RevokeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedAdminServer) NewSecret(context.Context, *NewSecretRequest) (*NewSecretReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method NewSecret not implemented")
 }
 func (UnimplementedAdminServer) Audit(context.Context, *AuditRequest) (*AuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Audit not implemented")
@@ -418,6 +436,24 @@ func _Admin_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_NewSecret_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NewSecretRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).NewSecret(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_NewSecret_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).NewSecret(ctx, req.(*NewSecretRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Audit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AuditRequest)
 	if err := dec(in); err != nil {
@@ -478,6 +514,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Revoke",
 			Handler:    _Admin_Revoke_Handler,
+		},
+		{
+			MethodName: "NewSecret",
+			Handler:    _Admin_NewSecret_Handler,
 		},
 		{
 			MethodName: "Audit",

@@ -78,9 +78,10 @@ type ChangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Table  string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Cursor string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The next three count only without a cursor.
+	// It counts only without a cursor.
 	Start ChangesRequest_Start `protobuf:"varint,3,opt,name=start,proto3,enum=ledgerline.v1.ChangesRequest_Start" json:"start,omitempty"`
 	// With `segments` above 1, only the keys in this one of so many equal parts are read. The first is 0.
+	// A cursor knows its part. Unless `segments` is 0, that must be this one.
 	Segment  uint32 `protobuf:"varint,4,opt,name=segment,proto3" json:"segment,omitempty"`
 	Segments uint32 `protobuf:"varint,5,opt,name=segments,proto3" json:"segments,omitempty"`
 	// At most 10,000, and 1,000 by default. Changes that share a microsecond are not parted, and so may pass a very small limit.
@@ -90,7 +91,9 @@ type ChangesRequest struct {
 	// Unless empty, the name under which the console and the metrics show this reader's lag.
 	Consumer string `protobuf:"bytes,8,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	// Only for backups, which need the admin right on all tables.
-	Backup        *BackupRead `protobuf:"bytes,9,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *BackupRead `protobuf:"bytes,9,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Unless 0, the changes end at this commit time. A shard that has yet to reach it may still get earlier ones.
+	UntilUs       int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,11 +191,20 @@ func (x *ChangesRequest) GetBackup() *BackupRead {
 	return nil
 }
 
+func (x *ChangesRequest) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
 // BackupRead also reads the changes that are kept only for backups. They come without `old`, and without `key` unless they are deletes.
 type BackupRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless 0, the changes end at this time, and no later write gets one as early.
-	UntilUs       int64 `protobuf:"varint,1,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	UntilUs int64 `protobuf:"varint,1,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// Unless 0, this table is read, whichever has the name now. It may be one that is dropped, and kept for backups.
+	Table         TableID `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +246,13 @@ func (x *BackupRead) GetUntilUs() int64 {
 	return 0
 }
 
+func (x *BackupRead) GetTable() TableID {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
 type ChangesReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of one key are in order.
@@ -247,7 +266,9 @@ type ChangesReply struct {
 	// The snapshot has more records to come.
 	InSnapshot bool `protobuf:"varint,5,opt,name=in_snapshot,json=inSnapshot,proto3" json:"in_snapshot,omitempty"`
 	// The latest of the shards' times. For a backup, no write that was acknowledged before the call has a later one.
-	NowUs         int64 `protobuf:"varint,6,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
+	NowUs int64 `protobuf:"varint,6,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
+	// Only without a cursor: none of the shards has deleted a later change than this.
+	Trimmed       *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +345,67 @@ func (x *ChangesReply) GetNowUs() int64 {
 	return 0
 }
 
+func (x *ChangesReply) GetTrimmed() *ChangeRank {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
+// ChangeRank is a change's place in one order of all of a table's changes.
+type ChangeRank struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeUs int64                  `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// A hash of the key, which orders the changes of one commit time.
+	Tie           uint64 `protobuf:"fixed64,2,opt,name=tie,proto3" json:"tie,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRank) Reset() {
+	*x = ChangeRank{}
+	mi := &file_api_changes_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRank) ProtoMessage() {}
+
+func (x *ChangeRank) ProtoReflect() protoreflect.Message {
+	mi := &file_api_changes_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRank.ProtoReflect.Descriptor instead.
+func (*ChangeRank) Descriptor() ([]byte, []int) {
+	return file_api_changes_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChangeRank) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *ChangeRank) GetTie() uint64 {
+	if x != nil {
+		return x.Tie
+	}
+	return 0
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Documents. A delete has no record, and a create has no old one.
@@ -341,7 +423,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_changes_proto_msgTypes[3]
+	mi := &file_api_changes_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +435,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[3]
+	mi := &file_api_changes_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +448,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{3}
+	return file_api_changes_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Change) GetKey() []byte {
@@ -422,14 +504,16 @@ type FeedPosition struct {
 	// The shard's timeline when it said so.
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Unless nil, the snapshot is still to be finished.
-	Snapshot      *SnapshotPosition `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot *SnapshotPosition `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Unless 0, the snapshot has left out records because of changes up to this time, which the reader has yet to reach.
+	SkippedUs     int64 `protobuf:"varint,6,opt,name=skipped_us,json=skippedUs,proto3" json:"skipped_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedPosition) Reset() {
 	*x = FeedPosition{}
-	mi := &file_api_changes_proto_msgTypes[4]
+	mi := &file_api_changes_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +525,7 @@ func (x *FeedPosition) String() string {
 func (*FeedPosition) ProtoMessage() {}
 
 func (x *FeedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[4]
+	mi := &file_api_changes_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +538,7 @@ func (x *FeedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
 func (*FeedPosition) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{4}
+	return file_api_changes_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedPosition) GetFirst() uint64 {
@@ -492,6 +576,13 @@ func (x *FeedPosition) GetSnapshot() *SnapshotPosition {
 	return nil
 }
 
+func (x *FeedPosition) GetSkippedUs() int64 {
+	if x != nil {
+		return x.SkippedUs
+	}
+	return 0
+}
+
 // SnapshotPosition says that the records from a key on are still to come, if they have a version up to this one.
 type SnapshotPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -503,7 +594,7 @@ type SnapshotPosition struct {
 
 func (x *SnapshotPosition) Reset() {
 	*x = SnapshotPosition{}
-	mi := &file_api_changes_proto_msgTypes[5]
+	mi := &file_api_changes_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +606,7 @@ func (x *SnapshotPosition) String() string {
 func (*SnapshotPosition) ProtoMessage() {}
 
 func (x *SnapshotPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[5]
+	mi := &file_api_changes_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +619,7 @@ func (x *SnapshotPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPosition.ProtoReflect.Descriptor instead.
 func (*SnapshotPosition) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{5}
+	return file_api_changes_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotPosition) GetKey() []byte {
@@ -564,7 +655,7 @@ type ShardChangesRequest struct {
 
 func (x *ShardChangesRequest) Reset() {
 	*x = ShardChangesRequest{}
-	mi := &file_api_changes_proto_msgTypes[6]
+	mi := &file_api_changes_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +667,7 @@ func (x *ShardChangesRequest) String() string {
 func (*ShardChangesRequest) ProtoMessage() {}
 
 func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[6]
+	mi := &file_api_changes_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +680,7 @@ func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesRequest.ProtoReflect.Descriptor instead.
 func (*ShardChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{6}
+	return file_api_changes_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardChangesRequest) GetFrom() *FeedPosition {
@@ -648,15 +739,17 @@ type ShardChangesReply struct {
 	More    bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// The leader's clock, or the shard's last commit time if that is later.
 	NowUs int64 `protobuf:"varint,4,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
-	// Unless 0, the next change did not fit, and takes so many bytes.
-	NextBytes     uint32 `protobuf:"varint,5,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// Unless 0, the changes of the next commit time did not fit, and take so many bytes.
+	NextBytes uint32 `protobuf:"varint,5,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// With a first position: the shard has deleted no later change than this, but for those that changed nothing.
+	Trimmed       *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardChangesReply) Reset() {
 	*x = ShardChangesReply{}
-	mi := &file_api_changes_proto_msgTypes[7]
+	mi := &file_api_changes_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +761,7 @@ func (x *ShardChangesReply) String() string {
 func (*ShardChangesReply) ProtoMessage() {}
 
 func (x *ShardChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[7]
+	mi := &file_api_changes_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +774,7 @@ func (x *ShardChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesReply.ProtoReflect.Descriptor instead.
 func (*ShardChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{7}
+	return file_api_changes_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardChangesReply) GetChanges() []*Change {
@@ -719,6 +812,13 @@ func (x *ShardChangesReply) GetNextBytes() uint32 {
 	return 0
 }
 
+func (x *ShardChangesReply) GetTrimmed() *ChangeRank {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
 // Progress is how far a consumer or a backup has said that it is. It is only for people, and holds nothing back.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +837,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_changes_proto_msgTypes[8]
+	mi := &file_api_changes_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +849,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[8]
+	mi := &file_api_changes_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +862,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{8}
+	return file_api_changes_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetTable() string {
@@ -812,7 +912,7 @@ type LoadRequest struct {
 
 func (x *LoadRequest) Reset() {
 	*x = LoadRequest{}
-	mi := &file_api_changes_proto_msgTypes[9]
+	mi := &file_api_changes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +924,7 @@ func (x *LoadRequest) String() string {
 func (*LoadRequest) ProtoMessage() {}
 
 func (x *LoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_changes_proto_msgTypes[9]
+	mi := &file_api_changes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +937,7 @@ func (x *LoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadRequest.ProtoReflect.Descriptor instead.
 func (*LoadRequest) Descriptor() ([]byte, []int) {
-	return file_api_changes_proto_rawDescGZIP(), []int{9}
+	return file_api_changes_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LoadRequest) GetTable() TableID {
@@ -858,7 +958,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xd9\x02\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xf4\x02\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -868,15 +968,18 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\a \x01(\rR\x06waitMs\x12\x1a\n" +
 	"\bconsumer\x18\b \x01(\tR\bconsumer\x121\n" +
-	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\"*\n" +
+	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\x12\x19\n" +
+	"\buntil_us\x18\n" +
+	" \x01(\x03R\auntilUs\"*\n" +
 	"\x05Start\x12\n" +
 	"\n" +
 	"\x06OLDEST\x10\x00\x12\a\n" +
 	"\x03NOW\x10\x01\x12\f\n" +
-	"\bSNAPSHOT\x10\x02\"'\n" +
+	"\bSNAPSHOT\x10\x02\"J\n" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
-	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\"\xba\x01\n" +
+	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xef\x01\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -884,20 +987,27 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x12\x1f\n" +
 	"\vin_snapshot\x18\x05 \x01(\bR\n" +
 	"inSnapshot\x12\x15\n" +
-	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\"\xa3\x01\n" +
+	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"7\n" +
+	"\n" +
+	"ChangeRank\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
+	"\x03tie\x18\x02 \x01(\x06R\x03tie\"\xa3\x01\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x03 \x01(\fR\x03old\x12!\n" +
 	"\aversion\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12!\n" +
-	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xaa\x01\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\tR\vtransaction\"\xc9\x01\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12;\n" +
-	"\bsnapshot\x18\x05 \x01(\v2\x1f.ledgerline.v1.SnapshotPositionR\bsnapshot\"G\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x1f.ledgerline.v1.SnapshotPositionR\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"skipped_us\x18\x06 \x01(\x03R\tskippedUs\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\x80\x02\n" +
@@ -908,14 +1018,15 @@ const file_api_changes_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
-	"\x06backup\x18\a \x01(\bR\x06backup\"\xbb\x01\n" +
+	"\x06backup\x18\a \x01(\bR\x06backup\"\xf0\x01\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x15\n" +
 	"\x06now_us\x18\x04 \x01(\x03R\x05nowUs\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\x05 \x01(\rR\tnextBytes\"\x85\x01\n" +
+	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
+	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\x85\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -940,34 +1051,37 @@ func file_api_changes_proto_rawDescGZIP() []byte {
 }
 
 var file_api_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_changes_proto_goTypes = []any{
 	(ChangesRequest_Start)(0),   // 0: ledgerline.v1.ChangesRequest.Start
 	(*ChangesRequest)(nil),      // 1: ledgerline.v1.ChangesRequest
 	(*BackupRead)(nil),          // 2: ledgerline.v1.BackupRead
 	(*ChangesReply)(nil),        // 3: ledgerline.v1.ChangesReply
-	(*Change)(nil),              // 4: ledgerline.v1.Change
-	(*FeedPosition)(nil),        // 5: ledgerline.v1.FeedPosition
-	(*SnapshotPosition)(nil),    // 6: ledgerline.v1.SnapshotPosition
-	(*ShardChangesRequest)(nil), // 7: ledgerline.v1.ShardChangesRequest
-	(*ShardChangesReply)(nil),   // 8: ledgerline.v1.ShardChangesReply
-	(*Progress)(nil),            // 9: ledgerline.v1.Progress
-	(*LoadRequest)(nil),         // 10: ledgerline.v1.LoadRequest
+	(*ChangeRank)(nil),          // 4: ledgerline.v1.ChangeRank
+	(*Change)(nil),              // 5: ledgerline.v1.Change
+	(*FeedPosition)(nil),        // 6: ledgerline.v1.FeedPosition
+	(*SnapshotPosition)(nil),    // 7: ledgerline.v1.SnapshotPosition
+	(*ShardChangesRequest)(nil), // 8: ledgerline.v1.ShardChangesRequest
+	(*ShardChangesReply)(nil),   // 9: ledgerline.v1.ShardChangesReply
+	(*Progress)(nil),            // 10: ledgerline.v1.Progress
+	(*LoadRequest)(nil),         // 11: ledgerline.v1.LoadRequest
 }
 var file_api_changes_proto_depIdxs = []int32{
-	0, // 0: ledgerline.v1.ChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
-	2, // 1: ledgerline.v1.ChangesRequest.backup:type_name -> ledgerline.v1.BackupRead
-	4, // 2: ledgerline.v1.ChangesReply.changes:type_name -> ledgerline.v1.Change
-	6, // 3: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
-	5, // 4: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
-	0, // 5: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
-	4, // 6: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
-	5, // 7: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: ledgerline.v1.ChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
+	2,  // 1: ledgerline.v1.ChangesRequest.backup:type_name -> ledgerline.v1.BackupRead
+	5,  // 2: ledgerline.v1.ChangesReply.changes:type_name -> ledgerline.v1.Change
+	4,  // 3: ledgerline.v1.ChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
+	7,  // 4: ledgerline.v1.FeedPosition.snapshot:type_name -> ledgerline.v1.SnapshotPosition
+	6,  // 5: ledgerline.v1.ShardChangesRequest.from:type_name -> ledgerline.v1.FeedPosition
+	0,  // 6: ledgerline.v1.ShardChangesRequest.start:type_name -> ledgerline.v1.ChangesRequest.Start
+	5,  // 7: ledgerline.v1.ShardChangesReply.changes:type_name -> ledgerline.v1.Change
+	6,  // 8: ledgerline.v1.ShardChangesReply.to:type_name -> ledgerline.v1.FeedPosition
+	4,  // 9: ledgerline.v1.ShardChangesReply.trimmed:type_name -> ledgerline.v1.ChangeRank
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_changes_proto_init() }
@@ -982,7 +1096,7 @@ func file_api_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_changes_proto_rawDesc), len(file_api_changes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

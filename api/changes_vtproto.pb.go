@@ -35,6 +35,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.WaitMs = m.WaitMs
 	r.Consumer = m.Consumer
 	r.Backup = m.Backup.CloneVT()
+	r.UntilUs = m.UntilUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +53,7 @@ func (m *BackupRead) CloneVT() *BackupRead {
 	}
 	r := new(BackupRead)
 	r.UntilUs = m.UntilUs
+	r.Table = m.Table
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -73,6 +75,7 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 	r.LagMs = m.LagMs
 	r.InSnapshot = m.InSnapshot
 	r.NowUs = m.NowUs
+	r.Trimmed = m.Trimmed.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -88,6 +91,24 @@ func (m *ChangesReply) CloneVT() *ChangesReply {
 }
 
 func (m *ChangesReply) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ChangeRank) CloneVT() *ChangeRank {
+	if m == nil {
+		return (*ChangeRank)(nil)
+	}
+	r := new(ChangeRank)
+	r.TimeUs = m.TimeUs
+	r.Tie = m.Tie
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ChangeRank) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -135,6 +156,7 @@ func (m *FeedPosition) CloneVT() *FeedPosition {
 	r.TimeUs = m.TimeUs
 	r.Timeline = m.Timeline
 	r.Snapshot = m.Snapshot.CloneVT()
+	r.SkippedUs = m.SkippedUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -200,6 +222,7 @@ func (m *ShardChangesReply) CloneVT() *ShardChangesReply {
 	r.More = m.More
 	r.NowUs = m.NowUs
 	r.NextBytes = m.NextBytes
+	r.Trimmed = m.Trimmed.CloneVT()
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -298,6 +321,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	if !this.Backup.EqualVT(that.Backup) {
 		return false
 	}
+	if this.UntilUs != that.UntilUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -315,6 +341,9 @@ func (this *BackupRead) EqualVT(that *BackupRead) bool {
 		return false
 	}
 	if this.UntilUs != that.UntilUs {
+		return false
+	}
+	if this.Table != that.Table {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -365,11 +394,36 @@ func (this *ChangesReply) EqualVT(that *ChangesReply) bool {
 	if this.NowUs != that.NowUs {
 		return false
 	}
+	if !this.Trimmed.EqualVT(that.Trimmed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ChangesReply) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ChangesReply)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ChangeRank) EqualVT(that *ChangeRank) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	if this.Tie != that.Tie {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChangeRank) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ChangeRank)
 	if !ok {
 		return false
 	}
@@ -428,6 +482,9 @@ func (this *FeedPosition) EqualVT(that *FeedPosition) bool {
 		return false
 	}
 	if !this.Snapshot.EqualVT(that.Snapshot) {
+		return false
+	}
+	if this.SkippedUs != that.SkippedUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -534,6 +591,9 @@ func (this *ShardChangesReply) EqualVT(that *ShardChangesReply) bool {
 	if this.NextBytes != that.NextBytes {
 		return false
 	}
+	if !this.Trimmed.EqualVT(that.Trimmed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -633,6 +693,11 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Backup != nil {
 		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -722,6 +787,11 @@ func (m *BackupRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Table != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Table))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.UntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUs))
 		i--
@@ -759,6 +829,16 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trimmed != nil {
+		size, err := m.Trimmed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.NowUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUs))
@@ -808,6 +888,50 @@ func (m *ChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChangeRank) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChangeRank) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRank) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Tie != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tie))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.TimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -914,6 +1038,11 @@ func (m *FeedPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkippedUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Snapshot != nil {
 		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
@@ -1103,6 +1232,16 @@ func (m *ShardChangesReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trimmed != nil {
+		size, err := m.Trimmed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.NextBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBytes))
@@ -1295,6 +1434,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 		l = m.Backup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UntilUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1307,6 +1449,9 @@ func (m *BackupRead) SizeVT() (n int) {
 	_ = l
 	if m.UntilUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUs))
+	}
+	if m.Table != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Table))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1339,6 +1484,26 @@ func (m *ChangesReply) SizeVT() (n int) {
 	}
 	if m.NowUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NowUs))
+	}
+	if m.Trimmed != nil {
+		l = m.Trimmed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChangeRank) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
+	if m.Tie != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1397,6 +1562,9 @@ func (m *FeedPosition) SizeVT() (n int) {
 	if m.Snapshot != nil {
 		l = m.Snapshot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SkippedUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1475,6 +1643,10 @@ func (m *ShardChangesReply) SizeVT() (n int) {
 	}
 	if m.NextBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBytes))
+	}
+	if m.Trimmed != nil {
+		l = m.Trimmed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1794,6 +1966,25 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilUs", wireType)
+			}
+			m.UntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1860,6 +2051,25 @@ func (m *BackupRead) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Table", wireType)
+			}
+			m.Table = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Table |= TableID(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2063,6 +2273,122 @@ func (m *ChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trimmed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trimmed == nil {
+				m.Trimmed = &ChangeRank{}
+			}
+			if err := m.Trimmed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChangeRank) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChangeRank: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChangeRank: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tie", wireType)
+			}
+			m.Tie = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tie = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2417,6 +2743,25 @@ func (m *FeedPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedUs", wireType)
+			}
+			m.SkippedUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2899,6 +3244,42 @@ func (m *ShardChangesReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trimmed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trimmed == nil {
+				m.Trimmed = &ChangeRank{}
+			}
+			if err := m.Trimmed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

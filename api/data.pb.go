@@ -131,6 +131,8 @@ const (
 	Error_OTHER_SEGMENT Error_Reason = 20
 	// With INVALID: the request uses a feature that the cluster gets once all its nodes have been upgraded.
 	Error_NEEDS_UPGRADE Error_Reason = 21
+	// With CONDITION_FAILED, from a change to the catalog: its table no longer has `if_table_version`.
+	Error_TABLE_CHANGED Error_Reason = 116
 	// With INVALID, from a transaction: an earlier part has the same key.
 	Error_KEY_TWICE Error_Reason = 195
 	// With INVALID, from a transaction: its request id has been used for something else.
@@ -156,6 +158,7 @@ var (
 		9:   "RECORD_TOO_LARGE",
 		20:  "OTHER_SEGMENT",
 		21:  "NEEDS_UPGRADE",
+		116: "TABLE_CHANGED",
 		195: "KEY_TWICE",
 		196: "ID_REUSED",
 		197: "RECORD_BUSY",
@@ -174,6 +177,7 @@ var (
 		"RECORD_TOO_LARGE":      9,
 		"OTHER_SEGMENT":         20,
 		"NEEDS_UPGRADE":         21,
+		"TABLE_CHANGED":         116,
 		"KEY_TWICE":             195,
 		"ID_REUSED":             196,
 		"RECORD_BUSY":           197,
@@ -279,6 +283,8 @@ type Error struct {
 	// With CONDITION_FAILED, if the write asked for it and there is one: the record that failed, and its version.
 	Record  []byte `protobuf:"bytes,9,opt,name=record,proto3" json:"record,omitempty"`
 	Version LSN    `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	// Something is left out for its size: the record, if there is a version without one, or else some of `others`.
+	Cut bool `protobuf:"varint,11,opt,name=cut,proto3" json:"cut,omitempty"`
 	// If a request is refused for the time in its id: the time by which to draw another, in milliseconds since 1970.
 	// That is the cluster's, unless its clocks were once ahead and ids of that time have been used.
 	ClusterTimeMs int64 `protobuf:"varint,15,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
@@ -390,6 +396,13 @@ func (x *Error) GetVersion() LSN {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Error) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 func (x *Error) GetClusterTimeMs() int64 {
@@ -1150,7 +1163,10 @@ type TransactRequest struct {
 	Stamped   bool   `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// For clients that route by themselves. If a record at another shard is busy, the transaction is refused with
 	// RECORD_BUSY, so that it can be sent there instead. That never happens to a retry.
-	MayMove       bool `protobuf:"varint,5,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
+	MayMove bool `protobuf:"varint,5,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
+	// Unless 0, the transaction is refused before it commits if its reply could have more bytes than this. By plain gRPC,
+	// 0 stands for 4 MiB, which is what gRPC's libraries take unless they are told otherwise.
+	MaxReplyBytes uint32 `protobuf:"varint,6,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1236,13 @@ func (x *TransactRequest) GetMayMove() bool {
 	return false
 }
 
+func (x *TransactRequest) GetMaxReplyBytes() uint32 {
+	if x != nil {
+		return x.MaxReplyBytes
+	}
+	return 0
+}
+
 type TransactReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the request. That of a check is empty.
@@ -1229,7 +1252,7 @@ type TransactReply struct {
 	// Others were in line for one of its records. A client that routes by itself should send transactions to the shard
 	// of a record that is often in such ones, where they hold it for the shortest time.
 	Contended bool `protobuf:"varint,4,opt,name=contended,proto3" json:"contended,omitempty"`
-	// Some of the records that the writes asked for are left out, since those before them have passed 6 MiB.
+	// Only nodes of version 0.1.0 set this. They leave out the records that the writes asked for, beyond the first 6 MiB.
 	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1401,6 +1424,7 @@ type ScanRequest struct {
 	Project  []string   `protobuf:"bytes,26,rep,name=project,proto3" json:"project,omitempty"`
 	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
 	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Tokens   []string   `protobuf:"bytes,30,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
 	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
 	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
@@ -1525,6 +1549,13 @@ func (x *ScanRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 func (x *ScanRequest) GetSpan() *HashSpan {
@@ -1734,7 +1765,10 @@ type QueryRequest struct {
 	// The reply has only the number of rows. Without a limit that is as many as there was time for, so add up the pages.
 	Count bool `protobuf:"varint,23,opt,name=count,proto3" json:"count,omitempty"`
 	// Unless 0, the page ends with the row that brings it to this size.
-	MaxBytes      uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Native protocol only, and with `count`. An index that is not local counts all of the range, whatever the limit.
+	// If it has no time for that, the reply has `stopped_early`, and neither a count nor a cursor.
+	Total         bool `protobuf:"varint,25,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1913,13 @@ func (x *QueryRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetTotal() bool {
+	if x != nil {
+		return x.Total
+	}
+	return false
 }
 
 // Bound is one end of a range of the sort fields.
@@ -2429,7 +2470,7 @@ var File_api_data_proto protoreflect.FileDescriptor
 
 const file_api_data_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xa4\b\n" +
+	"\x0eapi/data.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/expr.proto\x1a\rapi/ids.proto\"\xc9\b\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.ledgerline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2442,7 +2483,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06reason\x18\b \x01(\x0e2\x1b.ledgerline.v1.Error.ReasonR\x06reason\x12\x16\n" +
 	"\x06record\x18\t \x01(\fR\x06record\x12!\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12&\n" +
+	" \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x10\n" +
+	"\x03cut\x18\v \x01(\bR\x03cut\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0f \x01(\x03R\rclusterTimeMs\x12\x18\n" +
 	"\x04item\x18\xc3\x01 \x01(\rH\x01R\x04item\x88\x01\x01\x12-\n" +
 	"\x06others\x18\xc4\x01 \x03(\v2\x14.ledgerline.v1.ErrorR\x06others\x12\x15\n" +
@@ -2466,7 +2508,7 @@ const file_api_data_proto_rawDesc = "" +
 	"NOT_LEADER\x10\f\x12\x0e\n" +
 	"\n" +
 	"SHARD_GONE\x10\r\x12\x12\n" +
-	"\x0eCURSOR_EXPIRED\x10\x0e\"\xa2\x02\n" +
+	"\x0eCURSOR_EXPIRED\x10\x0e\"\xb5\x02\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05OTHER\x10\x00\x12\f\n" +
 	"\bNO_TABLE\x10\x01\x12\f\n" +
@@ -2480,7 +2522,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x13NUMBER_OUT_OF_RANGE\x10\b\x12\x14\n" +
 	"\x10RECORD_TOO_LARGE\x10\t\x12\x11\n" +
 	"\rOTHER_SEGMENT\x10\x14\x12\x11\n" +
-	"\rNEEDS_UPGRADE\x10\x15\x12\x0e\n" +
+	"\rNEEDS_UPGRADE\x10\x15\x12\x11\n" +
+	"\rTABLE_CHANGED\x10t\x12\x0e\n" +
 	"\tKEY_TWICE\x10\xc3\x01\x12\x0e\n" +
 	"\tID_REUSED\x10\xc4\x01\x12\x10\n" +
 	"\vRECORD_BUSY\x10\xc5\x01\x12\x1a\n" +
@@ -2547,14 +2590,15 @@ const file_api_data_proto_rawDesc = "" +
 	"\vWriteResult\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.ledgerline.v1.WriteReplyR\x05reply\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xb0\x01\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xd8\x01\n" +
 	"\x0fTransactRequest\x123\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1b.ledgerline.v1.WriteRequestR\x06writes\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\fR\trequestId\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\bR\astamped\x12\x19\n" +
-	"\bmay_move\x18\x05 \x01(\bR\amayMove\"\xf1\x01\n" +
+	"\bmay_move\x18\x05 \x01(\bR\amayMove\x12&\n" +
+	"\x0fmax_reply_bytes\x18\x06 \x01(\rR\rmaxReplyBytes\"\xf1\x01\n" +
 	"\rTransactReply\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.ledgerline.v1.WriteReplyR\aresults\x12@\n" +
 	"\x06tokens\x18\x02 \x03(\v2(.ledgerline.v1.TransactReply.TokensEntryR\x06tokens\x12\x1c\n" +
@@ -2566,7 +2610,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xa9\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xc1\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2579,7 +2623,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05after\x18\x19 \x01(\fR\x05after\x12\x18\n" +
 	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
-	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12+\n" +
+	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12\x16\n" +
+	"\x06tokens\x18\x1e \x03(\tR\x06tokens\x12+\n" +
 	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
@@ -2599,7 +2644,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicatesB\t\n" +
-	"\a_lag_ms\"\xcf\x03\n" +
+	"\a_lag_ms\"\xe5\x03\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -2619,7 +2664,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x05after\x18\x15 \x01(\fR\x05after\x12\x18\n" +
 	"\aproject\x18\x16 \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x17 \x01(\bR\x05count\x12\x1b\n" +
-	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\"=\n" +
+	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\x12\x14\n" +
+	"\x05total\x18\x19 \x01(\bR\x05total\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
 	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x87\x02\n" +

@@ -34,6 +34,7 @@ func (m *Error) CloneVT() *Error {
 	r.Avoid = m.Avoid
 	r.Reason = m.Reason
 	r.Version = m.Version
+	r.Cut = m.Cut
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Index = m.Index
 	if rhs := m.LagMs; rhs != nil {
@@ -358,6 +359,7 @@ func (m *TransactRequest) CloneVT() *TransactRequest {
 	r.Retry = m.Retry
 	r.Stamped = m.Stamped
 	r.MayMove = m.MayMove
+	r.MaxReplyBytes = m.MaxReplyBytes
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*WriteRequest, len(rhs))
 		for k, v := range rhs {
@@ -491,6 +493,11 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 		copy(tmpContainer, rhs)
 		r.Project = tmpContainer
 	}
+	if rhs := m.Tokens; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Tokens = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -592,6 +599,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	r.Full = m.Full
 	r.Count = m.Count
 	r.MaxBytes = m.MaxBytes
+	r.Total = m.Total
 	if rhs := m.Match; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -810,6 +818,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.Cut != that.Cut {
 		return false
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
@@ -1257,6 +1268,9 @@ func (this *TransactRequest) EqualVT(that *TransactRequest) bool {
 	if this.MayMove != that.MayMove {
 		return false
 	}
+	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1434,6 +1448,15 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 	}
 	if !this.Span.EqualVT(that.Span) {
 		return false
+	}
+	if len(this.Tokens) != len(that.Tokens) {
+		return false
+	}
+	for i, vx := range this.Tokens {
+		vy := that.Tokens[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.Bulk != that.Bulk {
 		return false
@@ -1623,6 +1646,9 @@ func (this *QueryRequest) EqualVT(that *QueryRequest) bool {
 		return false
 	}
 	if this.MaxBytes != that.MaxBytes {
+		return false
+	}
+	if this.Total != that.Total {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1917,6 +1943,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Cut {
+		i--
+		if m.Cut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -2703,6 +2739,11 @@ func (m *TransactRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MayMove {
 		i--
 		if m.MayMove {
@@ -2982,6 +3023,17 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xf8
+	}
+	if len(m.Tokens) > 0 {
+		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Tokens[iNdEx])
+			copy(dAtA[i:], m.Tokens[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tokens[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.Span != nil {
 		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
@@ -3295,6 +3347,18 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Total {
+		i--
+		if m.Total {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
@@ -4018,6 +4082,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.Cut {
+		n += 2
+	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
 	}
@@ -4317,6 +4384,9 @@ func (m *TransactRequest) SizeVT() (n int) {
 	if m.MayMove {
 		n += 2
 	}
+	if m.MaxReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4436,6 +4506,12 @@ func (m *ScanRequest) SizeVT() (n int) {
 	if m.Span != nil {
 		l = m.Span.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Tokens) > 0 {
+		for _, s := range m.Tokens {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Bulk {
 		n += 3
@@ -4581,6 +4657,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	}
 	if m.MaxBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
+	}
+	if m.Total {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5042,6 +5121,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Cut = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMs", wireType)
@@ -6910,6 +7009,25 @@ func (m *TransactRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayMove = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplyBytes", wireType)
+			}
+			m.MaxReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplyBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7748,6 +7866,42 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Span.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Tokens = append(m.Tokens, stringValue)
 			iNdEx = postIndex
 		case 255:
 			if wireType != 0 {
@@ -8701,6 +8855,26 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Total", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Total = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

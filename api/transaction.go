@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // MaxTransaction bounds the parts of a transaction: its writes and checks, or its gets.
 const MaxTransaction = 100
@@ -10,6 +13,15 @@ func (e *Error) OfPart(item int) *Error {
 	named := e.CloneVT()
 	named.Item, named.Message = new(uint32(item)), fmt.Sprintf("part %d of the transaction: %s", item, e.Message)
 	return named
+}
+
+// WithOthers returns an error, and then the refusals of the other parts of its transaction.
+func (e *Error) WithOthers() []*Error { return append([]*Error{e}, e.Others...) }
+
+// LeavesOut reports whether a reply that was cut may lack records that some part asked for. The cut follows the last record in it.
+func (r *TransactReply) LeavesOut(req *TransactRequest, item int) bool {
+	hasRecord := func(result *WriteReply) bool { return len(result.Record)+len(result.Old) > 0 }
+	return r.Cut && (req.Writes[item].ReturnOld || req.Writes[item].ReturnRecord) && !slices.ContainsFunc(r.Results[item:], hasRecord)
 }
 
 // Writes reports whether a request changes records, and so takes effect once under its request id.

@@ -20,7 +20,7 @@ import (
 // returns the client's copy, with the error.
 func (c *Client) Catalog(ctx context.Context) (*api.Delta, error) {
 	err := c.data.Refresh(ctx)
-	return c.view().Whole().CloneVT(), err
+	return topology.HideDropped(c.view().Whole().CloneVT()), err
 }
 
 func (c *Client) view() *topology.View { return c.data.View() }
@@ -65,7 +65,7 @@ func (c *Client) fetch(ctx context.Context, node api.AdminClient, fresh bool) (*
 		c.data.SetTime(time.UnixMilli(millis))
 	}
 	delta.Format = cmp.Or(delta.Format, version.FirstFormat) // A node of that format does not tell it to clients.
-	view = view.Reset(delta)
+	view = view.Reset(topology.ShowDropped(delta))
 	c.data.Adopt(view)
 	return view, nil
 }

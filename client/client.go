@@ -109,7 +109,8 @@ func (c *Client) connect(address string) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(grpcutil.Credentials(c.config.TLS)),
 		grpc.WithDisableRetry(),
 		grpc.WithContextDialer(c.config.Dialer),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(dispatch.MaxReplyBytes)),
+		// The standard codec refuses a whole catalog for one text that is not UTF-8, which version 0.1.0 could store.
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(dispatch.MaxReplyBytes), grpc.ForceCodecV2(grpcutil.Codec{})),
 	}
 	if c.config.APIKey != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearer(c.config.APIKey)))

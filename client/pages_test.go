@@ -112,7 +112,7 @@ func TestACountAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
 		}
 		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
 	}
-	c, req := f.dial(patient), &api.QueryRequest{Table: "t", Index: "x", Count: true}
+	c, req := f.dial(patient), &api.QueryRequest{Table: "t", Count: true}
 	req.Match = record.Doc{}.With("id", record.Int(1))
 	page, err := c.Query(t.Context(), req)
 	if wantError(t, err, nil); page.Count != 1000 || !page.StoppedEarly {

@@ -78,8 +78,10 @@ func (x Index) Query(ctx context.Context, q Query) iter.Seq2[Row, error] {
 // Page returns one page of rows. Only a page without a cursor is the last, even if it is empty.
 func (x Index) Page(ctx context.Context, q Query) (Page, error) { return x.page(ctx, q, false) }
 
-// Count returns how many rows there are in all the query's pages, without fetching them. It is no snapshot.
+// Count returns how many rows there are in all the query's pages, without fetching them. It is no snapshot,
+// but a record that matches all along is counted once, however its sort fields change.
 func (x Index) Count(ctx context.Context, q Query) (uint64, error) {
+	q.Limit = min(q.Limit, 0) // Pages of a given size would not add up, since rows move between them.
 	return counted(q.Cursor, func(cursor string) (Page, error) {
 		q.Cursor = cursor
 		page, err := x.page(ctx, q, true)

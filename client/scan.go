@@ -55,6 +55,7 @@ func (x Index) ScanPage(ctx context.Context, s Scan) (Page, error) {
 
 // ScanCount returns how many there are, without fetching them.
 func (x Index) ScanCount(ctx context.Context, s Scan) (uint64, error) {
+	s.Limit = min(s.Limit, 0) // Pages of a given size would not add up, since rows move between them.
 	return counted(s.Cursor, func(cursor string) (Page, error) { return x.scan(ctx, s, cursor, true) })
 }
 

@@ -53,6 +53,7 @@ func (c *Client) Atomically(ctx context.Context, parts ...Part) ([]Commit, error
 	commits := make([]Commit, len(reply.Results))
 	for i, result := range reply.Results {
 		commits[i] = commitOf(result)
+		commits[i].Cut = reply.LeavesOut(req, i)
 	}
 	return commits, nil
 }

@@ -19,6 +19,9 @@ type Commit struct {
 	Record record.Doc
 	// Old is the record as it was, with [ReturnOld], if there was one.
 	Old record.Doc
+	// Cut says that Record and Old are left out, so their absence means nothing. Only a node of version 0.1.0
+	// does that, to the records of a transaction beyond the first 6 MiB.
+	Cut bool
 }
 
 // WriteOption adds to a write.
@@ -32,12 +35,19 @@ func option(set func(*api.WriteRequest)) WriteOption {
 }
 
 // IfVersion fails the write with [ErrConditionFailed] unless the record has this version.
-// Version 0 is that of an absent record. A [Row] without a version has 0 too, so it never passes for a record that exists.
+// No record has version 0, so that is [ErrInvalid]: it comes from a [Row] without a version. To create a record, use [IfAbsent].
 // It keeps a write from undoing one that you have not seen. The gain was not measured. It is off since it needs the version from an
 // earlier call. Give it when you write what you worked out from a read. journal/bugs/bug-versions-after-a-restore.md says how far it holds
 // after a restore.
 func IfVersion(version uint64) WriteOption {
-	return option(func(req *api.WriteRequest) { req.IfVersion = new(api.LSN(version)) })
+	return func(req *api.WriteRequest) error {
+		if version == 0 {
+			return api.Errorf(api.Error_INVALID, "IfVersion was given 0, which is no version. A row of an index has one only "+
+				"with Query.Full. To write only if there is no record, use IfAbsent")
+		}
+		req.IfVersion = new(api.LSN(version))
+		return nil
+	}
 }
 
 // IfAbsent fails the write with [ErrConditionFailed] if the record exists.

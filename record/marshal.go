@@ -88,8 +88,8 @@ func MarshalValue(from any) (Value, error) {
 	return ValueFromJSON(text)
 }
 
-// SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. A set
-// is never empty. One without members is stored as a mere map, so tag a field that may have none with omitzero.
+// SetOf is a set of numbers, strings or []byte, in a value for [Marshal] or [Unmarshal]. One without
+// members is stored as a mere map, but its size is 0, and members can be added.
 type SetOf[T any] struct {
 	Members []T `json:"$set"`
 }

@@ -21,6 +21,14 @@ func Set(members ...Value) Value {
 // IsSet reports whether a value is a set. Its list may have the members in any order, and more than once.
 func (v Value) IsSet() bool { return v.memberList() != nil }
 
+// IsEmptySet reports whether a value is what [Set] or [SetOf] makes of no members. That is a mere map, which
+// has no kind of member. But it has the size 0, and members can be added to it.
+func (v Value) IsEmptySet() bool {
+	fields, _ := v.Map()
+	name, list, rest, ok := fields.next()
+	return ok && len(rest) == 0 && string(name) == SetName && (list.Kind() == KindNull || list.Kind() == KindList && len(list.Raw()) == 0)
+}
+
 // MemberKind returns the kind of a set's members, or KindNull for any other value.
 func (v Value) MemberKind() Kind {
 	for member := range v.memberList().Items() {

@@ -88,7 +88,7 @@ func httpLimitsOfTransactions(c curl) {
 	const update = `{"table": "parts", "update": {"key": {"id": %d}, "set": {"a": 1}}}`
 	c.ok(transactGet, `{"gets": %s}`, manyParts(15, get))
 	c.refused(c.do(transactGet, `{"gets": `+manyParts(20, get)+`}`), "400 invalid", "split it")
-	c.equal(c.ok(transact, `{"writes": %s}`, manyParts(20, update)).get("cut"), "true")
+	c.equal(fmt.Sprint(strings.Count(c.ok(transact, `{"writes": %s}`, manyParts(20, update)).text, `"record":`)), "20")
 	changes := 0
 	for cursor, more := "null", true; more; {
 		page := c.ok("POST parts/changes", `{"cursor": %s}`, cursor)

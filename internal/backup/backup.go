@@ -8,12 +8,16 @@
 // Indexes are not copied. A restore builds them again.
 //
 //	backup.go   the rounds
+//	catalog.go  which tables there are, and their definitions
 //	holds.go    having the cluster keep changes meanwhile
 //	segment.go  reading one part of a table into files
 //	persist.go  waiting through outages
+//	strays.go   deleting the files of a command that has failed
+//	plan.go     what a restore is to make
 //	restore.go  making and loading the tables, and building their indexes
 //	replay.go   working out a table's records at a moment
 //	prune.go    giving up old moments
+//	verify.go   checking the files
 package backup
 
 import (
@@ -33,7 +37,6 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
 const (
@@ -48,12 +51,12 @@ const (
 	maxRestarts = 8
 )
 
-var errNewTable = errors.New("new tables keep coming before the backup can cut; run it again, and it goes on")
-
 // Options may be left zero.
 type Options struct {
 	// Keep is how long the cluster keeps changes for a backup that is slow or has stopped.
 	Keep time.Duration
+	// Every is the pause between the cuts of Follow.
+	Every time.Duration
 	// Workers is how many shards are read at a time.
 	Workers int
 	// FileBytes is the size of a file before compression.
@@ -68,15 +71,16 @@ type Options struct {
 type Backup struct {
 	Options
 	client *client.Client
-	store  store.Store
+	store  *trackedStore
 	id     uint64
-	// tables has those that the cluster had at the start of the round.
-	tables map[api.TableID]*table
+	// tables and newTables are as the catalog had them at the start of the round.
+	tables    map[api.TableID]*table
+	newTables *api.NewTables
+	// stale says that a round has failed, so that what is in memory may not agree with the store.
+	stale bool
 
 	// mu guards these while segments are being read.
-	mu sync.Mutex
-	// heldAt has when each table's hold was last set.
-	heldAt   map[string]time.Time
+	mu       sync.Mutex
 	manifest *archive.Manifest
 	savedAt  time.Time
 }
@@ -107,34 +111,33 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s,
 			api.ClusterName(m.Cluster))
 	}
-	return &Backup{
-		Options: options, client: c, store: s, id: m.ID, manifest: m,
-		tables: map[api.TableID]*table{}, heldAt: map[string]time.Time{},
-	}, nil
+	return &Backup{Options: options, client: c, store: &trackedStore{Store: s}, id: m.ID, manifest: m}, nil
 }
 
 // Manifest must not be changed.
 func (b *Backup) Manifest() *archive.Manifest { return b.manifest }
 
 // Cut returns once the backup can restore a moment that has every write which was acknowledged before the call.
-// After an error it may be called again, and goes on from where it was.
+// After an error it may be called again, and goes on from what it had saved.
 func (b *Backup) Cut(ctx context.Context) error {
-	var renewer sync.WaitGroup
-	defer renewer.Wait()
-	done := make(chan struct{})
-	defer close(done)
-	renewer.Go(func() { b.renewHolds(ctx, done) })
+	defer b.keepHolds(ctx)()
+	return b.cut(ctx)
+}
 
-	err := b.round(ctx)
-	for range maxRestarts {
-		if errors.Is(err, store.ErrChanged) {
+func (b *Backup) cut(ctx context.Context) (err error) {
+	for range 1 + maxRestarts {
+		if b.stale {
 			if err := b.reload(ctx); err != nil {
 				return err
 			}
-		} else if !errors.Is(err, errLostPlace) && !errors.Is(err, errNewTable) {
-			break
 		}
 		err = b.round(ctx)
+		if errors.Is(err, errLostPlace) || errors.Is(err, errCatalogChanged) {
+			continue
+		}
+		if b.stale = err != nil; !errors.Is(err, store.ErrChanged) {
+			break
+		}
 	}
 	if err != nil {
 		return err
@@ -146,26 +149,26 @@ func (b *Backup) Cut(ctx context.Context) error {
 	return nil
 }
 
-// reload goes on from a manifest that somebody else has saved, as a new run would.
+// reload goes on from the stored manifest, as a new run would.
 func (b *Backup) reload(ctx context.Context) error {
+	b.tables = nil
 	m, err := archive.Load(ctx, b.store)
 	if err != nil {
 		return err
 	}
-	if m.ID != b.manifest.ID {
+	if m.ID != b.id {
 		return fmt.Errorf("%v now has another backup than the one that this run began with", b.store)
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.manifest, b.tables = m, map[api.TableID]*table{}
+	b.manifest, b.stale = m, false
+	_ = b.store.deleteStrays(ctx, m) // They only take room.
 	return nil
 }
 
 // round cuts at a time that every shard has reached, and so is later than any change to a record that a snapshot has
-// left out. It reads the definitions before that, so a unique index that is ready in them holds at the cut.
+// left out.
 func (b *Backup) round(ctx context.Context) error {
 	began, err := b.followCatalog(ctx)
-	if began && err == nil { // A snapshot takes long, and the definitions would be old.
+	if began && err == nil { // A snapshot takes long, and the list of tables would be old.
 		if err = b.read(ctx, 0); err == nil {
 			_, err = b.followCatalog(ctx)
 		}
@@ -179,8 +182,10 @@ func (b *Backup) round(ctx context.Context) error {
 	if len(b.tables) == 0 {
 		b.manifest.ReachedUs = max(b.manifest.ReachedUs, b.client.Now().UnixMicro())
 	}
-	cutUs := max(b.manifest.ReachedUs, b.manifest.ThroughUs+1)
-	if err := b.checkNoNewTable(ctx); err != nil {
+	// A table that has been dropped ends before the cut, and yet with all its writes.
+	cutUs := max(b.manifest.ReachedUs, b.manifest.ThroughUs) + 1
+	view, err := b.confirmCatalog(ctx, cutUs)
+	if err != nil {
 		return err
 	}
 	if err := b.read(ctx, cutUs); err != nil {
@@ -191,113 +196,51 @@ func (b *Backup) round(ctx context.Context) error {
 			return err
 		}
 	}
-	b.noteCut(cutUs)
-	return b.manifest.Save(ctx, b.store)
+	cutShort := b.noteCut(cutUs)
+	if err := b.manifest.Save(ctx, b.store); err != nil {
+		return err
+	}
+	for _, c := range cutShort {
+		b.Warn(fmt.Errorf("table %s has gone while the backup did not hold it, so the backup lacks any writes to it after %s",
+			c.Table, archive.Moment(c.ThroughUs)))
+	}
+	_ = b.store.deleteStrays(ctx, b.manifest) // They only take room.
+	b.releaseDropped(ctx, view)
+	return nil
 }
 
-// checkNoNewTable must follow the choice of a cut. A table that has begun to serve since the round listed them may have
-// writes from before it.
-func (b *Backup) checkNoNewTable(ctx context.Context) error {
-	serving, err := b.servingTables(ctx)
-	for _, t := range serving {
-		if b.tables[t.Id] == nil {
-			return fmt.Errorf("table %s: %w", t.Name, errNewTable)
+// Confirm returns nil if every file that the manifest names is stored. If one is not it returns a *archive.Damage, but
+// first copies that table again, so that the last moment can be restored.
+func (b *Backup) Confirm(ctx context.Context) error {
+	for {
+		b.stale = true
+		if err := b.reload(ctx); err != nil {
+			return err
 		}
-	}
-	return err
-}
-
-func (b *Backup) servingTables(ctx context.Context) ([]*api.Table, error) {
-	view, err := readCatalog(ctx, b.client)
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Clone(view.Tables()), func(t *api.Table) bool { return t.Dropping || t.Restoring }), nil
-}
-
-func (b *Backup) noteCut(cutUs int64) {
-	m := b.manifest
-	m.ThroughUs = cutUs
-	for _, c := range m.Copies {
-		if t := b.tables[c.TableID]; t == nil || t.Table != c.Table { // A restored catalog may use an id again.
-			c.GoneUs, c.Cursors = cmp.Or(c.GoneUs, cutUs), nil
+		listing, _ := b.store.List(ctx) // Without one, each file is asked for.
+		lacking, err := b.manifest.Lacking(ctx, b.store, listing)
+		if len(lacking) == 0 {
+			return err
 		}
-	}
-	for _, t := range b.tables {
-		if !t.definition.EqualVT(t.SchemaAt(cutUs)) {
-			found := archive.Definition{Table: t.definition}
-			t.Schemas = append(t.Schemas, archive.Schema{FromUs: cutUs, AfterUs: t.ThroughUs, Table: found})
+		var faults error
+		for c, fault := range lacking {
+			c.Cursors, faults = nil, errors.Join(faults, explainLack(c, fault))
 		}
-		t.FromUs, t.ThroughUs = cmp.Or(t.FromUs, cutUs), cutUs
+		err = b.manifest.Save(ctx, b.store)
+		if errors.Is(err, store.ErrChanged) { // A prune may have deleted those files.
+			continue
+		}
+		if b.stale = err != nil; err == nil {
+			err = b.Cut(ctx)
+		}
+		return cmp.Or(err, faults)
 	}
 }
 
-// followCatalog has each table keep its changes, and gives it a copy. It reports whether any has yet to reach its first
-// cut.
-func (b *Backup) followCatalog(ctx context.Context) (began bool, _ error) {
-	serving, err := b.servingTables(ctx)
-	if err != nil {
-		return false, err
-	}
-	fresh := func(id api.TableID) bool { return b.tables[id] == nil || b.tables[id].Cursors == nil }
-	var holds errgroup.Group
-	holds.SetLimit(b.Workers)
-	for _, listed := range serving {
-		if fresh(listed.Id) {
-			holds.Go(func() error { return b.hold(ctx, listed.Name) })
-		}
-	}
-	if err := holds.Wait(); errors.Is(err, client.ErrNoTable) {
-		return false, fmt.Errorf("%w: %w", errLostPlace, err)
-	} else if err != nil {
-		return false, err
-	}
-	tables := map[api.TableID]*table{}
-	for _, listed := range serving {
-		t := b.tables[listed.Id]
-		if fresh(listed.Id) {
-			t = newTable(b.copyOf(listed))
-		}
-		t.definition, tables[listed.Id], began = definitionOf(listed), t, began || t.FromUs == 0
-	}
-	b.tables = tables
-	return began, nil
-}
-
-// copyOf returns the copy that can go on, or else a new one. That replaces any which ended before its first cut.
-func (b *Backup) copyOf(t *api.Table) *archive.Copy {
-	m := b.manifest
-	next := &archive.Copy{Table: t.Name, TableID: t.Id, SinceUs: m.ThroughUs, Cursors: make([]string, len(t.Ranges))}
-	for _, c := range m.Copies {
-		if c.TableID == t.Id && c.Table == t.Name && c.Cursors != nil {
-			return c
-		}
-	}
-	m.Copies = append(slices.DeleteFunc(m.Copies, func(c *archive.Copy) bool { return c.TableID == t.Id && c.ThroughUs == 0 }), next)
-	return next
-}
-
-// definitionOf leaves out where a table's shards are, and what is under way. WantedShards says how many it has.
-func definitionOf(t *api.Table) *api.Table {
-	d := &api.Table{
-		Name: t.Name, Key: t.Key, PartitionFields: t.PartitionFields, Types: t.Types, NarrowNumbers: t.NarrowNumbers,
-		Labels:   t.Labels,
-		Replicas: t.Replicas, Expires: t.Expires, Changes: t.Changes, Origin: t.Origin,
-		WantedShards:  cmp.Or(t.WantedShards, uint32(len(t.Ranges))),
-		CreatedShards: t.CreatedShards, MinShards: t.MinShards,
-	}
-	for _, x := range t.LocalIndexes {
-		d.LocalIndexes = append(d.LocalIndexes, &api.Index{Name: x.Name, Definition: x.Definition})
-	}
-	for _, x := range t.Indexes {
-		if topology.IndexNamed(t, x.Name) == x && x.State <= api.Index_READY {
-			d.Indexes = append(d.Indexes, &api.Index{
-				Name: x.Name, Definition: x.Definition, State: x.State,
-				CreatedShards: x.CreatedShards, MinShards: x.MinShards,
-			})
-		}
-	}
-	return d
+func explainLack(c *archive.Copy, fault error) error {
+	return fmt.Errorf("%w, so table %s cannot be restored up to %s; put the file back, or give those moments up with "+
+		"`ledgerline backup prune --before %s` once `ledgerline backup` has copied the table again",
+		fault, c.Table, archive.Moment(c.ThroughUs), archive.Moment(c.ThroughUs+1))
 }
 
 // read takes every segment past its snapshot, or up to a time unless that is 0. A table that has lost
@@ -332,9 +275,10 @@ func (b *Backup) read(ctx context.Context, untilUs int64) error {
 }
 
 // Follow cuts again and again, until the context ends or the cluster refuses the caller.
-func (b *Backup) Follow(ctx context.Context, interval time.Duration) error {
-	for sleep(ctx, interval); ctx.Err() == nil; sleep(ctx, interval) {
-		switch err := b.Cut(ctx); {
+func (b *Backup) Follow(ctx context.Context) error {
+	defer b.keepHolds(ctx)()
+	for sleep(ctx, b.Every); ctx.Err() == nil; sleep(ctx, b.Every) {
+		switch err := b.cut(ctx); {
 		case err == nil:
 		case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthenticated):
 			return err

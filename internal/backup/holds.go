@@ -3,87 +3,173 @@ package backup
 import (
 	"context"
 	"errors"
-	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
-// A hold has a table keep its changes for one backup. It is part of the table's definition, and lapses by itself.
+// A hold has a table keep its changes for one backup, even after a drop. It is part of the table's definition, and
+// lapses by itself. One more hold is on new tables, which begin with a copy of it.
 
-func (b *Backup) hold(ctx context.Context, table string) error {
-	err := b.setHold(ctx, table, &api.ChangeRetention{KeepS: uint32(b.Keep.Seconds())})
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if errors.Is(err, client.ErrNoTable) {
-		delete(b.heldAt, table)
-	} else if err == nil {
-		b.heldAt[table] = time.Now()
+// holdable is a table, or the tables that are yet to be made.
+type holdable struct {
+	subject *api.SetChanges
+	holds   []*api.BackupHold
+	// dropped says that its holds can only be ended.
+	dropped bool
+}
+
+func holdables(view *topology.View) (all []holdable) {
+	byID := !version.Lacks(view.Format, version.Format5)
+	if byID {
+		all = append(all, holdable{subject: &api.SetChanges{NewTables: true}, holds: newTables(view).GetHolds()})
 	}
-	return err
+	for _, t := range view.TablesWithDropped() {
+		if t.Restoring || topology.Discarded(t) {
+			continue
+		}
+		subject := &api.SetChanges{Table: t.Name}
+		if byID {
+			subject.TableId = t.Id
+		}
+		all = append(all, holdable{subject, t.Backups, t.Dropping})
+	}
+	return all
 }
 
-func (b *Backup) setHold(ctx context.Context, table string, keep *api.ChangeRetention) error {
-	return alter(ctx, b.client, &api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: table, Backup: b.id, Retention: keep}}})
+func newTables(view *topology.View) *api.NewTables {
+	return view.Shard(api.CatalogShard).GetNewTables()
 }
 
-// renewHolds is seldom at work, since a hold is part of its table's definition, which every shard logs.
-func (b *Backup) renewHolds(ctx context.Context, done <-chan struct{}) {
-	for {
-		b.mu.Lock()
-		heldAt := maps.Clone(b.heldAt)
-		b.mu.Unlock()
-		for table, at := range heldAt {
-			if time.Since(at) > b.Keep/8 {
-				_ = b.hold(ctx, table) // It is tried again, and a hold that lapses is noticed.
+// holdOf returns a backup's hold, or nil.
+func holdOf(holds []*api.BackupHold, backup uint64) *api.BackupHold {
+	if at := slices.IndexFunc(holds, func(h *api.BackupHold) bool { return h.Backup == backup }); at >= 0 {
+		return holds[at]
+	}
+	return nil
+}
+
+// change ends a backup's hold if keep is nil.
+func (h holdable) change(backup uint64, keep *api.ChangeRetention) *api.SetChanges {
+	change := h.subject.CloneVT()
+	change.Backup, change.Retention = backup, keep
+	return change
+}
+
+// changeHolds makes its changes side by side, each within a time, since one may wait for a shard that is down. It passes
+// over the tables that have been dropped meanwhile.
+func changeHolds(ctx context.Context, c *client.Client, changes []*api.SetChanges, timeout time.Duration) error {
+	var workers errgroup.Group
+	workers.SetLimit(DefaultWorkers)
+	for _, change := range changes {
+		workers.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			err := alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: change}})
+			if errors.Is(err, client.ErrNoTable) {
+				return nil
+			}
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+// holdTime is longer than Keep, which counts from when the backup stops. Its last renewal and its last cut are earlier.
+func (b *Backup) holdTime() time.Duration {
+	return min(b.Keep+b.Keep/4+b.Every+time.Second, schema.MaxKeepSeconds*time.Second).Truncate(time.Second)
+}
+
+// dueHolds returns those that are missing or old. That is seldom any, since every shard logs a hold on its table.
+func (b *Backup) dueHolds(view *topology.View) (due []*api.SetChanges) {
+	keep := &api.ChangeRetention{KeepS: uint32(b.holdTime().Seconds())}
+	leastMs := b.client.Now().Add(b.holdTime() - b.Keep/8).UnixMilli()
+	for _, h := range holdables(view) {
+		if has := holdOf(h.holds, b.id); !h.dropped && (!keep.EqualVT(has.GetRetention()) || has.UntilMs < leastMs) {
+			due = append(due, h.change(b.id, keep))
+		}
+	}
+	return due
+}
+
+// keepHolds renews the holds until the function that it returns is called.
+func (b *Backup) keepHolds(ctx context.Context) (stop func()) {
+	var renewer sync.WaitGroup
+	done := make(chan struct{})
+	renewer.Go(func() {
+		for {
+			select {
+			case <-time.After(b.Keep / 16):
+			case <-done:
+				return
+			}
+			if view, err := readCatalog(ctx, b.client); err == nil {
+				// It is tried again, and a hold that lapses is noticed.
+				_ = changeHolds(ctx, b.client, b.dueHolds(view), max(b.Keep/16, time.Second))
 			}
 		}
-		select {
-		case <-time.After(b.Keep / 16):
-		case <-done:
-			return
-		}
+	})
+	return func() {
+		close(done)
+		renewer.Wait()
 	}
+}
+
+// Grace returns for how long a backup that stops now, with its last cut at some time, can go on without a gap.
+func (b *Backup) Grace(throughUs int64) time.Duration {
+	left := b.holdTime() - b.Keep/8 - b.client.Now().Sub(time.UnixMicro(throughUs))
+	return min(max(left.Truncate(time.Second), 0), b.Keep)
 }
 
 // Release lets the cluster stop keeping changes for this backup. A later run then copies the records again, beside what
 // is there.
 func (b *Backup) Release(ctx context.Context) error {
-	for _, t := range b.tables {
-		if t.definition.Changes == nil { // A feed keeps the changes anyway, so a later run may still be able to go on.
-			t.Cursors = nil
-		}
-	}
-	saved := b.manifest.Save(ctx, b.store)
-	var releases errgroup.Group
-	releases.SetLimit(b.Workers)
-	for table := range b.heldAt {
-		releases.Go(func() error {
-			if err := b.setHold(ctx, table, nil); !errors.Is(err, client.ErrNoTable) {
-				return err
+	var saved error
+	if !b.stale {
+		for _, t := range b.tables {
+			if t.listed.Changes == nil { // A feed keeps the changes anyway, so a later run may still be able to go on.
+				t.Cursors = nil
 			}
-			return nil
-		})
+		}
+		saved = b.manifest.Save(ctx, b.store)
+		b.stale = saved != nil
 	}
-	return errors.Join(saved, releases.Wait())
+	_, err := release(ctx, b.client, func(backup uint64) bool { return backup == b.id })
+	return errors.Join(saved, err)
 }
 
-// ReleaseAll ends the holds of all backups, and returns how many there were.
+// ReleaseAll ends the holds of all backups, and returns how many there were on tables.
 func ReleaseAll(ctx context.Context, c *client.Client) (released int, _ error) {
-	view, err := readCatalog(ctx, c)
-	if err != nil {
-		return 0, err
-	}
-	for _, t := range view.Tables() {
-		for _, hold := range t.Backups {
-			if err := alter(ctx, c, &api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: &api.SetChanges{Table: t.Name, Backup: hold.Backup}}}); err != nil {
-				return released, err
-			}
-			released++
+	return release(ctx, c, func(uint64) bool { return true })
+}
+
+func release(ctx context.Context, c *client.Client, chosen func(backup uint64) bool) (released int, _ error) {
+	// The holds on new tables end first, since a table that is made meanwhile gets them.
+	for _, ofNewTables := range []bool{true, false} {
+		view, err := readCatalog(ctx, c)
+		if err != nil {
+			return 0, err
 		}
+		var ends []*api.SetChanges
+		for _, h := range holdables(view) {
+			for _, hold := range h.holds {
+				if chosen(hold.Backup) && h.subject.NewTables == ofNewTables {
+					ends = append(ends, h.change(hold.Backup, nil))
+				}
+			}
+		}
+		if err := changeHolds(ctx, c, ends, outageTimeout); err != nil {
+			return 0, err
+		}
+		released = len(ends)
 	}
 	return released, nil
 }

@@ -43,11 +43,15 @@ func alter(ctx context.Context, c *client.Client, req *api.AlterRequest) error {
 	})
 }
 
+// readCatalog refuses a copy that leaves tables out, since those would pass for dropped.
 func readCatalog(ctx context.Context, c *client.Client) (view *topology.View, _ error) {
 	err := persist(ctx, func() error {
 		whole, err := c.Catalog(ctx)
-		view = new(topology.View).Apply(whole)
+		view = new(topology.View).Apply(topology.ShowDropped(whole))
 		return err
 	})
+	if err == nil && len(view.OnlyTables) > 0 {
+		err = api.Errorf(api.Error_FORBIDDEN, "this API key sees only some tables; backups and restores need the grant *:admin")
+	}
 	return view, err
 }

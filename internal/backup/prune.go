@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
@@ -19,14 +18,18 @@ import (
 //
 //  1. It folds each table's older changes into its records, in new files.
 //  2. It lists the files that are there.
-//  3. It replaces the manifest.
+//  3. It replaces the manifest, if every file that the new one names is there.
 //  4. It deletes the listed files that the new manifest does not name.
 //
 // A running backup may have stored a file that it has yet to name. If step 2 lists that file, the backup read its
 // manifest before step 3, and so can no longer save it. It then reads the new one, and fetches those changes again.
 
-// maxSwaps is how often a prune tries to get its manifest in between those of a running backup.
-const maxSwaps = 100
+const (
+	// maxSwaps is how often a prune tries to get its manifest in between those of a running backup.
+	maxSwaps = 100
+	// cleanupTimeout bounds the time in which a prune that has failed, or was interrupted, deletes its files.
+	cleanupTimeout = 30 * time.Second
+)
 
 // Pruned says what a prune has done.
 type Pruned struct {
@@ -37,49 +40,81 @@ type Pruned struct {
 
 // Prune gives up a backup's moments before a time. It always keeps the last one.
 func Prune(ctx context.Context, s store.Store, before time.Time) (Pruned, error) {
-	m, err := archive.Load(ctx, s)
-	if err != nil {
-		return Pruned{}, err
+	for tries := 0; ; tries++ {
+		m, err := archive.Load(ctx, s)
+		if err == nil {
+			err = m.Complete(s)
+		}
+		if err != nil {
+			return Pruned{}, err
+		}
+		tracked, atUs := &trackedStore{Store: s}, max(min(before.UnixMicro(), m.ThroughUs), m.PrunedUs, 1)
+		var pruned Pruned
+		folds, err := foldAll(ctx, tracked, m, atUs)
+		if err == nil {
+			pruned, err = replace(ctx, tracked, m, atUs, folds)
+		}
+		if err == nil {
+			return pruned, nil
+		}
+		latest := cleanUp(ctx, tracked, err)
+		_, damaged := errors.AsType[*archive.Damage](err)
+		overtaken := latest != nil && latest.Prunes != m.Prunes && (damaged || errors.Is(err, store.ErrChanged))
+		if !overtaken || tries == maxRestarts {
+			return Pruned{}, err
+		}
 	}
-	if err := m.Complete(s); err != nil {
-		return Pruned{}, err
-	}
-	atUs := max(min(before.UnixMicro(), m.ThroughUs), m.PrunedUs, 1)
-	var folds []archive.Fold
+}
+
+// foldAll is step 1.
+func foldAll(ctx context.Context, s store.Store, m *archive.Manifest, atUs int64) (folds []archive.Fold, _ error) {
 	for _, c := range m.Copies {
 		if c.FromUs >= atUs || c.ThroughUs < atUs {
 			continue
 		}
 		r, err := newReplay(ctx, s, c, atUs)
 		if err != nil {
-			return Pruned{}, err
+			return nil, err
 		}
 		if !slices.ContainsFunc(r.files, func(f archive.File) bool { return f.Kind == archive.Changes && f.FoldsInto(atUs) }) {
 			continue
 		}
 		records, err := fold(ctx, r)
 		if err != nil {
-			return Pruned{}, fmt.Errorf("nothing was pruned: %w", err)
+			return nil, fmt.Errorf("nothing was pruned: %w", err)
 		}
 		folds = append(folds, archive.Fold{TableID: c.TableID, FromUs: c.FromUs, Records: records})
 	}
+	return folds, nil
+}
+
+// replace is steps 2 to 4.
+func replace(ctx context.Context, s store.Store, first *archive.Manifest, atUs int64, folds []archive.Fold) (Pruned, error) {
 	listed, err := s.List(ctx)
 	if err != nil {
 		return Pruned{}, err
 	}
-	if m, err = savePruned(ctx, s, m, atUs, folds); err != nil {
+	m, err := savePruned(ctx, s, first, atUs, folds, listed)
+	if err != nil {
 		return Pruned{}, err
 	}
 	unused, err := m.Unused(ctx, s, listed)
 	if err != nil {
 		return Pruned{}, err
 	}
-	deleters, ctx := errgroup.WithContext(ctx)
-	deleters.SetLimit(DefaultWorkers)
-	for _, name := range unused {
-		deleters.Go(func() error { return s.Delete(ctx, name) })
+	return Pruned{m, len(unused)}, deleteAll(ctx, s, unused)
+}
+
+// cleanUp deletes the files of a prune that has failed, as far as it can, and returns the latest manifest or nil. If room
+// was lacking it also deletes what killed commands have left, by a prune that gives up nothing.
+func cleanUp(ctx context.Context, s *trackedStore, failure error) *archive.Manifest {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	m, err := archive.Load(ctx, s)
+	if err == nil && s.deleteStrays(ctx, m) == nil && errors.Is(failure, syscall.ENOSPC) {
+		_, _ = replace(ctx, s, m, max(m.PrunedUs, 1), nil)
 	}
-	return Pruned{m, len(unused)}, deleters.Wait()
+	return m
 }
 
 // fold stores a table's records as of a moment.
@@ -114,7 +149,7 @@ func fold(ctx context.Context, r *replay) (files []archive.File, _ error) {
 
 // savePruned changes the latest manifest. A backup that has gone on since the first has added only later changes.
 func savePruned(ctx context.Context, s store.Store, first *archive.Manifest, atUs int64,
-	folds []archive.Fold,
+	folds []archive.Fold, listed []string,
 ) (*archive.Manifest, error) {
 	for range maxSwaps {
 		m, err := archive.Load(ctx, s)
@@ -126,6 +161,13 @@ func savePruned(ctx context.Context, s store.Store, first *archive.Manifest, atU
 		}
 		if err := m.Prune(ctx, s, atUs, folds); err != nil {
 			return nil, err
+		}
+		lacking, err := m.Lacking(ctx, s, listed)
+		for c, fault := range lacking {
+			err = errors.Join(err, explainLack(c, fault))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("nothing was pruned: %w", err)
 		}
 		if err := m.Save(ctx, s); !errors.Is(err, store.ErrChanged) {
 			return m, err

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,15 +14,24 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // A restore keeps no state but that of its tables, so it can be run again after any crash:
 //
-//	made, and serving nobody → loaded, which may be repeated → given indexes, which ends the loading → serving
+//	made, and serving nobody → loaded, which may be repeated → given indexes, which ends the loading → counted → serving
 //
 // No table serves until every one has been loaded, and so every file has been checked.
+
+// Side says which definition to take, for a moment at which the backup cannot tell which one held.
+type Side string
+
+// With neither, such a restore is refused.
+const (
+	Earlier Side = "earlier"
+	Later   Side = "later"
+)
 
 // RestoreOptions may be left zero.
 type RestoreOptions struct {
@@ -35,12 +42,19 @@ type RestoreOptions struct {
 	As     string
 	// Shards is how many each table and index gets, instead of as many as it had.
 	Shards int
+	// ResumeExpiry has records expire as they did at the moment.
+	ResumeExpiry bool
+	Definitions  Side
+	// WithoutIndexes names indexes that are not to be built, each as TABLE/INDEX with the table's name in the backup.
+	WithoutIndexes []string
 	// Workers is how many files are loaded at a time.
 	Workers int
 	// MemoryBytes bounds the changes that are held at a time. With more, the files are read several times.
 	MemoryBytes int64
 	// Progress is told how many rows a step has gone through. Its calls do not overlap.
 	Progress func(step string, done, total int64)
+	// Resuming is told if the moment is that of an interrupted run, and so may not be the last.
+	Resuming func(at time.Time)
 }
 
 // Restored says what a restore has done.
@@ -49,7 +63,7 @@ type Restored struct {
 	Tables []string  `json:"tables"`
 	// Records counts those that this run has loaded.
 	Records int64 `json:"records"`
-	// Warnings name the settings of which the backup cannot tell whether they held at the moment.
+	// Warnings say what is left for the operator to do or to know.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -58,51 +72,49 @@ type restore struct {
 	client *client.Client
 	store  store.Store
 	atUs   int64
-	// from names the backup and the moment.
-	from   string
 	result Restored
-	loaded atomic.Int64
-}
-
-// target is one table to be restored.
-type target struct {
-	name       string
-	definition *api.Table
-	replay     *replay
-	// creation is nil if an earlier run has made the table.
-	creation *api.AlterRequest
 }
 
 // Restore returns once the tables serve, with their indexes ready. If it returns tables and an error, they serve, but
-// the build of an index has failed.
+// an index that was still being built at the moment has failed.
 func Restore(ctx context.Context, c *client.Client, s store.Store, options RestoreOptions) (Restored, error) {
 	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	if options.Progress == nil {
 		options.Progress = func(string, int64, int64) {}
 	}
+	if options.Resuming == nil {
+		options.Resuming = func(time.Time) {}
+	}
 	r := &restore{RestoreOptions: options, client: c, store: s}
 	targets, err := r.loadAll(ctx)
-	if err != nil {
-		return Restored{}, err
+	if err == nil {
+		err = sideBySide(ctx, targets, r.createIndexes)
 	}
-	r.result.Records = r.loaded.Load()
-	if err := sideBySide(ctx, targets, r.createIndexes); err != nil {
+	if err != nil {
 		return Restored{}, err
 	}
 	var failures error
 	for _, t := range targets {
 		for _, x := range t.definition.Indexes {
-			if err := r.awaitIndex(ctx, t, x); ctx.Err() == nil && errors.Is(err, client.ErrIndexNotReady) {
-				err = fmt.Errorf("table %s serves without one of its indexes: %w", t.name, err)
-				failures = errors.Join(failures, err)
-			} else if err != nil {
+			switch err := r.awaitIndex(ctx, t, x); {
+			case err == nil:
+			case ctx.Err() != nil || !errors.Is(err, client.ErrIndexNotReady):
 				return Restored{}, err
+			case x.State == api.Index_READY:
+				return Restored{}, fmt.Errorf("no table serves yet, since %s would lack an index that it had: %w\n"+
+					"To have it serve without, run this again with --without-index %s/%s. Or drop it, and choose another moment",
+					t.name, err, t.definition.Name, x.Name)
+			default:
+				err = fmt.Errorf("table %s serves without an index that was still being built at that moment: %w", t.name, err)
+				failures = errors.Join(failures, err)
 			}
 		}
 	}
-	if err := sideBySide(ctx, targets, r.finish); err != nil {
-		return Restored{}, err
+	for _, step := range []func(context.Context, *target) error{r.checkCount, r.finish} {
+		if err := sideBySide(ctx, targets, step); err != nil {
+			return Restored{}, err
+		}
 	}
 	return r.result, failures
 }
@@ -115,17 +127,6 @@ func sideBySide(ctx context.Context, targets []*target, step func(context.Contex
 		steps.Go(func() error { return step(ctx, t) })
 	}
 	return steps.Wait()
-}
-
-func (r *restore) finish(ctx context.Context, t *target) error {
-	d := t.definition
-	finish := &api.FinishRestore{
-		Table: t.name, From: r.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards,
-	}
-	if r.Shards == 0 { // An application may then still repeat the request by which it created the table.
-		finish.CreatedShards = d.CreatedShards
-	}
-	return alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
 }
 
 // loadAll makes and fills the tables. If a prune has deleted files under it, it goes on from the new ones.
@@ -144,100 +145,16 @@ func (r *restore) loadAll(ctx context.Context) ([]*target, error) {
 	if _, damaged := errors.AsType[*archive.Damage](err); !damaged {
 		return targets, err
 	}
-	if latest, failure := archive.Load(ctx, r.store); failure == nil && latest.Prunes != m.Prunes {
+	latest, failure := archive.Load(ctx, r.store)
+	if failure != nil { // The whole store is away, and the file may return with it.
+		return nil, errors.Join(err, failure)
+	}
+	if latest.Prunes != m.Prunes {
 		if _, _, err = latest.Choose(r.store, r.atUs, r.Tables); err == nil {
-			r.At = r.result.At
 			return r.loadAll(ctx)
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("nothing was restored: %w", err), r.abandon(ctx, targets))
-}
-
-// plan returns the tables that do not serve yet.
-func (r *restore) plan(ctx context.Context, m *archive.Manifest) (targets []*target, _ error) {
-	if r.As != "" && len(r.Tables) != 1 {
-		return nil, errors.New("a new name is for a single table; choose that with --table")
-	}
-	view, err := readCatalog(ctx, r.client)
-	if err != nil {
-		return nil, err
-	}
-	backup := fmt.Sprintf("backup %016x at ", m.ID)
-	var copies []*archive.Copy
-	if r.atUs, copies, err = m.Choose(r.store, r.moment(view, backup), r.Tables); err != nil {
-		return nil, err
-	}
-	r.from, r.result = backup+archive.Moment(r.atUs), Restored{At: time.UnixMicro(r.atUs).UTC()}
-	resuming := slices.ContainsFunc(view.Tables(), func(t *api.Table) bool { return t.Restoring && t.Origin.From == r.from })
-	for _, c := range copies {
-		t := &target{name: cmp.Or(r.As, c.Table), definition: r.definitionOf(c)}
-		r.result.Tables = append(r.result.Tables, t.name)
-		switch existing := view.TableNamed(t.name); {
-		case existing == nil:
-		case !resuming || existing.Dropping || existing.Origin.GetFrom() != r.from:
-			return nil, fmt.Errorf("the cluster already has a table %q; drop it first, or restore it under another name with --table and --as", t.name)
-		case !existing.Restoring:
-			continue
-		}
-		if t.replay, err = newReplay(ctx, r.store, c, r.atUs); err != nil {
-			return nil, err
-		}
-		if view.TableNamed(t.name) == nil {
-			t.creation = r.creation(t, r.originOf(t, c, m.Cluster == view.Cluster), view)
-		}
-		targets = append(targets, t)
-	}
-	return targets, nil
-}
-
-// definitionOf returns the table's definition at the cut before the moment. If the next cut found another, the backup
-// cannot tell which one held. Records then get no expiry that is uncertain, since it could delete them wrongly.
-func (r *restore) definitionOf(c *archive.Copy) *api.Table {
-	before, after := c.SchemaAt(r.atUs).CloneVT(), c.NextSchema(r.atUs)
-	if after == nil {
-		return before
-	}
-	warn := func(what string) {
-		r.result.Warnings = append(r.result.Warnings,
-			fmt.Sprintf("table %s: between the cuts before and after this moment, %s", c.Table, what))
-	}
-	if before.Expires != after.Expires {
-		before.Expires = ""
-		warn("its expiry was changed, so it is restored with none; `ledgerline table expire` sets one")
-	}
-	if !slices.EqualFunc(before.Indexes, after.Indexes, (*api.Index).EqualVT) || !before.Changes.EqualVT(after.Changes) {
-		warn("its indexes or its change feed were changed; it is restored with the earlier ones")
-	}
-	return before
-}
-
-// moment returns the one that was asked for, or else that of a restore which was interrupted, since the backup may have
-// gone on.
-func (r *restore) moment(view *topology.View, backup string) int64 {
-	if !r.At.IsZero() {
-		return max(r.At.UnixMicro(), 1)
-	}
-	for _, t := range view.Tables() {
-		wanted := len(r.Tables) == 0 || t.Name == r.As || r.As == "" && slices.Contains(r.Tables, t.Name)
-		if text, ours := strings.CutPrefix(t.Origin.GetFrom(), backup); ours && wanted && t.Restoring {
-			if at, err := time.Parse(time.RFC3339Nano, text); err == nil {
-				return at.UnixMicro()
-			}
-		}
-	}
-	return 0
-}
-
-func (r *restore) originOf(t *target, c *archive.Copy, sameCluster bool) *api.Origin {
-	origin := &api.Origin{From: r.from}
-	for _, f := range t.replay.files {
-		origin.AfterVersion = max(origin.AfterVersion, f.MaxVersion)
-	}
-	if sameCluster && t.name == c.Table {
-		origin.Replaces = append(slices.Clone(t.definition.Origin.GetReplaces()), c.TableID)
-		origin.Replaces = origin.Replaces[max(len(origin.Replaces)-schema.MaxReplaced, 0):]
-	}
-	return origin
+	return nil, errors.Join(fmt.Errorf("nothing was restored: %w", err), sideBySide(ctx, targets, r.abandon))
 }
 
 func (r *restore) create(ctx context.Context, t *target) error {
@@ -247,89 +164,173 @@ func (r *restore) create(ctx context.Context, t *target) error {
 	return alter(ctx, r.client, t.creation)
 }
 
-func (r *restore) load(ctx context.Context, t *target) error {
+func (r *restore) find(ctx context.Context, t *target) (*api.Table, error) {
 	view, err := readCatalog(ctx, r.client)
-	switch made := view.TableNamed(t.name); {
-	case err != nil:
-		return err
-	case made.GetOrigin().GetFrom() != r.from:
-		return fmt.Errorf("table %q has been dropped or replaced meanwhile", t.name)
-	case len(made.Indexes) > 0: // The catalog lets only a restore make them, which has then loaded the table.
-		return nil
-	default:
-		return r.fill(ctx, t, made)
+	if err != nil {
+		return nil, err
 	}
+	return t.isIn(view)
 }
 
-// fill gives each key only its last record, so the order of the loads does not matter.
-func (r *restore) fill(ctx context.Context, t *target, table *api.Table) error {
+// load gives each key only its last record, so the order of the loads does not matter.
+func (r *restore) load(ctx context.Context, t *target) error {
+	table, err := r.find(ctx, t)
+	if err != nil {
+		return err
+	}
+	// The catalog lets only a restore make indexes, which has then loaded the table. The records are still counted.
+	loaded := len(table.Indexes) > 0
+	var count atomic.Int64
 	t.replay.workers, t.replay.memoryBytes = r.Workers, r.MemoryBytes
 	t.replay.progress = func(done, total int64) { r.Progress("Loading "+t.name, done, total) }
-	return t.replay.run(ctx, func(ctx context.Context, records []*api.Change) error {
-		req := &api.LoadRequest{Table: table.Id, Records: make([][]byte, len(records))}
-		for i, c := range records {
-			req.Records[i] = c.Record
+	err = t.replay.run(ctx, func(ctx context.Context, records []*api.Change) error {
+		if count.Add(int64(len(records))); loaded {
+			return nil
 		}
-		r.loaded.Add(int64(len(records)))
-		return persist(ctx, func() (err error) {
+		return r.send(ctx, table.Id, records)
+	})
+	if t.records = count.Load(); !loaded {
+		r.result.Records += t.records
+	}
+	return err
+}
+
+// send goes on for as long as some of the records get through.
+func (r *restore) send(ctx context.Context, table api.TableID, records []*api.Change) error {
+	req := &api.LoadRequest{Table: table, Records: make([][]byte, len(records))}
+	for i, c := range records {
+		req.Records[i] = c.Record
+	}
+	for {
+		left := len(req.Records)
+		err := persist(ctx, func() (err error) {
 			req.Records, err = r.client.Load(ctx, req)
 			return err
 		})
-	})
+		if err == nil || len(req.Records) == left {
+			return err
+		}
+	}
 }
 
-// creation gives up five replicas on a cluster that has no room for them.
-func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *api.AlterRequest {
-	d := t.definition
-	create := &api.CreateTable{
-		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers,
-		Labels: d.Labels,
-		Shards: cmp.Or(uint32(r.Shards), d.WantedShards), Origin: origin,
-	}
-	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })
-	if int(d.Replicas) <= len(active) {
-		create.Replicas = d.Replicas
-	}
-	for _, x := range d.LocalIndexes {
-		create.Indexes = append(create.Indexes, &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition})
-	}
-	return &api.AlterRequest{Change: &api.AlterRequest_CreateTable{CreateTable: create}}
-}
-
-// abandon drops the tables, since no second run could finish them. It looks again before each try, so that a drop whose
-// outcome is unknown is not repeated on a later table of the name.
-func (r *restore) abandon(ctx context.Context, targets []*target) error {
+// changeUnfinished makes a change to a target's table unless that has gone or serves. It looks again before each try,
+// so that a change whose outcome is unknown is not repeated on a later table of the name.
+func (r *restore) changeUnfinished(ctx context.Context, t *target, req *api.AlterRequest) error {
 	return persist(ctx, func() error {
 		view, err := readCatalog(ctx, r.client)
-		for _, t := range targets {
-			if made := view.TableNamed(t.name); err == nil && made.GetRestoring() && made.Origin.From == r.from {
-				err = r.client.Table(t.name).Drop(ctx)
-			}
+		if err != nil {
+			return err
 		}
-		return err
+		made, _ := t.isIn(view)
+		if !made.GetRestoring() {
+			return nil
+		}
+		if !version.Lacks(view.Format, version.Format5) {
+			req.IfTable = made.Id
+		}
+		if _, err := r.client.Alter(ctx, req); !errors.Is(err, client.ErrNoIndex) {
+			return err
+		}
+		return nil
 	})
 }
 
-// createIndexes leaves alone those that an earlier run has made.
+// abandon drops a table, since no second run could finish it.
+func (r *restore) abandon(ctx context.Context, t *target) error {
+	return r.changeUnfinished(ctx, t, &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.name}})
+}
+
+func (r *restore) dropIndex(ctx context.Context, t *target, x *api.Index) error {
+	name := &api.IndexName{Table: t.name, Index: x.Name}
+	return r.changeUnfinished(ctx, t, &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: name}})
+}
+
+// createIndexes keeps those that an earlier run has made, if this one wants them too.
 func (r *restore) createIndexes(ctx context.Context, t *target) error {
-	view, err := readCatalog(ctx, r.client)
+	table, err := r.find(ctx, t)
+	if err != nil {
+		return err
+	}
+	kept := map[string]bool{}
+	for _, x := range table.Indexes {
+		x = cmp.Or(topology.IndexNamed(table, x.Name), x)
+		if sameIndex(x, topology.IndexNamed(t.definition, x.Name)) && !topology.Dropping(x) {
+			kept[x.Name] = true
+		} else if err := r.dropIndex(ctx, t, x); err != nil {
+			return err
+		}
+	}
 	for _, x := range t.definition.Indexes {
-		if err != nil || topology.IndexNamed(view.TableNamed(t.name), x.Name) != nil {
+		if kept[x.Name] {
 			continue
 		}
-		create := &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: r.from}
+		create := &api.CreateIndex{Name: &api.IndexName{Table: t.name, Index: x.Name}, Definition: x.Definition.CloneVT(), RestoredFrom: t.from}
 		if r.Shards == 0 {
 			create.CreatedShards, create.MinShards = x.CreatedShards, x.MinShards
 		} else {
 			create.Definition.Shards = uint32(r.Shards)
 		}
-		err = alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}})
+		if err := r.changeUnfinished(ctx, t, &api.AlterRequest{Change: &api.AlterRequest_CreateIndex{CreateIndex: create}}); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (r *restore) awaitIndex(ctx context.Context, t *target, x *api.Index) error {
 	return r.client.Table(t.name).Index(x.Name).AwaitReady(ctx, func(status *api.IndexStatusReply) {
 		r.Progress("Building "+t.name+"/"+x.Name, int64(status.RowsScanned), int64(status.RowsTotal))
 	})
+}
+
+// checkCount finds out whether the cluster has lost loads, by a give-up or by being set back to old disks. The table
+// then loses its indexes, so that the next run loads it again.
+func (r *restore) checkCount(ctx context.Context, t *target) error {
+	const reportTimeout = 20 * time.Second // A shard's count takes a moment to reach the catalog.
+	var table *api.Table
+	var count int64
+	for waited := time.Duration(0); waited < reportTimeout; waited += retryPause {
+		err := persist(ctx, func() (err error) {
+			if table, err = r.find(ctx, t); err == nil {
+				count, err = r.count(ctx, table)
+			}
+			return err
+		})
+		if err != nil || count == t.records || !table.Restoring {
+			return err
+		}
+		sleep(ctx, retryPause)
+	}
+	err := fmt.Errorf("table %s has %d records instead of %d, as after a give-up or a set-back; run this again to load them",
+		t.name, count, t.records)
+	for _, x := range table.Indexes {
+		err = errors.Join(err, r.dropIndex(ctx, t, x))
+	}
+	return err
+}
+
+// count returns how many records the leaders of a table's shards have reported.
+func (r *restore) count(ctx context.Context, table *api.Table) (records int64, _ error) {
+	status, err := r.client.Status(ctx, &api.StatusRequest{})
+	led := 0
+	for _, s := range status.GetShards() {
+		if s.Shard.Table == table.Id && s.Leader != 0 && topology.Has(table.Ranges, s.Shard.Id) {
+			records, led = records+int64(s.Rows), led+1
+		}
+	}
+	if err == nil && led < len(table.Ranges) {
+		err = api.Errorf(api.Error_UNAVAILABLE, "a shard of table %q has no leader; see `ledgerline status`", table.Name)
+	}
+	return records, err
+}
+
+func (r *restore) finish(ctx context.Context, t *target) error {
+	d := t.definition
+	finish := &api.FinishRestore{
+		Table: t.name, From: t.from, Expires: d.Expires, Changes: d.Changes, MinShards: d.MinShards,
+	}
+	if r.Shards == 0 { // An application may then still repeat the request by which it created the table.
+		finish.CreatedShards = d.CreatedShards
+	}
+	return alter(ctx, r.client, &api.AlterRequest{Change: &api.AlterRequest_FinishRestore{FinishRestore: finish}})
 }

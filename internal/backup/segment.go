@@ -25,8 +25,10 @@ var errLostPlace = errors.New("the backup has lost its place; if that goes on, r
 // table is a copy that is being written.
 type table struct {
 	*archive.Copy
-	definition *api.Table
-	segments   []*segment
+	// listed is the table as the round first read it, and definitions are its latest up to the round's cut.
+	listed      *api.Table
+	definitions []archive.Dated
+	segments    []*segment
 	// lost is why it has lost its place, or nil.
 	lost atomic.Pointer[error]
 }
@@ -80,6 +82,9 @@ func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int
 		Table: t.Table, Cursor: s.cursor, Start: api.ChangesRequest_SNAPSHOT, Segment: uint32(s.number),
 		Segments: uint32(len(t.segments)),
 		Limit:    uint32(min(pageRows, b.FileBytes)), Backup: &api.BackupRead{UntilUs: untilUs},
+	}
+	if b.newTables != nil { // The cluster has data format 5.
+		req.Backup.Table = t.TableID
 	}
 	err := persist(ctx, func() (err error) {
 		page, err = b.client.Changes(ctx, req)
@@ -135,7 +140,7 @@ func (b *Backup) noteFiles(ctx context.Context, t *table, segments []*segment, f
 	}
 	t.Files = append(t.Files, files...)
 	for _, f := range files {
-		if f.Kind == archive.Records {
+		if t.LastUs = max(t.LastUs, f.LastUs); f.Kind == archive.Records {
 			t.Records += f.Rows
 			b.Progress(b.records())
 		}

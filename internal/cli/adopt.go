@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
@@ -25,6 +26,9 @@ Never start the directory that it was copied from again.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			name, err := datadir.Adopt(args[0])
 			if err != nil {
+				return err
+			}
+			if err := certs.Doubt(args[0]); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s now counts as the own disk of node %s.\n", args[0], name)

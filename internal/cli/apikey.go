@@ -36,8 +36,7 @@ keys only if they run with --certs.`,
 	// whose key expires is shut out. Turn it on for keys that are lent, or replaced on a schedule. No journal entry treats it.
 	expires := cmd.Flags().String("expires", "", "when the key stops working: after a time such as 12h or 90d, or at a date such as 2030-01-31 (default: never)")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
-		secret := auth.NewSecret()
-		key := &api.APIKey{Name: args[0], Hash: auth.Hash(secret)}
+		key := &api.APIKey{Name: args[0]}
 		if *expires != "" {
 			at, err := parseExpiry(*expires, time.Now())
 			if err != nil {
@@ -52,6 +51,11 @@ keys only if they run with --certs.`,
 			}
 			key.Grants = append(key.Grants, grant)
 		}
+		secret, err := r.NewSecret(ctx)
+		if err != nil {
+			return err
+		}
+		key.Hash = auth.Hash(secret)
 		if _, err := r.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}); err != nil {
 			return err
 		}
@@ -110,14 +114,25 @@ func listAPIKeysCommand() *cobra.Command {
 }
 
 func revokeAPIKeyCommand() *cobra.Command {
-	return withRemote(&cobra.Command{
-		Use:     "revoke NAME",
-		Short:   "Revoke an API key, also on connections that are open",
-		Long:    "Succeeds once every node refuses the key. A node that is down or cut off may accept\nit until it hears from the catalog again, so the command then fails, and names it.",
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke an API key, also on connections that are open",
+		Long: `Succeeds once every node refuses the key. A node that is down or cut off may accept
+it until it hears from the catalog again, so the command then fails, and names it.
+
+The revocation is also recorded in revoked-keys/ in the --certs directory, so that it
+outlasts a restore of all the nodes' directories.`,
 		Example: "  ledgerline api-key revoke shop",
 		Args:    argsFrom(1, 1),
-	}, func(ctx context.Context, r *remote, args []string) error {
-		return r.alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_RevokeApiKey{RevokeApiKey: args[0]}}, "Revoked API key %s.", args[0])
+	}
+	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) error {
+		// A directory that cannot be written must not keep a leaked key alive.
+		if dir, _ := cmd.Flags().GetString("certs"); dir != "" {
+			if err := r.noteRevocation(ctx, dir, args[0]); err != nil {
+				fmt.Fprintf(r.notes, "Warning: revoke this key again if you restore all nodes' directories, since it could not be recorded: %v\n", err)
+			}
+		}
+		return r.alter(ctx, revocationOf(args[0]), "Revoked API key %s.", args[0])
 	})
 }
 
@@ -131,6 +146,10 @@ func awsAPIKeyCommand() *cobra.Command {
 			var secret string
 			if _, err := fmt.Fscan(cmd.InOrStdin(), &secret); err != nil || !auth.IsSecret(secret) {
 				return errors.New("standard input must have a secret, as `ledgerline api-key create` prints it")
+			}
+			if !auth.IsDerived(secret) {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Warning: keep this access key id private, since with a node's directory it gives the secret.\n"+
+					"For one that does not, renew the nodes' certificates with this version, and create another key.")
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", auth.AccessKeyID(secret), secret)
 			return err

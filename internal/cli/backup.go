@@ -36,7 +36,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 	flags := cmd.Flags()
 	to := flags.String("to", "", placeHelp)
 	follow := flags.Bool("follow", false, "go on adding changes until Ctrl-C")
-	interval := flags.Duration("every", 5*time.Second, "with --follow, the pause between cuts")
+	flags.DurationVar(&options.Every, "every", 5*time.Second, "with --follow, the pause between cuts")
 	flags.DurationVar(&options.Keep, "keep", backup.DefaultKeep,
 		"how long the cluster keeps changes for this backup, should it be slow or stop")
 	retain := flags.Duration("retain", 0, "prune the moments that are older than this, such as 168h (default: keep all)")
@@ -52,7 +52,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			return errors.New("--keep must be from a second to a year")
 		case flags.Changed("every") && !*follow:
 			return errors.New("--every needs --follow")
-		case *follow && (*interval <= 0 || *interval > options.Keep/2):
+		case *follow && (options.Every <= 0 || options.Every > options.Keep/2):
 			return errors.New("--every must be above 0, and at most half of --keep")
 		case flags.Changed("retain") && *retain < time.Second:
 			return errors.New("--retain must be at least a second")
@@ -71,17 +71,20 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		if bar.Clear(); err != nil {
 			return fmt.Errorf("%w\nRun this again to go on. Until then the cluster keeps changes for it, unless `ledgerline backup release` is run", err)
 		}
-		if err := r.backup(b.Manifest(), place, "is complete"); err != nil {
-			return err
+		if err = b.Confirm(ctx); err == nil {
+			err = r.backup(b.Manifest(), place, "is complete")
 		}
 		if !*follow {
 			if err := b.Release(ctx); err != nil {
 				options.Warn(fmt.Errorf("the cluster may go on keeping changes for it, until `ledgerline backup release` is run: %w", err))
 			}
-			if *retain > 0 {
+			if err == nil && *retain > 0 {
 				_, err = backup.PruneOlder(ctx, place, *retain)
 			}
 			return err
+		}
+		if err != nil { // The writes from now on are worth keeping all the same.
+			options.Warn(err)
 		}
 		if *retain > 0 {
 			var pruner sync.WaitGroup
@@ -91,13 +94,13 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 			pruner.Go(func() { backup.KeepPruned(pruning, place, *retain, options.Warn) })
 		}
 		fmt.Fprintln(r.notes, "Following changes until Ctrl-C.")
-		err = b.Follow(ctx, *interval)
+		err = b.Follow(ctx)
 		saved, failure := archive.Load(context.WithoutCancel(ctx), place) // The last cut may not have been stored.
 		if failure != nil {
 			return errors.Join(err, failure)
 		}
 		return errors.Join(err, r.backup(saved, place,
-			"has stopped, and can go on without a gap for "+options.Keep.String()))
+			"has stopped, and can go on without a gap for "+b.Grace(saved.ThroughUs).String()))
 	})
 }
 
@@ -158,12 +161,8 @@ func backupVerifyCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("--from: %w", err)
 		}
-		m, err := archive.Load(cmd.Context(), place)
-		if err != nil {
-			return err
-		}
 		bar := progress.New(cmd.ErrOrStderr(), "Verifying", progress.Bytes)
-		err = m.Verify(cmd.Context(), place, bar.Set)
+		m, err := backup.Verify(cmd.Context(), place, bar.Set)
 		if bar.Clear(); err != nil {
 			return err
 		}

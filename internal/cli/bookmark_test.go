@@ -25,6 +25,8 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 		}
 		return fmt.Sprint("from line ", mark.At.Lines+1)
 	}
+	restored := &api.Table{Id: 3, Name: "a", Origin: &api.Origin{}}
+	finish := func(m *bookmark) { must(t, m.finish(bulk.Position{Lines: 3}, "line")) }
 	again := func() string { return outcome(find(7, false, a, b)) }
 	for _, c := range []struct {
 		want string
@@ -37,7 +39,16 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 			must(t, m.save(bulk.Position{Lines: 2}))
 			return again()
 		}},
-		{"from line 1", func(m *bookmark) string { must(t, m.outdate()); must(t, m.remove()); return again() }},
+		{"from line 4", func(m *bookmark) string { must(t, m.outdate()); finish(m); return again() }},
+		{"from line 1", func(m *bookmark) string { finish(m); return outcome(find(7, true, a, b)) }},
+		{"from line 1", func(m *bookmark) string { finish(m); return outcome(find(7, false, b, a)) }},
+		{"from line 1", func(m *bookmark) string {
+			finish(m)
+			must(t, os.WriteFile("in", []byte("{}\n"), 0o600))
+			return again()
+		}},
+		{"has been restored", func(*bookmark) string { return outcome(find(7, false, restored)) }},
+		{"has been restored", func(m *bookmark) string { finish(m); return outcome(find(8, false, restored)) }},
 		{"from line 1", func(m *bookmark) string { must(t, m.outdate()); return outcome(find(7, true, a)) }},
 		{"has changed", func(*bookmark) string { must(t, os.WriteFile("in", []byte("{}\n"), 0o600)); return again() }},
 		{"cannot be read", func(m *bookmark) string { must(t, os.Truncate(m.path, 0)); return again() }},

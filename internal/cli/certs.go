@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -167,25 +166,6 @@ The serial numbers are shown by "ledgerline certs list".`,
 		}
 		return r.show(reply, func() { r.say("Revoked on %d nodes.", reply.NodesTold) })
 	})
-}
-
-// repeatRevocations gives the nodes the administrator's own list, if there is one. Nodes that have all been restored cannot know that theirs is old.
-func (r *remote) repeatRevocations(ctx context.Context) error {
-	if r.adminDir == "" {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // A drained node that is silent takes some seconds.
-	defer cancel()
-	lists, err := os.ReadFile(filepath.Join(r.adminDir, certs.ListFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err == nil {
-		_, err = r.Revoke(ctx, &api.RevocationLists{Pem: lists})
-	}
-	if err != nil {
-		return fmt.Errorf("the nodes may not know of every revocation in %s: %w", certs.ListFile, err)
-	}
-	return nil
 }
 
 // withAuthority gives a command the flag that names the CA's directory, and runs it with that open.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"compress/gzip"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,13 +19,14 @@ type importInput struct {
 	format   string
 	types    []string
 	ifAbsent bool
+	// quotes is nil unless the flag was given.
+	quotes *bool
 
 	// name is empty for standard input.
 	name   string
 	stream io.Reader
-	// file is nil unless the input can be read again. It is ours to close if it is a copy of the stream.
-	file   *os.File
-	copied bool
+	// file is nil unless the input can be read again.
+	file *os.File
 }
 
 // options spells the flags, which a resumed import must repeat.
@@ -36,22 +38,59 @@ func (in *importInput) options() string {
 	for _, text := range slices.Sorted(slices.Values(in.types)) {
 		flags = append(flags, fmt.Sprintf("--type %q", text))
 	}
+	if in.quotes != nil {
+		flags = append(flags, fmt.Sprint("--quotes=", *in.quotes))
+	}
 	if in.ifAbsent {
 		flags = append(flags, "--if-absent")
 	}
 	return strings.Join(flags, " ")
 }
 
-func (in *importInput) open(table *api.Table, at bulk.Position) (bulk.Source, error) {
+// open reads a whole file, or copies a pipe, and nothing can interrupt a wait for that.
+// So once the context has ended, its goroutine is left to end with the process.
+func (in *importInput) open(ctx context.Context, table *api.Table, held heldKinds, at bulk.Position) (bulk.Source, error) {
+	var items bulk.Source
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		items, err = in.openFormat(table, held, at)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return items, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type heldKinds = func(fields []string) (bulk.Held, error)
+
+func (in *importInput) openFormat(table *api.Table, held heldKinds, at bulk.Position) (bulk.Source, error) {
 	format, err := bulk.FormatOf(in.format, in.name)
 	switch {
 	case err != nil:
 		return nil, err
 	case format == bulk.CSV:
-		return in.openCSV(table, at)
+		return in.openCSV(table, held, at)
 	case len(in.types) > 0:
 		return nil, errors.New("--type is only for CSV, since the other formats have their own kinds of values")
+	case in.quotes != nil:
+		return nil, errors.New("--quotes is only for CSV")
+	case in.file != nil: // A file that is malformed anywhere is refused before anything is written.
+		items, err := in.openJSON(format, at)
+		if err == nil {
+			err = bulk.Check(items)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
+	return in.openJSON(format, at)
+}
+
+func (in *importInput) openJSON(format bulk.Format, at bulk.Position) (bulk.Source, error) {
 	input, err := in.fromStart()
 	if err != nil {
 		return nil, err
@@ -59,7 +98,7 @@ func (in *importInput) open(table *api.Table, at bulk.Position) (bulk.Source, er
 	return bulk.OpenJSON(input, format, in.name, at)
 }
 
-func (in *importInput) openCSV(table *api.Table, at bulk.Position) (bulk.Source, error) {
+func (in *importInput) openCSV(table *api.Table, held heldKinds, at bulk.Position) (bulk.Source, error) {
 	kinds := map[string]string{}
 	for _, text := range in.types {
 		sign := strings.LastIndexByte(text, '=')
@@ -73,15 +112,14 @@ func (in *importInput) openCSV(table *api.Table, at bulk.Position) (bulk.Source,
 			return nil, fmt.Errorf("CSV is read twice, and copying it to a temporary file failed: %w", err)
 		}
 	}
-	return bulk.OpenCSV(in.fromStart, table, kinds, at)
+	return bulk.OpenCSV(in.fromStart, table, bulk.CSVOptions{Kinds: kinds, Quotes: in.quotes, Held: held}, at)
 }
 
-// copyStream makes a file without a name, so that nothing is left if the import is killed.
+// copyStream makes a file without a name, which goes with the process, however that ends.
 func (in *importInput) copyStream() (err error) {
 	if in.file, err = os.CreateTemp("", "ledgerline-import-"); err != nil {
 		return err
 	}
-	in.copied = true
 	if err := os.Remove(in.file.Name()); err != nil {
 		return err
 	}
@@ -115,10 +153,4 @@ func (in *importInput) bytesRead(at bulk.Position) int64 {
 	}
 	offset, _ := in.file.Seek(0, io.SeekCurrent) // After an error the bar stays at 0.
 	return offset
-}
-
-func (in *importInput) close() {
-	if in.copied {
-		_ = in.file.Close()
-	}
 }

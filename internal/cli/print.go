@@ -39,13 +39,13 @@ func (p printer) show(value any, forPeople func()) error {
 
 func (p printer) say(format string, args ...any) { fmt.Fprintf(p.out, format+"\n", args...) }
 
-// grid prints rows of cells in aligned columns.
+// grid prints rows of cells in aligned columns. A cell may be any text that a caller has stored.
 func (p printer) grid(rows [][]any) {
 	w := tabwriter.NewWriter(p.out, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			cells[i] = fmt.Sprint(cell)
+			cells[i] = plain(fmt.Sprint(cell))
 		}
 		fmt.Fprintln(w, strings.Join(cells, "\t"))
 	}
@@ -112,7 +112,7 @@ func list(names []string) string {
 	if len(names) == 0 {
 		return "-"
 	}
-	return strings.Join(names, ", ")
+	return plain(strings.Join(names, ", "))
 }
 
 func lag(ms *uint32) string {

@@ -33,6 +33,11 @@ exits once they serve. None serves before every file has been checked. Run again
 	flags.StringVar(&options.As, "as", "", "another name for the one table")
 	flags.IntVar(&options.Shards, "shards", 0, "how many shards each table and index gets (default: as many as it had)")
 	flags.IntVar(&options.Workers, "workers", backup.DefaultWorkers, "how many files are loaded at a time")
+	flags.BoolVar(&options.ResumeExpiry, "resume-expiry", false,
+		"have records expire as they did, which deletes those that have come due since")
+	flags.StringVar((*string)(&options.Definitions), "definitions", "",
+		"earlier or later: which definition a table gets if the backup cannot tell which it had at the moment")
+	flags.StringSliceVar(&options.WithoutIndexes, "without-index", nil, "do not build these indexes, each named as TABLE/INDEX")
 	return withRemote(cmd, func(ctx context.Context, r *remote, _ []string) error {
 		place, err := store.Open(*from)
 		if err != nil {
@@ -43,6 +48,12 @@ exits once they serve. None serves before every file has been checked. Run again
 		}
 		if err := checkWorkers(options.Workers); err != nil {
 			return err
+		}
+		if side := options.Definitions; side != "" && side != backup.Earlier && side != backup.Later {
+			return errors.New("--definitions must be earlier or later")
+		}
+		options.Resuming = func(at time.Time) {
+			fmt.Fprintf(r.notes, "Going on with the interrupted restore as of %s.\n", moment(at))
 		}
 		bar, shown := new(progress.Bar), ""
 		options.Progress = func(step string, done, total int64) {

@@ -41,11 +41,16 @@ func transactCommand() *cobra.Command {
 		case err != nil:
 			return r.showCommit(client.WriteResult{Err: err})
 		}
-		return showEach(r, reply.Results, func(result *api.WriteReply) error {
-			if result.Version == 0 {
+		commits := make([]client.Commit, len(reply.Results))
+		for i, result := range reply.Results {
+			commits[i] = client.Commit{
+				Version: uint64(result.Version), Token: result.Token, Record: result.Record, Old: result.Old, Cut: reply.LeavesOut(req, i),
+			}
+		}
+		return showEach(r, commits, func(commit client.Commit) error {
+			if commit.Version == 0 {
 				return r.show(struct{}{}, func() { r.say("The check held") })
 			}
-			commit := client.Commit{Version: uint64(result.Version), Token: result.Token, Record: result.Record, Old: result.Old}
 			return r.showCommit(client.WriteResult{Commit: commit})
 		})
 	})

@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/cli/delivery"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 )
@@ -27,16 +29,22 @@ func watchCommand() *cobra.Command {
 		Short: "Print a table's changes as they commit",
 		Long: `Prints each change on a line, in order for each key, until Ctrl-C. The table needs a change
 feed: see "ledgerline table changes". With --cursor-file, a later run goes on where this one
-stopped. After a crash it may print the last few changes again.`,
+stopped. After a crash or an interruption it may print the last page of changes again.
+
+The cursor passes a change once a file has it on disk, or the reader of a pipe has come back
+for more. If that reader only hands changes on, as in a longer pipeline, give the pipeline to
+--exec instead: the cursor then passes a page once the command has succeeded with it.`,
 		Example: `  ledgerline watch orders
-  ledgerline watch orders --start snapshot --cursor-file orders.cursor --consumer search --json`,
+  ledgerline watch orders --start snapshot --cursor-file orders.cursor --consumer search --json
+  ledgerline watch orders --cursor-file orders.cursor --json --exec 'jq -c .record | ./load'`,
 		Args: argsFrom(1, 1),
 	}
 	req, flags := &api.ChangesRequest{}, cmd.Flags()
 	start := flags.String("start", "now", "where to begin without a cursor: now, oldest, or snapshot for all the records first")
 	cursorFile := flags.String("cursor-file", "", "a file that keeps the place")
 	once := flags.Bool("exit", false, "stop once there is nothing new")
-	flags.Uint32Var(&req.Segments, "segments", 1, "divide the keys into so many parts")
+	command := flags.String("exec", "", "a shell command that gets each page of changes as its input")
+	flags.Uint32Var(&req.Segments, "segments", 1, "divide the keys into so many parts; a cursor must be of the same part")
 	flags.Uint32Var(&req.Segment, "segment", 0, "the part to read; the first is 0")
 	flags.StringVar(&req.Consumer, "consumer", "", "a name under which the cluster shows this reader's lag")
 	return withRemote(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
@@ -47,22 +55,51 @@ stopped. After a crash it may print the last few changes again.`,
 		if req.Cursor, err = readCursor(*cursorFile); err != nil {
 			return err
 		}
-		for page, err := range r.Watch(ctx, req) {
-			if errors.Is(err, context.Canceled) {
-				break
-			}
-			if err == nil {
-				err = r.changes(describe.NewChanges(page).Changes)
-			}
-			if err == nil && *cursorFile != "" {
-				err = writeWhole(*cursorFile, func(w io.Writer) error { return writeLine(w, page.Cursor) })
-			}
-			if err != nil || *once && !page.More {
+		var out delivery.Outlet = delivery.Plain{Writer: r.out}
+		if *command != "" {
+			out = delivery.Command{Line: *command, Stdout: r.out, Stderr: r.notes}
+		} else if *cursorFile != "" {
+			if out, err = delivery.To(r.out); err != nil {
 				return err
 			}
 		}
+		switch err := r.deliverChanges(ctx, r.Watch(ctx, req), out, *cursorFile, *once); {
+		case !errors.Is(err, context.Canceled):
+			return err
+		case *once:
+			return errors.New("interrupted before all the changes were delivered")
+		}
 		return nil
 	})
+}
+
+// deliverChanges ends without an error only with once, and after a page that has no more.
+func (p printer) deliverChanges(
+	ctx context.Context, pages iter.Seq2[*api.ChangesReply, error], out delivery.Outlet, cursorFile string, once bool,
+) error {
+	for page, err := range pages {
+		if err != nil {
+			return err
+		}
+		lines, err := p.linesOf(describe.NewChanges(page).Changes)
+		if err != nil {
+			return err
+		}
+		if err := out.Deliver(ctx, lines, func() error { return saveCursor(cursorFile, page.Cursor) }); err != nil {
+			return err
+		}
+		if once && !page.More {
+			break
+		}
+	}
+	return out.Finish(ctx)
+}
+
+func saveCursor(path, cursor string) error {
+	if path == "" {
+		return nil
+	}
+	return writeWhole(path, func(w io.Writer) error { return writeLine(w, cursor) })
 }
 
 func readCursor(path string) (string, error) {
@@ -78,16 +115,15 @@ func writeLine(w io.Writer, line string) error {
 	return err
 }
 
-// changes returns an error unless all were written, so that no cursor passes them.
-func (p printer) changes(changes []describe.Change) error {
-	out := bufio.NewWriter(p.out)
-	p.out = out
+func (p printer) linesOf(changes []describe.Change) ([]byte, error) {
+	var lines bytes.Buffer
+	p.out = &lines
 	for _, c := range changes {
 		if err := p.show(c, func() { p.change(c) }); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return out.Flush()
+	return lines.Bytes(), nil
 }
 
 func (p printer) change(c describe.Change) {

@@ -86,6 +86,9 @@ func (s *Server) Held() (connections, bytes int) { return s.connections.Admitted
 func (s *Server) sweep(ctx context.Context) {
 	every(ctx, sweepInterval, func() {
 		s.connections.CloseInvalid()
+		if b := s.backend.Load(); b != nil {
+			s.seenKeys.note(b.Host.View())
+		}
 		if hoarders := s.Memory.Tick(); len(hoarders) > 0 {
 			s.Log.Warn("callers lose their connections, since they keep well over an equal share of the memory for requests while others are refused", "callers", len(hoarders))
 			s.connections.CloseOf(hoarders)

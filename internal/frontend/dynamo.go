@@ -61,7 +61,7 @@ func (s *Server) signer(r *http.Request) (_ *sigv4.Signature, secret string) {
 		return nil, bearerSecret(header)
 	}
 	if signature, err := sigv4.Parse(header); err == nil {
-		if secret, found := auth.SecretOf(b.Host.View(), signature.AccessKeyID); found {
+		if secret, found := auth.SecretOf(b.Host.View(), s.Certs.DerivationKey(), signature.AccessKeyID); found {
 			return &signature, secret
 		}
 	}
@@ -99,6 +99,10 @@ func (d dynamoBackend) Table(ctx context.Context, name string, fresh bool) (*api
 	return b.Gateway.View().TableNamed(name), nil
 }
 
+func (d dynamoBackend) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	return d.batchWrite(ctx, req, nil)
+}
+
 func (d dynamoBackend) Cluster() uint64 { return d.server.Transport.Identity().Cluster }
 
 func (d dynamoBackend) ClusterTime() time.Time { return d.server.backend.Load().Gateway.TimeForIDs() }
@@ -106,3 +110,5 @@ func (d dynamoBackend) ClusterTime() time.Time { return d.server.backend.Load().
 func (d dynamoBackend) RequestRetention() time.Duration { return d.server.RequestRetention }
 
 func (d dynamoBackend) CatalogVersion() uint64 { return d.server.backend.Load().Gateway.View().Version }
+
+func (d dynamoBackend) Format() uint32 { return d.server.backend.Load().Gateway.View().Format }

@@ -112,12 +112,16 @@ func settle[Reply limits.Message](
 	ctx context.Context, s *Server, o limits.Outcome, cost time.Duration, reply Reply, err error,
 ) (Reply, error) {
 	switch {
-	case len(o.Err.GetRecord()) > 0:
-		limits.ReservationOf(ctx).Overdraw(limits.Copies * len(o.Err.Record))
+	case len(o.Err.GetRecord())+len(o.Err.GetOthers()) > 0:
+		limits.ReservationOf(ctx).Overdraw(limits.Copies * o.Err.SizeVT())
 	case err != nil:
 	case o.Write:
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())
 	default:
+		if err := s.checkStillValid(ctx); err != nil {
+			var none Reply
+			return none, err
+		}
 		reply, err = limits.ReserveReply(ctx, reply)
 	}
 	s.throttle.Delay(ctx, cost)

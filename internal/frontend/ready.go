@@ -64,7 +64,7 @@ func (s *Server) ready() error {
 	case !b.Host.Started():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is asking its peers what it has missed")
 	case s.keysUnconfirmed(b):
-		return errKeysUnconfirmed()
+		return s.errKeysUnconfirmed()
 	case !b.Host.CaughtUp():
 		return api.Errorf(api.Error_UNAVAILABLE, "this node is fetching the writes that it has missed")
 	case !s.serving.Load():

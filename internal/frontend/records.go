@@ -47,10 +47,14 @@ func (r records) BatchGet(ctx context.Context, req *api.BatchGetRequest) (*api.B
 }
 
 func (r records) BatchWrite(ctx context.Context, req *api.BatchWriteRequest) (*api.BatchWriteReply, error) {
+	return r.batchWrite(ctx, req, uncharge(ctx))
+}
+
+func (r records) batchWrite(ctx context.Context, req *api.BatchWriteRequest, dropped func(bytes int)) (*api.BatchWriteReply, error) {
 	if err := r.beginBatch(ctx, len(req.Writes)); err != nil {
 		return nil, limits.TurnAway(err, func() bool { return slices.ContainsFunc(req.Writes, (*api.WriteRequest).GetRetry) })
 	}
-	return dispatch.BatchWrite(ctx, req, r.Write, uncharge(ctx))
+	return dispatch.BatchWrite(ctx, req, r.Write, dropped)
 }
 
 // uncharge gives back what a batch's calls were charged for the records that its reply leaves out.

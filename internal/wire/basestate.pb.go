@@ -380,8 +380,9 @@ type Commit struct {
 	Request      []byte     `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	ReturnRecord bool       `protobuf:"varint,10,opt,name=return_record,json=returnRecord,proto3" json:"return_record,omitempty"`
 	Refusal      *api.Error `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Of the write, to keep with its result.
+	// These are of the write, to keep with its result. The digest begins with data format 5.
 	Fingerprint uint64 `protobuf:"fixed64,14,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest      []byte `protobuf:"bytes,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The leader's timeline. It is left out once a commit has begun that.
 	Timeline uint64 `protobuf:"fixed64,17,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// No change up to here is hidden any more.
@@ -523,6 +524,13 @@ func (x *Commit) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Commit) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 func (x *Commit) GetTimeline() uint64 {
@@ -905,6 +913,7 @@ type IdempotencyRecord struct {
 	Version     api.LSN                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Refusal     *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest      []byte                 `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The answer had the record.
 	ReturnedRecord bool `protobuf:"varint,5,opt,name=returned_record,json=returnedRecord,proto3" json:"returned_record,omitempty"`
 	// It had the record at this earlier version.
@@ -964,6 +973,13 @@ func (x *IdempotencyRecord) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *IdempotencyRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
 }
 
 func (x *IdempotencyRecord) GetReturnedRecord() bool {
@@ -1586,6 +1602,8 @@ type Copy struct {
 	Cursor   []byte  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Scanned  bool    `protobuf:"varint,3,opt,name=scanned,proto3" json:"scanned,omitempty"`
 	Followed api.LSN `protobuf:"varint,4,opt,name=followed,proto3" json:"followed,omitempty"`
+	// It also has the rows of so many keys of the dirty log's next entry.
+	FollowedKeys uint32 `protobuf:"varint,13,opt,name=followed_keys,json=followedKeys,proto3" json:"followed_keys,omitempty"`
 	// None of them reflects a change beyond this.
 	ReadAt *Position `protobuf:"bytes,5,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"`
 	// The number of the parent's oldest epoch, which stays the same while it keeps a dirty log.
@@ -1661,6 +1679,13 @@ func (x *Copy) GetFollowed() api.LSN {
 	return 0
 }
 
+func (x *Copy) GetFollowedKeys() uint32 {
+	if x != nil {
+		return x.FollowedKeys
+	}
+	return 0
+}
+
 func (x *Copy) GetReadAt() *Position {
 	if x != nil {
 		return x.ReadAt
@@ -1719,8 +1744,10 @@ type Final struct {
 	// How many eras the parent and its ancestors have begun.
 	Eras uint32 `protobuf:"varint,126,opt,name=eras,proto3" json:"eras,omitempty"`
 	// The parent itself, and its own ancestors.
-	Ancestors     []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Captured      *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,135,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Captured  *Captured   `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
+	// The child is to keep the floor and the timelines of `captured` for this parent's hashes alone.
+	CapturedApart bool `protobuf:"varint,51,opt,name=captured_apart,json=capturedApart,proto3" json:"captured_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1815,13 @@ func (x *Final) GetCaptured() *Captured {
 		return x.Captured
 	}
 	return nil
+}
+
+func (x *Final) GetCapturedApart() bool {
+	if x != nil {
+		return x.CapturedApart
+	}
+	return false
 }
 
 // Pull asks a parent for the next rows.
@@ -2128,7 +2162,11 @@ type Captured struct {
 	// The time at which it last began to keep changes, or their old records. A reader without a cursor begins no earlier.
 	SinceUs int64 `protobuf:"varint,8,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	// No record has a later version, and every later change gets one.
-	Version       api.LSN `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	Version api.LSN `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	// Those of the shards that were merged into this one, in the order of their hashes. None is above floor_us.
+	LowerFloors []*Floor `protobuf:"bytes,10,rep,name=lower_floors,json=lowerFloors,proto3" json:"lower_floors,omitempty"`
+	// The highest among the deleted changes, but for those that changed nothing. If it is nil, only floor_us bounds them.
+	Trimmed       *api.ChangeRank `protobuf:"bytes,11,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2226,19 +2264,88 @@ func (x *Captured) GetVersion() api.LSN {
 	return 0
 }
 
+func (x *Captured) GetLowerFloors() []*Floor {
+	if x != nil {
+		return x.LowerFloors
+	}
+	return nil
+}
+
+func (x *Captured) GetTrimmed() *api.ChangeRank {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
+// Floor says that a shard has all the changes of some hashes after a time.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *api.HashSpan          `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	TimeUs        int64                  `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Floor) GetSpan() *api.HashSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Floor) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
 type EndedTimeline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	EndUs int64                  `protobuf:"varint,2,opt,name=end_us,json=endUs,proto3" json:"end_us,omitempty"`
 	// The table has been without a feed since, so only a backup may go on from this timeline.
-	Bare          bool `protobuf:"varint,3,opt,name=bare,proto3" json:"bare,omitempty"`
+	Bare bool `protobuf:"varint,3,opt,name=bare,proto3" json:"bare,omitempty"`
+	// Unless nil, it is in the past of these hashes alone.
+	Span          *api.HashSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EndedTimeline) Reset() {
 	*x = EndedTimeline{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2357,7 @@ func (x *EndedTimeline) String() string {
 func (*EndedTimeline) ProtoMessage() {}
 
 func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[23]
+	mi := &file_internal_wire_basestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2370,7 @@ func (x *EndedTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTimeline.ProtoReflect.Descriptor instead.
 func (*EndedTimeline) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndedTimeline) GetId() uint64 {
@@ -2287,6 +2394,13 @@ func (x *EndedTimeline) GetBare() bool {
 	return false
 }
 
+func (x *EndedTimeline) GetSpan() *api.HashSpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
 // Advance moves a shard's time on without a change, and may drop old changes.
 type Advance struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2297,13 +2411,16 @@ type Advance struct {
 	DropThroughUs int64  `protobuf:"varint,3,opt,name=drop_through_us,json=dropThroughUs,proto3" json:"drop_through_us,omitempty"`
 	DropFromUs    int64  `protobuf:"varint,4,opt,name=drop_from_us,json=dropFromUs,proto3" json:"drop_from_us,omitempty"`
 	DroppedBytes  uint64 `protobuf:"varint,5,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"`
+	// If changes go, these two take the place of those in Captured.
+	LowerFloors   []*Floor        `protobuf:"bytes,6,rep,name=lower_floors,json=lowerFloors,proto3" json:"lower_floors,omitempty"`
+	Trimmed       *api.ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	mi := &file_internal_wire_basestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2432,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[24]
+	mi := &file_internal_wire_basestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2445,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Advance) GetTimeUs() int64 {
@@ -2366,6 +2483,20 @@ func (x *Advance) GetDroppedBytes() uint64 {
 	return 0
 }
 
+func (x *Advance) GetLowerFloors() []*Floor {
+	if x != nil {
+		return x.LowerFloors
+	}
+	return nil
+}
+
+func (x *Advance) GetTrimmed() *api.ChangeRank {
+	if x != nil {
+		return x.Trimmed
+	}
+	return nil
+}
+
 // Load adds records to a shard of a table that is being restored.
 type Load struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2380,7 +2511,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[25]
+	mi := &file_internal_wire_basestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2523,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[25]
+	mi := &file_internal_wire_basestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2536,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Load) GetTableVersion() uint64 {
@@ -2448,7 +2579,7 @@ type TxnCommand struct {
 
 func (x *TxnCommand) Reset() {
 	*x = TxnCommand{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[26]
+	mi := &file_internal_wire_basestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2591,7 @@ func (x *TxnCommand) String() string {
 func (*TxnCommand) ProtoMessage() {}
 
 func (x *TxnCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[26]
+	mi := &file_internal_wire_basestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2604,7 @@ func (x *TxnCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnCommand.ProtoReflect.Descriptor instead.
 func (*TxnCommand) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TxnCommand) GetPrepare() *TxnBranch {
@@ -2536,7 +2667,7 @@ type TxnBranch struct {
 
 func (x *TxnBranch) Reset() {
 	*x = TxnBranch{}
-	mi := &file_internal_wire_basestate_proto_msgTypes[27]
+	mi := &file_internal_wire_basestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2679,7 @@ func (x *TxnBranch) String() string {
 func (*TxnBranch) ProtoMessage() {}
 
 func (x *TxnBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_basestate_proto_msgTypes[27]
+	mi := &file_internal_wire_basestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2692,7 @@ func (x *TxnBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnBranch.ProtoReflect.Descriptor instead.
 func (*TxnBranch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_basestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TxnBranch) GetId() *TxnID {
@@ -2603,7 +2734,7 @@ var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xd2\x04\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xd2\x04\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2631,7 +2762,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06vector\x18\x01 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x06R\x03era\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12!\n" +
-	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\x9c\b\n" +
+	"\askipped\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\askipped\"\xb4\b\n" +
 	"\x06Commit\x12*\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1a.ledgerline.wire.Commit.OpR\x02op\x122\n" +
 	"\aattempt\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\aattempt\x12\x1a\n" +
@@ -2645,7 +2776,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\rreturn_record\x18\n" +
 	" \x01(\bR\freturnRecord\x12.\n" +
 	"\arefusal\x18\v \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x1a\n" +
+	"\vfingerprint\x18\x0e \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\x0f \x01(\fR\x06digest\x12\x1a\n" +
 	"\btimeline\x18\x11 \x01(\x06R\btimeline\x12#\n" +
 	"\brevealed\x18\r \x01(\x04B\a\xca\xf3\x18\x03LSNR\brevealed\x12\x1b\n" +
 	"\thad_patch\x18\x12 \x01(\bR\bhadPatch\x12)\n" +
@@ -2690,11 +2822,12 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05Width\x12!\n" +
 	"\x05build\x18\x01 \x01(\rB\v\xca\xf3\x18\aBuildIDR\x05build\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x15\n" +
-	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x80\x02\n" +
+	"\x05value\x18\x93\x02 \x01(\fR\x05value\"\x98\x02\n" +
 	"\x11IdempotencyRecord\x12!\n" +
 	"\aversion\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x14.ledgerline.v1.ErrorR\arefusal\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12'\n" +
+	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x12'\n" +
 	"\x0freturned_record\x18\x05 \x01(\bR\x0ereturnedRecord\x12*\n" +
 	"\freturned_old\x18\x06 \x01(\x04B\a\xca\xf3\x18\x03LSNR\vreturnedOld\x12!\n" +
 	"\x05shard\x18\a \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\"F\n" +
@@ -2750,12 +2883,13 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\bDirtyLog\x12\x1d\n" +
 	"\x05start\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x05start\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
-	"\x04room\x18\x03 \x01(\x04R\x04room\"\x86\x03\n" +
+	"\x04room\x18\x03 \x01(\x04R\x04room\"\xab\x03\n" +
 	"\x04Copy\x12#\n" +
 	"\x06parent\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x06parent\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x18\n" +
 	"\ascanned\x18\x03 \x01(\bR\ascanned\x12#\n" +
-	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x122\n" +
+	"\bfollowed\x18\x04 \x01(\x04B\a\xca\xf3\x18\x03LSNR\bfollowed\x12#\n" +
+	"\rfollowed_keys\x18\r \x01(\rR\ffollowedKeys\x122\n" +
 	"\aread_at\x18\x05 \x01(\v2\x19.ledgerline.wire.PositionR\x06readAt\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12,\n" +
 	"\x05final\x18\a \x01(\v2\x16.ledgerline.wire.FinalR\x05final\x121\n" +
@@ -2763,13 +2897,14 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x04kept\x18\n" +
 	" \x03(\v2\x17.ledgerline.v1.TimeSpanR\x04kept\x12\x12\n" +
 	"\x04owed\x18\v \x01(\x04R\x04owed\x12\x16\n" +
-	"\x06behind\x18\f \x01(\rR\x06behind\"\xd1\x01\n" +
+	"\x06behind\x18\f \x01(\rR\x06behind\"\xf8\x01\n" +
 	"\x05Final\x12*\n" +
 	"\x05table\x18\x01 \x01(\v2\x14.ledgerline.v1.TableR\x05table\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12\x12\n" +
 	"\x04eras\x18~ \x01(\rR\x04eras\x128\n" +
 	"\tancestors\x18\x87\x01 \x03(\v2\x19.ledgerline.wire.AncestorR\tancestors\x125\n" +
-	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\"E\n" +
+	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12%\n" +
+	"\x0ecaptured_apart\x183 \x01(\bR\rcapturedApart\"E\n" +
 	"\x04Pull\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.ledgerline.wire.CopyR\x04from\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xa3\x01\n" +
@@ -2790,7 +2925,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06record\x18\x03 \x01(\fR\x06record\x12\x10\n" +
 	"\x03old\x18\x04 \x01(\fR\x03old\x12\x18\n" +
 	"\apatched\x18\x05 \x01(\bR\apatched\x12!\n" +
-	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\"\x88\x02\n" +
+	"\vtransaction\x18\xc3\x01 \x01(\fR\vtransaction\"\xf8\x02\n" +
 	"\bCaptured\x12\x0e\n" +
 	"\x02on\x18\x01 \x01(\bR\x02on\x12\x19\n" +
 	"\bfloor_us\x18\x02 \x01(\x03R\afloorUs\x12\x17\n" +
@@ -2800,18 +2935,27 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x03(\v2\x1e.ledgerline.wire.EndedTimelineR\x05ended\x12\x12\n" +
 	"\x04bare\x18\a \x01(\bR\x04bare\x12\x19\n" +
 	"\bsince_us\x18\b \x01(\x03R\asinceUs\x12!\n" +
-	"\aversion\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"J\n" +
+	"\aversion\x18\t \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x129\n" +
+	"\flower_floors\x18\n" +
+	" \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
+	"\atrimmed\x18\v \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"M\n" +
+	"\x05Floor\x12+\n" +
+	"\x04span\x18\x01 \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x17\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"w\n" +
 	"\rEndedTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x15\n" +
 	"\x06end_us\x18\x02 \x01(\x03R\x05endUs\x12\x12\n" +
-	"\x04bare\x18\x03 \x01(\bR\x04bare\"\xad\x01\n" +
+	"\x04bare\x18\x03 \x01(\bR\x04bare\x12+\n" +
+	"\x04span\x18\x04 \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\"\x9d\x02\n" +
 	"\aAdvance\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12&\n" +
 	"\x0fdrop_through_us\x18\x03 \x01(\x03R\rdropThroughUs\x12 \n" +
 	"\fdrop_from_us\x18\x04 \x01(\x03R\n" +
 	"dropFromUs\x12#\n" +
-	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\"w\n" +
+	"\rdropped_bytes\x18\x05 \x01(\x04R\fdroppedBytes\x129\n" +
+	"\flower_floors\x18\x06 \x03(\v2\x16.ledgerline.wire.FloorR\vlowerFloors\x123\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"w\n" +
 	"\x04Load\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12.\n" +
@@ -2844,7 +2988,7 @@ func file_internal_wire_basestate_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_basestate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_wire_basestate_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_wire_basestate_proto_goTypes = []any{
 	(Commit_Op)(0),            // 0: ledgerline.wire.Commit.Op
 	(*BaseCommand)(nil),       // 1: ledgerline.wire.BaseCommand
@@ -2870,87 +3014,96 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*Capture)(nil),           // 21: ledgerline.wire.Capture
 	(*StoredChange)(nil),      // 22: ledgerline.wire.StoredChange
 	(*Captured)(nil),          // 23: ledgerline.wire.Captured
-	(*EndedTimeline)(nil),     // 24: ledgerline.wire.EndedTimeline
-	(*Advance)(nil),           // 25: ledgerline.wire.Advance
-	(*Load)(nil),              // 26: ledgerline.wire.Load
-	(*TxnCommand)(nil),        // 27: ledgerline.wire.TxnCommand
-	(*TxnBranch)(nil),         // 28: ledgerline.wire.TxnBranch
-	(*api.Table)(nil),         // 29: ledgerline.v1.Table
-	(*Incarnation)(nil),       // 30: ledgerline.wire.Incarnation
-	(*Attempt)(nil),           // 31: ledgerline.wire.Attempt
-	(*Mutation)(nil),          // 32: ledgerline.wire.Mutation
-	(*api.Error)(nil),         // 33: ledgerline.v1.Error
-	(*api.Unindexable)(nil),   // 34: ledgerline.v1.Unindexable
-	(*ShardEra)(nil),          // 35: ledgerline.wire.ShardEra
-	(*Ancestor)(nil),          // 36: ledgerline.wire.Ancestor
-	(*api.TimeSpan)(nil),      // 37: ledgerline.v1.TimeSpan
-	(*Position)(nil),          // 38: ledgerline.wire.Position
-	(*TxnResolution)(nil),     // 39: ledgerline.wire.TxnResolution
-	(*TxnDecision)(nil),       // 40: ledgerline.wire.TxnDecision
-	(*TxnID)(nil),             // 41: ledgerline.wire.TxnID
+	(*Floor)(nil),             // 24: ledgerline.wire.Floor
+	(*EndedTimeline)(nil),     // 25: ledgerline.wire.EndedTimeline
+	(*Advance)(nil),           // 26: ledgerline.wire.Advance
+	(*Load)(nil),              // 27: ledgerline.wire.Load
+	(*TxnCommand)(nil),        // 28: ledgerline.wire.TxnCommand
+	(*TxnBranch)(nil),         // 29: ledgerline.wire.TxnBranch
+	(*api.Table)(nil),         // 30: ledgerline.v1.Table
+	(*Incarnation)(nil),       // 31: ledgerline.wire.Incarnation
+	(*Attempt)(nil),           // 32: ledgerline.wire.Attempt
+	(*Mutation)(nil),          // 33: ledgerline.wire.Mutation
+	(*api.Error)(nil),         // 34: ledgerline.v1.Error
+	(*api.Unindexable)(nil),   // 35: ledgerline.v1.Unindexable
+	(*ShardEra)(nil),          // 36: ledgerline.wire.ShardEra
+	(*Ancestor)(nil),          // 37: ledgerline.wire.Ancestor
+	(*api.TimeSpan)(nil),      // 38: ledgerline.v1.TimeSpan
+	(*Position)(nil),          // 39: ledgerline.wire.Position
+	(*api.ChangeRank)(nil),    // 40: ledgerline.v1.ChangeRank
+	(*api.HashSpan)(nil),      // 41: ledgerline.v1.HashSpan
+	(*TxnResolution)(nil),     // 42: ledgerline.wire.TxnResolution
+	(*TxnDecision)(nil),       // 43: ledgerline.wire.TxnDecision
+	(*TxnID)(nil),             // 44: ledgerline.wire.TxnID
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
-	29, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
+	30, // 1: ledgerline.wire.BaseCommand.define:type_name -> ledgerline.v1.Table
 	11, // 2: ledgerline.wire.BaseCommand.scanned:type_name -> ledgerline.wire.Scan
 	3,  // 3: ledgerline.wire.BaseCommand.resumption:type_name -> ledgerline.wire.Resumption
 	19, // 4: ledgerline.wire.BaseCommand.fill:type_name -> ledgerline.wire.Pulled
-	25, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
-	26, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
-	27, // 7: ledgerline.wire.BaseCommand.txn:type_name -> ledgerline.wire.TxnCommand
+	26, // 5: ledgerline.wire.BaseCommand.advance:type_name -> ledgerline.wire.Advance
+	27, // 6: ledgerline.wire.BaseCommand.load:type_name -> ledgerline.wire.Load
+	28, // 7: ledgerline.wire.BaseCommand.txn:type_name -> ledgerline.wire.TxnCommand
 	2,  // 8: ledgerline.wire.BaseCommand.lapses:type_name -> ledgerline.wire.Lapses
-	30, // 9: ledgerline.wire.Resumption.vector:type_name -> ledgerline.wire.Incarnation
+	31, // 9: ledgerline.wire.Resumption.vector:type_name -> ledgerline.wire.Incarnation
 	0,  // 10: ledgerline.wire.Commit.op:type_name -> ledgerline.wire.Commit.Op
-	31, // 11: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
+	32, // 11: ledgerline.wire.Commit.attempt:type_name -> ledgerline.wire.Attempt
 	8,  // 12: ledgerline.wire.Commit.widths:type_name -> ledgerline.wire.Width
-	32, // 13: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
-	33, // 14: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
+	33, // 13: ledgerline.wire.Commit.mutations:type_name -> ledgerline.wire.Mutation
+	34, // 14: ledgerline.wire.Commit.refusal:type_name -> ledgerline.v1.Error
 	6,  // 15: ledgerline.wire.Commit.undo:type_name -> ledgerline.wire.Undo
 	5,  // 16: ledgerline.wire.Commit.tombstone:type_name -> ledgerline.wire.Tombstone
 	21, // 17: ledgerline.wire.Commit.capture:type_name -> ledgerline.wire.Capture
 	8,  // 18: ledgerline.wire.Stored.widths:type_name -> ledgerline.wire.Width
-	33, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
-	32, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
-	34, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
-	35, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
-	36, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
-	37, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
-	31, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
+	34, // 19: ledgerline.wire.IdempotencyRecord.refusal:type_name -> ledgerline.v1.Error
+	33, // 20: ledgerline.wire.ChangeBatch.mutations:type_name -> ledgerline.wire.Mutation
+	35, // 21: ledgerline.wire.Scan.unindexable:type_name -> ledgerline.v1.Unindexable
+	36, // 22: ledgerline.wire.Timelines.eras:type_name -> ledgerline.wire.ShardEra
+	37, // 23: ledgerline.wire.Timelines.ancestors:type_name -> ledgerline.wire.Ancestor
+	38, // 24: ledgerline.wire.Epoch.spans:type_name -> ledgerline.v1.TimeSpan
+	32, // 25: ledgerline.wire.BaseState.resolved:type_name -> ledgerline.wire.Attempt
 	11, // 26: ledgerline.wire.BaseState.scans:type_name -> ledgerline.wire.Scan
 	13, // 27: ledgerline.wire.BaseState.epochs:type_name -> ledgerline.wire.Epoch
-	37, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
-	30, // 29: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
+	38, // 28: ledgerline.wire.BaseState.expired:type_name -> ledgerline.v1.TimeSpan
+	31, // 29: ledgerline.wire.BaseState.logged_vector:type_name -> ledgerline.wire.Incarnation
 	15, // 30: ledgerline.wire.BaseState.dirty:type_name -> ledgerline.wire.DirtyLog
 	16, // 31: ledgerline.wire.BaseState.copies:type_name -> ledgerline.wire.Copy
 	23, // 32: ledgerline.wire.BaseState.captured:type_name -> ledgerline.wire.Captured
 	2,  // 33: ledgerline.wire.BaseState.lapses:type_name -> ledgerline.wire.Lapses
-	38, // 34: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
+	39, // 34: ledgerline.wire.Copy.read_at:type_name -> ledgerline.wire.Position
 	17, // 35: ledgerline.wire.Copy.final:type_name -> ledgerline.wire.Final
-	37, // 36: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
-	37, // 37: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
-	29, // 38: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
-	36, // 39: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
+	38, // 36: ledgerline.wire.Copy.expired:type_name -> ledgerline.v1.TimeSpan
+	38, // 37: ledgerline.wire.Copy.kept:type_name -> ledgerline.v1.TimeSpan
+	30, // 38: ledgerline.wire.Final.table:type_name -> ledgerline.v1.Table
+	37, // 39: ledgerline.wire.Final.ancestors:type_name -> ledgerline.wire.Ancestor
 	23, // 40: ledgerline.wire.Final.captured:type_name -> ledgerline.wire.Captured
 	16, // 41: ledgerline.wire.Pull.from:type_name -> ledgerline.wire.Copy
 	16, // 42: ledgerline.wire.Pulled.to:type_name -> ledgerline.wire.Copy
 	20, // 43: ledgerline.wire.Pulled.changed:type_name -> ledgerline.wire.Row
 	20, // 44: ledgerline.wire.Pulled.scanned:type_name -> ledgerline.wire.Row
 	22, // 45: ledgerline.wire.Capture.change:type_name -> ledgerline.wire.StoredChange
-	24, // 46: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
-	20, // 47: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
-	28, // 48: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
-	39, // 49: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
-	28, // 50: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
-	40, // 51: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
-	41, // 52: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
-	41, // 53: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
-	4,  // 54: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
-	4,  // 55: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	25, // 46: ledgerline.wire.Captured.ended:type_name -> ledgerline.wire.EndedTimeline
+	24, // 47: ledgerline.wire.Captured.lower_floors:type_name -> ledgerline.wire.Floor
+	40, // 48: ledgerline.wire.Captured.trimmed:type_name -> ledgerline.v1.ChangeRank
+	41, // 49: ledgerline.wire.Floor.span:type_name -> ledgerline.v1.HashSpan
+	41, // 50: ledgerline.wire.EndedTimeline.span:type_name -> ledgerline.v1.HashSpan
+	24, // 51: ledgerline.wire.Advance.lower_floors:type_name -> ledgerline.wire.Floor
+	40, // 52: ledgerline.wire.Advance.trimmed:type_name -> ledgerline.v1.ChangeRank
+	20, // 53: ledgerline.wire.Load.records:type_name -> ledgerline.wire.Row
+	29, // 54: ledgerline.wire.TxnCommand.prepare:type_name -> ledgerline.wire.TxnBranch
+	42, // 55: ledgerline.wire.TxnCommand.resolve:type_name -> ledgerline.wire.TxnResolution
+	29, // 56: ledgerline.wire.TxnCommand.commit:type_name -> ledgerline.wire.TxnBranch
+	43, // 57: ledgerline.wire.TxnCommand.decision:type_name -> ledgerline.wire.TxnDecision
+	44, // 58: ledgerline.wire.TxnCommand.forget:type_name -> ledgerline.wire.TxnID
+	44, // 59: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
+	4,  // 60: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
+	4,  // 61: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }
@@ -2967,7 +3120,7 @@ func file_internal_wire_basestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_basestate_proto_rawDesc), len(file_internal_wire_basestate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -176,6 +176,11 @@ func (m *Commit) CloneVT() *Commit {
 			r.Refusal = proto.Clone(rhs).(*api.Error)
 		}
 	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
+	}
 	if rhs := m.LocalPuts; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -322,6 +327,11 @@ func (m *IdempotencyRecord) CloneVT() *IdempotencyRecord {
 		} else {
 			r.Refusal = proto.Clone(rhs).(*api.Error)
 		}
+	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -581,6 +591,7 @@ func (m *Copy) CloneVT() *Copy {
 	r.Parent = m.Parent
 	r.Scanned = m.Scanned
 	r.Followed = m.Followed
+	r.FollowedKeys = m.FollowedKeys
 	r.ReadAt = m.ReadAt.CloneVT()
 	r.Epoch = m.Epoch
 	r.Final = m.Final.CloneVT()
@@ -632,6 +643,7 @@ func (m *Final) CloneVT() *Final {
 	r.EraDue = m.EraDue
 	r.Eras = m.Eras
 	r.Captured = m.Captured.CloneVT()
+	r.CapturedApart = m.CapturedApart
 	if rhs := m.Table; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Table }); ok {
 			r.Table = vtpb.CloneVT()
@@ -805,6 +817,20 @@ func (m *Captured) CloneVT() *Captured {
 		}
 		r.Ended = tmpContainer
 	}
+	if rhs := m.LowerFloors; rhs != nil {
+		tmpContainer := make([]*Floor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LowerFloors = tmpContainer
+	}
+	if rhs := m.Trimmed; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ChangeRank }); ok {
+			r.Trimmed = vtpb.CloneVT()
+		} else {
+			r.Trimmed = proto.Clone(rhs).(*api.ChangeRank)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -816,6 +842,30 @@ func (m *Captured) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Floor) CloneVT() *Floor {
+	if m == nil {
+		return (*Floor)(nil)
+	}
+	r := new(Floor)
+	r.TimeUs = m.TimeUs
+	if rhs := m.Span; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.HashSpan }); ok {
+			r.Span = vtpb.CloneVT()
+		} else {
+			r.Span = proto.Clone(rhs).(*api.HashSpan)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Floor) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *EndedTimeline) CloneVT() *EndedTimeline {
 	if m == nil {
 		return (*EndedTimeline)(nil)
@@ -824,6 +874,13 @@ func (m *EndedTimeline) CloneVT() *EndedTimeline {
 	r.Id = m.Id
 	r.EndUs = m.EndUs
 	r.Bare = m.Bare
+	if rhs := m.Span; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.HashSpan }); ok {
+			r.Span = vtpb.CloneVT()
+		} else {
+			r.Span = proto.Clone(rhs).(*api.HashSpan)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -845,6 +902,20 @@ func (m *Advance) CloneVT() *Advance {
 	r.DropThroughUs = m.DropThroughUs
 	r.DropFromUs = m.DropFromUs
 	r.DroppedBytes = m.DroppedBytes
+	if rhs := m.LowerFloors; rhs != nil {
+		tmpContainer := make([]*Floor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LowerFloors = tmpContainer
+	}
+	if rhs := m.Trimmed; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ChangeRank }); ok {
+			r.Trimmed = vtpb.CloneVT()
+		} else {
+			r.Trimmed = proto.Clone(rhs).(*api.ChangeRank)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1157,6 +1228,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if this.Fingerprint != that.Fingerprint {
 		return false
 	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
 	if this.Timeline != that.Timeline {
 		return false
 	}
@@ -1367,6 +1441,9 @@ func (this *IdempotencyRecord) EqualVT(that *IdempotencyRecord) bool {
 		return false
 	}
 	if this.Shard != that.Shard {
+		return false
+	}
+	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1849,6 +1926,9 @@ func (this *Copy) EqualVT(that *Copy) bool {
 	if this.Behind != that.Behind {
 		return false
 	}
+	if this.FollowedKeys != that.FollowedKeys {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1873,6 +1953,9 @@ func (this *Final) EqualVT(that *Final) bool {
 		return false
 	}
 	if !this.Captured.EqualVT(that.Captured) {
+		return false
+	}
+	if this.CapturedApart != that.CapturedApart {
 		return false
 	}
 	if this.EraDue != that.EraDue {
@@ -2111,11 +2194,61 @@ func (this *Captured) EqualVT(that *Captured) bool {
 	if this.Version != that.Version {
 		return false
 	}
+	if len(this.LowerFloors) != len(that.LowerFloors) {
+		return false
+	}
+	for i, vx := range this.LowerFloors {
+		vy := that.LowerFloors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Floor{}
+			}
+			if q == nil {
+				q = &Floor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if equal, ok := interface{}(this.Trimmed).(interface{ EqualVT(*api.ChangeRank) bool }); ok {
+		if !equal.EqualVT(that.Trimmed) {
+			return false
+		}
+	} else if !proto.Equal(this.Trimmed, that.Trimmed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Captured) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Captured)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Floor) EqualVT(that *Floor) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if equal, ok := interface{}(this.Span).(interface{ EqualVT(*api.HashSpan) bool }); ok {
+		if !equal.EqualVT(that.Span) {
+			return false
+		}
+	} else if !proto.Equal(this.Span, that.Span) {
+		return false
+	}
+	if this.TimeUs != that.TimeUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Floor) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Floor)
 	if !ok {
 		return false
 	}
@@ -2134,6 +2267,13 @@ func (this *EndedTimeline) EqualVT(that *EndedTimeline) bool {
 		return false
 	}
 	if this.Bare != that.Bare {
+		return false
+	}
+	if equal, ok := interface{}(this.Span).(interface{ EqualVT(*api.HashSpan) bool }); ok {
+		if !equal.EqualVT(that.Span) {
+			return false
+		}
+	} else if !proto.Equal(this.Span, that.Span) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2165,6 +2305,30 @@ func (this *Advance) EqualVT(that *Advance) bool {
 		return false
 	}
 	if this.DroppedBytes != that.DroppedBytes {
+		return false
+	}
+	if len(this.LowerFloors) != len(that.LowerFloors) {
+		return false
+	}
+	for i, vx := range this.LowerFloors {
+		vy := that.LowerFloors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Floor{}
+			}
+			if q == nil {
+				q = &Floor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if equal, ok := interface{}(this.Trimmed).(interface{ EqualVT(*api.ChangeRank) bool }); ok {
+		if !equal.EqualVT(that.Trimmed) {
+			return false
+		}
+	} else if !proto.Equal(this.Trimmed, that.Trimmed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2799,6 +2963,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x89
 	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.Fingerprint != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
@@ -3178,6 +3349,13 @@ func (m *IdempotencyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.Shard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
@@ -3887,6 +4065,11 @@ func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowedKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedKeys))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Behind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behind))
 		i--
@@ -4062,6 +4245,18 @@ func (m *Final) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.CapturedApart {
+		i--
+		if m.CapturedApart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Captured != nil {
 		size, err := m.Captured.MarshalToSizedBufferVT(dAtA[:i])
@@ -4432,6 +4627,40 @@ func (m *Captured) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trimmed != nil {
+		if vtmsg, ok := interface{}(m.Trimmed).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trimmed)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.LowerFloors) > 0 {
+		for iNdEx := len(m.LowerFloors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LowerFloors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -4498,6 +4727,66 @@ func (m *Captured) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Floor) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Floor) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Span != nil {
+		if vtmsg, ok := interface{}(m.Span).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Span)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *EndedTimeline) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4527,6 +4816,28 @@ func (m *EndedTimeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Span != nil {
+		if vtmsg, ok := interface{}(m.Span).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Span)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Bare {
 		i--
@@ -4581,6 +4892,40 @@ func (m *Advance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trimmed != nil {
+		if vtmsg, ok := interface{}(m.Trimmed).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trimmed)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.LowerFloors) > 0 {
+		for iNdEx := len(m.LowerFloors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LowerFloors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.DroppedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedBytes))
@@ -5014,6 +5359,10 @@ func (m *Commit) SizeVT() (n int) {
 	if m.Fingerprint != 0 {
 		n += 9
 	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Timeline != 0 {
 		n += 10
 	}
@@ -5188,6 +5537,10 @@ func (m *IdempotencyRecord) SizeVT() (n int) {
 	}
 	if m.Shard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shard))
+	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5506,6 +5859,9 @@ func (m *Copy) SizeVT() (n int) {
 	if m.Behind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Behind))
 	}
+	if m.FollowedKeys != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowedKeys))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5529,6 +5885,9 @@ func (m *Final) SizeVT() (n int) {
 	if m.Captured != nil {
 		l = m.Captured.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CapturedApart {
+		n += 3
 	}
 	if m.EraDue {
 		n += 3
@@ -5694,6 +6053,45 @@ func (m *Captured) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if len(m.LowerFloors) > 0 {
+		for _, e := range m.LowerFloors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Trimmed != nil {
+		if size, ok := interface{}(m.Trimmed).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trimmed)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Floor) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Span != nil {
+		if size, ok := interface{}(m.Span).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Span)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5712,6 +6110,16 @@ func (m *EndedTimeline) SizeVT() (n int) {
 	}
 	if m.Bare {
 		n += 2
+	}
+	if m.Span != nil {
+		if size, ok := interface{}(m.Span).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Span)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5737,6 +6145,22 @@ func (m *Advance) SizeVT() (n int) {
 	}
 	if m.DroppedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedBytes))
+	}
+	if len(m.LowerFloors) > 0 {
+		for _, e := range m.LowerFloors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Trimmed != nil {
+		if size, ok := interface{}(m.Trimmed).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trimmed)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7024,6 +7448,37 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 17:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
@@ -8077,6 +8532,37 @@ func (m *IdempotencyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9993,6 +10479,25 @@ func (m *Copy) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedKeys", wireType)
+			}
+			m.FollowedKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10124,6 +10629,26 @@ func (m *Final) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CapturedApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CapturedApart = bool(v != 0)
 		case 125:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EraDue", wireType)
@@ -11121,6 +11646,198 @@ func (m *Captured) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowerFloors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LowerFloors = append(m.LowerFloors, &Floor{})
+			if err := m.LowerFloors[len(m.LowerFloors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trimmed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trimmed == nil {
+				m.Trimmed = &api.ChangeRank{}
+			}
+			if unmarshal, ok := interface{}(m.Trimmed).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trimmed); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Floor) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Floor: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Floor: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &api.HashSpan{}
+			}
+			if unmarshal, ok := interface{}(m.Span).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Span); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11221,6 +11938,50 @@ func (m *EndedTimeline) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Bare = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &api.HashSpan{}
+			}
+			if unmarshal, ok := interface{}(m.Span).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Span); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11358,6 +12119,84 @@ func (m *Advance) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowerFloors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LowerFloors = append(m.LowerFloors, &Floor{})
+			if err := m.LowerFloors[len(m.LowerFloors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trimmed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trimmed == nil {
+				m.Trimmed = &api.ChangeRank{}
+			}
+			if unmarshal, ok := interface{}(m.Trimmed).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trimmed); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

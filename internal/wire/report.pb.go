@@ -297,6 +297,8 @@ type BaseReport struct {
 	TakenIds []*api.TimeSpan `protobuf:"bytes,12,rep,name=taken_ids,json=takenIds,proto3" json:"taken_ids,omitempty"`
 	// Those times leave out these ids, as in a Table.
 	EarlyIds []uint64 `protobuf:"fixed64,13,rep,packed,name=early_ids,json=earlyIds,proto3" json:"early_ids,omitempty"`
+	// The stamped writes among those that it has decided.
+	TakenCalls *api.TakenCalls `protobuf:"bytes,116,opt,name=taken_calls,json=takenCalls,proto3" json:"taken_calls,omitempty"`
 	// It is a child that does not yet serve, and has all but the last moment's changes of its parents.
 	CaughtUp bool `protobuf:"varint,42,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// It is a parent whose dirty log has outgrown its bound, so that its children cannot follow it.
@@ -386,6 +388,13 @@ func (x *BaseReport) GetTakenIds() []*api.TimeSpan {
 func (x *BaseReport) GetEarlyIds() []uint64 {
 	if x != nil {
 		return x.EarlyIds
+	}
+	return nil
+}
+
+func (x *BaseReport) GetTakenCalls() *api.TakenCalls {
+	if x != nil {
+		return x.TakenCalls
 	}
 	return nil
 }
@@ -699,7 +708,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05stale\x18A \x01(\bR\x05stale\x12\x14\n" +
 	"\x05bytes\x18\x1f \x01(\x04R\x05bytes\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogressB\a\n" +
-	"\x05_load\"\xc2\x03\n" +
+	"\x05_load\"\xfe\x03\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -708,7 +717,9 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05scans\x18\x04 \x03(\v2\x1b.ledgerline.wire.ScanReportR\x05scans\x12/\n" +
 	"\x13idempotency_records\x18\x05 \x01(\x04R\x12idempotencyRecords\x124\n" +
 	"\ttaken_ids\x18\f \x03(\v2\x17.ledgerline.v1.TimeSpanR\btakenIds\x12\x1b\n" +
-	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\x12\x1b\n" +
+	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\x12:\n" +
+	"\vtaken_calls\x18t \x01(\v2\x19.ledgerline.v1.TakenCallsR\n" +
+	"takenCalls\x12\x1b\n" +
 	"\tcaught_up\x18* \x01(\bR\bcaughtUp\x12$\n" +
 	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
 	"\x06fenced\x18, \x01(\bR\x06fenced\x12%\n" +
@@ -762,9 +773,10 @@ var file_internal_wire_report_proto_goTypes = []any{
 	(*api.TieBreak)(nil),    // 5: ledgerline.v1.TieBreak
 	(*api.Progress)(nil),    // 6: ledgerline.v1.Progress
 	(*api.TimeSpan)(nil),    // 7: ledgerline.v1.TimeSpan
-	(*api.Unindexable)(nil), // 8: ledgerline.v1.Unindexable
-	(*api.Duplicate)(nil),   // 9: ledgerline.v1.Duplicate
-	(*api.Spread)(nil),      // 10: ledgerline.v1.Spread
+	(*api.TakenCalls)(nil),  // 8: ledgerline.v1.TakenCalls
+	(*api.Unindexable)(nil), // 9: ledgerline.v1.Unindexable
+	(*api.Duplicate)(nil),   // 10: ledgerline.v1.Duplicate
+	(*api.Spread)(nil),      // 11: ledgerline.v1.Spread
 }
 var file_internal_wire_report_proto_depIdxs = []int32{
 	1,  // 0: ledgerline.wire.Report.base:type_name -> ledgerline.wire.BaseReport
@@ -774,15 +786,16 @@ var file_internal_wire_report_proto_depIdxs = []int32{
 	6,  // 4: ledgerline.wire.Report.progress:type_name -> ledgerline.v1.Progress
 	2,  // 5: ledgerline.wire.BaseReport.scans:type_name -> ledgerline.wire.ScanReport
 	7,  // 6: ledgerline.wire.BaseReport.taken_ids:type_name -> ledgerline.v1.TimeSpan
-	8,  // 7: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
-	9,  // 8: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
-	10, // 9: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
-	10, // 10: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 7: ledgerline.wire.BaseReport.taken_calls:type_name -> ledgerline.v1.TakenCalls
+	9,  // 8: ledgerline.wire.ScanReport.unindexable:type_name -> ledgerline.v1.Unindexable
+	10, // 9: ledgerline.wire.IndexReport.duplicates:type_name -> ledgerline.v1.Duplicate
+	11, // 10: ledgerline.wire.IndexReport.spreads:type_name -> ledgerline.v1.Spread
+	11, // 11: ledgerline.wire.IndexReport.cool:type_name -> ledgerline.v1.Spread
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_report_proto_init() }

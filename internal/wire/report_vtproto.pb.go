@@ -152,6 +152,13 @@ func (m *BaseReport) CloneVT() *BaseReport {
 		copy(tmpContainer, rhs)
 		r.EarlyIds = tmpContainer
 	}
+	if rhs := m.TakenCalls; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TakenCalls }); ok {
+			r.TakenCalls = vtpb.CloneVT()
+		} else {
+			r.TakenCalls = proto.Clone(rhs).(*api.TakenCalls)
+		}
+	}
 	if rhs := m.Filled; rhs != nil {
 		tmpContainer := make([]api.ReplicaID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -513,6 +520,13 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 		}
 	}
 	if this.CapturedBytes != that.CapturedBytes {
+		return false
+	}
+	if equal, ok := interface{}(this.TakenCalls).(interface{ EqualVT(*api.TakenCalls) bool }); ok {
+		if !equal.EqualVT(that.TakenCalls) {
+			return false
+		}
+	} else if !proto.Equal(this.TakenCalls, that.TakenCalls) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1094,6 +1108,30 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TakenCalls != nil {
+		if vtmsg, ok := interface{}(m.TakenCalls).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.TakenCalls)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.CapturedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CapturedBytes))
@@ -1717,6 +1755,16 @@ func (m *BaseReport) SizeVT() (n int) {
 	}
 	if m.CapturedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CapturedBytes))
+	}
+	if m.TakenCalls != nil {
+		if size, ok := interface{}(m.TakenCalls).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.TakenCalls)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3264,6 +3312,50 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 116:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenCalls", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.TakenCalls == nil {
+				m.TakenCalls = &api.TakenCalls{}
+			}
+			if unmarshal, ok := interface{}(m.TakenCalls).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.TakenCalls); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,6 +107,8 @@ func (s *CommitSlot) Decode(command []byte) *Commit {
 			c.Revealed = api.LSN(f.value)
 		case 14:
 			c.Fingerprint = f.value
+		case 15:
+			c.Digest = f.bytes
 		case 18:
 			c.HadPatch = f.value != 0
 		case 19:

@@ -198,10 +198,17 @@ type TxnStep struct {
 	// Only the first step has these.
 	Parts []*TxnPart `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The attempt takes its latches one shard at a time, from the highest down, and so need never give way.
-	InOrder     bool   `protobuf:"varint,4,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
-	RequestId   []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Stamped     bool   `protobuf:"varint,6,opt,name=stamped,proto3" json:"stamped,omitempty"`
-	Fingerprint uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	InOrder   bool   `protobuf:"varint,4,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Stamped   bool   `protobuf:"varint,6,opt,name=stamped,proto3" json:"stamped,omitempty"`
+	// The transaction is stamped, and an earlier try of it may have been sent.
+	StampedRetry bool `protobuf:"varint,11,opt,name=stamped_retry,json=stampedRetry,proto3" json:"stamped_retry,omitempty"`
+	// As in v1.TransactRequest.
+	MaxReplyBytes uint32 `protobuf:"varint,12,opt,name=max_reply_bytes,json=maxReplyBytes,proto3" json:"max_reply_bytes,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,7,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Digest        []byte `protobuf:"bytes,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	// All parts of the transaction are checks, so no branch will be logged.
+	OnlyChecks bool `protobuf:"varint,21,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`
 	// The branch is to fail if one of its records is busy, as v1.TransactRequest.may_move asks.
 	MayMove bool `protobuf:"varint,10,opt,name=may_move,json=mayMove,proto3" json:"may_move,omitempty"`
 	// How much of a transaction's limits the branch must leave to the others.
@@ -288,11 +295,39 @@ func (x *TxnStep) GetStamped() bool {
 	return false
 }
 
+func (x *TxnStep) GetStampedRetry() bool {
+	if x != nil {
+		return x.StampedRetry
+	}
+	return false
+}
+
+func (x *TxnStep) GetMaxReplyBytes() uint32 {
+	if x != nil {
+		return x.MaxReplyBytes
+	}
+	return 0
+}
+
 func (x *TxnStep) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *TxnStep) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *TxnStep) GetOnlyChecks() bool {
+	if x != nil {
+		return x.OnlyChecks
+	}
+	return false
 }
 
 func (x *TxnStep) GetMayMove() bool {
@@ -524,7 +559,9 @@ type TxnSize struct {
 	// Of records and index entries.
 	Bytes uint32 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// How many unique values they gain.
-	Gained        uint32 `protobuf:"varint,2,opt,name=gained,proto3" json:"gained,omitempty"`
+	Gained uint32 `protobuf:"varint,2,opt,name=gained,proto3" json:"gained,omitempty"`
+	// The most that their results add to the reply. It is counted only if the step has a max_reply_bytes.
+	ReplyBytes    uint32 `protobuf:"varint,3,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +606,13 @@ func (x *TxnSize) GetBytes() uint32 {
 func (x *TxnSize) GetGained() uint32 {
 	if x != nil {
 		return x.Gained
+	}
+	return 0
+}
+
+func (x *TxnSize) GetReplyBytes() uint32 {
+	if x != nil {
+		return x.ReplyBytes
 	}
 	return 0
 }
@@ -783,7 +827,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfb\x03\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x81\x05\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -791,8 +835,13 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\bin_order\x18\x04 \x01(\bR\ainOrder\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12\x18\n" +
-	"\astamped\x18\x06 \x01(\bR\astamped\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x19\n" +
+	"\astamped\x18\x06 \x01(\bR\astamped\x12#\n" +
+	"\rstamped_retry\x18\v \x01(\bR\fstampedRetry\x12&\n" +
+	"\x0fmax_reply_bytes\x18\f \x01(\rR\rmaxReplyBytes\x12 \n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\x12\x16\n" +
+	"\x06digest\x18\x14 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vonly_checks\x18\x15 \x01(\bR\n" +
+	"onlyChecks\x12\x19\n" +
 	"\bmay_move\x18\n" +
 	" \x01(\bR\amayMove\x121\n" +
 	"\x06others\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x06others\x12\x11\n" +
@@ -822,10 +871,12 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\aRetreat\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bGAVE_WAY\x10\x01\x12\x10\n" +
-	"\fNEEDS_ROUNDS\x10\x02\"7\n" +
+	"\fNEEDS_ROUNDS\x10\x02\"X\n" +
 	"\aTxnSize\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x16\n" +
-	"\x06gained\x18\x02 \x01(\rR\x06gained\"\x83\x01\n" +
+	"\x06gained\x18\x02 \x01(\rR\x06gained\x12\x1f\n" +
+	"\vreply_bytes\x18\x03 \x01(\rR\n" +
+	"replyBytes\"\x83\x01\n" +
 	"\n" +
 	"TxnOutcome\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\rR\x04item\x121\n" +

@@ -49,7 +49,10 @@ func (m *TxnStep) CloneVT() *TxnStep {
 	r.Goal = m.Goal
 	r.InOrder = m.InOrder
 	r.Stamped = m.Stamped
+	r.StampedRetry = m.StampedRetry
+	r.MaxReplyBytes = m.MaxReplyBytes
 	r.Fingerprint = m.Fingerprint
+	r.OnlyChecks = m.OnlyChecks
 	r.MayMove = m.MayMove
 	r.Others = m.Others.CloneVT()
 	r.Job = m.Job
@@ -65,6 +68,11 @@ func (m *TxnStep) CloneVT() *TxnStep {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RequestId = tmpBytes
+	}
+	if rhs := m.Digest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Digest = tmpBytes
 	}
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
@@ -168,6 +176,7 @@ func (m *TxnSize) CloneVT() *TxnSize {
 	r := new(TxnSize)
 	r.Bytes = m.Bytes
 	r.Gained = m.Gained
+	r.ReplyBytes = m.ReplyBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -343,6 +352,18 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 	if this.MayMove != that.MayMove {
 		return false
 	}
+	if this.StampedRetry != that.StampedRetry {
+		return false
+	}
+	if this.MaxReplyBytes != that.MaxReplyBytes {
+		return false
+	}
+	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.OnlyChecks != that.OnlyChecks {
+		return false
+	}
 	if !this.Others.EqualVT(that.Others) {
 		return false
 	}
@@ -492,6 +513,9 @@ func (this *TxnSize) EqualVT(that *TxnSize) bool {
 		return false
 	}
 	if this.Gained != that.Gained {
+		return false
+	}
+	if this.ReplyBytes != that.ReplyBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -697,6 +721,42 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.OnlyChecks {
+		i--
+		if m.OnlyChecks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Digest) > 0 {
+		i -= len(m.Digest)
+		copy(dAtA[i:], m.Digest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.MaxReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplyBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.StampedRetry {
+		i--
+		if m.StampedRetry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.MayMove {
 		i--
@@ -1025,6 +1085,11 @@ func (m *TxnSize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Gained != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gained))
 		i--
@@ -1320,6 +1385,19 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.MayMove {
 		n += 2
 	}
+	if m.StampedRetry {
+		n += 2
+	}
+	if m.MaxReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplyBytes))
+	}
+	l = len(m.Digest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyChecks {
+		n += 3
+	}
 	if m.Others != nil {
 		l = m.Others.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1423,6 +1501,9 @@ func (m *TxnSize) SizeVT() (n int) {
 	}
 	if m.Gained != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gained))
+	}
+	if m.ReplyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1873,6 +1954,96 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayMove = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampedRetry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StampedRetry = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReplyBytes", wireType)
+			}
+			m.MaxReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxReplyBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChecks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyChecks = bool(v != 0)
 		case 290:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)
@@ -2502,6 +2673,25 @@ func (m *TxnSize) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Gained |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyBytes", wireType)
+			}
+			m.ReplyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

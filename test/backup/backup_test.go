@@ -182,6 +182,8 @@ func TestBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := rig{t, shared.Client, shared.cluster}
 			scenario(r)
+			_, err := backup.ReleaseAll(t.Context(), r.Client)
+			r.check(err)
 			catalog, err := r.Catalog(t.Context())
 			r.check(err)
 			for _, table := range catalog.Tables {
@@ -214,10 +216,10 @@ func moments(r rig) {
 	r.refused(r.restore(place, backup.RestoreOptions{At: first.Add(-time.Microsecond)}),
 		`does not have table "accounts"`)
 	r.refused(r.restore(place, backup.RestoreOptions{At: time.Now().Add(time.Minute)}), "the backup ends at")
-	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last"}))
+	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "last", ResumeExpiry: true}))
 	r.createAccounts("last", 0) // An application may repeat its first requests, with their numbers of shards.
 	r.has("last", last)
-	r.check(r.restore(place, backup.RestoreOptions{At: good, MemoryBytes: 200}))
+	r.check(r.restore(place, backup.RestoreOptions{At: good, MemoryBytes: 200, ResumeExpiry: true}))
 	r.has("accounts", want)
 	r.refused(r.restore(place, backup.RestoreOptions{At: good}), "already has a table")
 
@@ -379,7 +381,7 @@ func handovers(r rig) {
 	}
 }
 
-// The backup cannot tell when between two cuts the expiry ended. The table has the name of the backup's own file.
+// The expiry ends between two cuts. The table has the name of the backup's own file.
 func redefined(r rig) {
 	ctx, table, place := r.Context(), r.Table("manifest.json"), r.folder()
 	r.check(table.Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1, Expires: "until"}))
@@ -392,10 +394,10 @@ func redefined(r rig) {
 	r.check(b.Cut(ctx))
 	r.check(table.Drop(ctx))
 
-	restored, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{At: at})
+	restored, err := backup.Restore(ctx, r.Client, place, backup.RestoreOptions{At: at, ResumeExpiry: true})
 	r.check(err)
 	catalog, err := r.Catalog(ctx)
-	if r.check(err); catalog.Tables[0].Expires != "" || len(restored.Warnings) != 1 {
+	if r.check(err); catalog.Tables[0].Expires != "" || len(restored.Warnings) != 0 {
 		r.Errorf("records expire by %q, and the warnings are %q", catalog.Tables[0].Expires, restored.Warnings)
 	}
 	r.has("manifest.json", accounts{1: {ID: 1}})

@@ -177,7 +177,7 @@ func transfer(s shell) {
 	for id := range people {
 		good = append(good, fmt.Sprintf(`{"id":%d,"email":"%d@example.com"}`, id, id))
 	}
-	input := strings.Join(good, "\n") + "\nnonsense\n" + `{"id":-1,"email":"0@example.com"}`
+	input := strings.Join(good, "\n") + "\n\"nonsense\"\n" + `{"id":-1,"email":"0@example.com"}`
 	if err := os.WriteFile(filepath.Join(s.dir, "in.jsonl"), []byte(input), 0o600); err != nil {
 		s.Fatal(err)
 	}

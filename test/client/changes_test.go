@@ -205,7 +205,7 @@ func feedByHTTP(r *rig) {
 	again := fmt.Sprintf(`{"cursor": %q}`, page.Cursor)
 	call("POST", "/changes", `{"cursor": "AAAA"}`, 400)
 	call("DELETE", "/changes", ``, 200)
-	call("POST", "/changes", again, 400)
+	call("POST", "/changes", again, 410)
 	call("PUT", "/changes", `{"keep_s": 60}`, 200)
 	if text := call("POST", "/changes", again, 410); !bytes.Contains(text, []byte("cursor_expired")) {
 		r.Errorf("after a gap: %s", text)

@@ -49,10 +49,10 @@ func TestIncrementsConditionsAndBatches(t *testing.T) {
 		t.Errorf("without its first item the log is %v (%v)", log, err)
 	}
 
-	// A row of an ordinary index has version 0, which must be a condition like any other.
+	// A row of an ordinary index has version 0, which is no version.
 	for _, result := range table.WriteAll(ctx, client.Put(first, client.IfVersion(0)),
 		client.Update(first, nil, client.Upsert(), client.IfVersion(0)), client.Delete(first, client.IfVersion(0))) {
-		if !errors.Is(result.Err, client.ErrConditionFailed) {
+		if !errors.Is(result.Err, client.ErrInvalid) {
 			t.Errorf("a write if at version 0 got %v", result.Err)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
@@ -156,6 +157,8 @@ func (s *secured) rightsOverGRPC(t *testing.T) {
 
 	_, err = reader.Changes(ctx, &api.ChangesRequest{Table: "orders", Backup: &api.BackupRead{}})
 	want(t, "a reader's backup", err, client.ErrForbidden)
+	_, err = backup.ReleaseAll(ctx, reader) // It finds no hold, so only the filtered catalog gives the key away.
+	want(t, "a backup's command that sees only some tables", err, client.ErrForbidden)
 	stream, err := api.NewRecordsClient(s.grpc(t, s.anonymous)).Watch(
 		metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.keys["orders:read"]), &api.ChangesRequest{Table: "accounts"})
 	must(t, err)

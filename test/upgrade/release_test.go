@@ -24,7 +24,7 @@ type release struct {
 	format  uint32
 }
 
-func thisRelease(t *testing.T) release { return release{localtest.Binary(t), version.Format4} }
+func thisRelease(t *testing.T) release { return release{localtest.Binary(t), version.Known.Newest} }
 
 func oldRelease(t *testing.T) release {
 	t.Helper()

@@ -47,9 +47,19 @@ type Manifest struct {
 	// PrunedUs, unless 0, is its first moment: the earlier ones have been pruned. Prunes counts how often.
 	PrunedUs int64 `json:"pruned_us,omitempty"`
 	Prunes   int   `json:"prunes,omitempty"`
+	// NewTables is the catalog's count of tables at the last cut. Data format 4 has none.
+	NewTables *uint64 `json:"new_tables,omitempty"`
+	// Unseen has the times at which a table may have existed that no copy tells of.
+	Unseen []Span `json:"unseen,omitempty"`
 
 	// stored is the file as it was last read or written.
 	stored []byte
+}
+
+// Span is the moments between two others.
+type Span struct {
+	AfterUs  int64 `json:"after_us"`
+	BeforeUs int64 `json:"before_us"`
 }
 
 // Copy is one table's records, and an unbroken run of its changes. A backup that has lost its place in those begins
@@ -63,10 +73,15 @@ type Copy struct {
 	// The table did not exist up to SinceUs, nor from GoneUs on, unless that is 0.
 	SinceUs int64 `json:"since_us"`
 	GoneUs  int64 `json:"gone_us"`
+	// DroppedUs, unless 0, says that the copy has the table's last writes. It is the catalog's time of the drop.
+	DroppedUs int64 `json:"dropped_us,omitempty"`
+	// LastUs is the time of the latest change that it has stored.
+	LastUs int64 `json:"last_us,omitempty"`
 	// BaseUs, unless 0, says that its records have every change up to then. Some files may still hold such changes.
 	BaseUs int64 `json:"base_us,omitempty"`
-	// Schemas has one for each cut that found the definition changed.
-	Schemas []Schema `json:"schemas"`
+	// Schemas has the table's definitions in their order. DefinedUs is the catalog's time of the last, if it gave one.
+	Schemas   []Schema `json:"schemas"`
+	DefinedUs int64    `json:"defined_us,omitempty"`
 	// Its files are those in the Lists, and then the Files.
 	Lists []File `json:"lists,omitempty"`
 	Files []File `json:"files"`
@@ -76,12 +91,14 @@ type Copy struct {
 	Cursors []string `json:"cursors,omitempty"`
 }
 
-// Schema is a table's definition from some cut on.
+// Schema is a table's definition from some moment on.
 type Schema struct {
 	FromUs int64 `json:"from_us"`
-	// AfterUs is the cut before that, which still found the earlier definition.
-	AfterUs int64      `json:"after_us,omitempty"`
-	Table   Definition `json:"table"`
+	// AfterUs, unless 0, is the last moment at which the earlier definition is known to have held.
+	AfterUs int64 `json:"after_us,omitempty"`
+	// Missed says that the table may have had still others in between.
+	Missed bool       `json:"missed,omitempty"`
+	Table  Definition `json:"table"`
 }
 
 // Definition is a table as JSON.
@@ -153,8 +170,11 @@ func Load(ctx context.Context, s store.Store) (*Manifest, error) {
 	return m, nil
 }
 
-// Save stores the manifest, or returns store.ErrChanged. The caller must then load it again, and forget the files that
-// it has not yet saved in one: a prune may have deleted them.
+// StoredAs reports whether the manifest's file held these bytes when it was last read or written.
+func (m *Manifest) StoredAs(data []byte) bool { return bytes.Equal(m.stored, data) }
+
+// Save stores the manifest. After store.ErrChanged or any other error, the caller must load it again, and forget the
+// files that it has not yet saved in one: a prune may have deleted them.
 func (m *Manifest) Save(ctx context.Context, s store.Store) error {
 	for _, c := range m.Copies {
 		if len(c.Files) < listedFiles {

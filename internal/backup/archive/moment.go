@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 )
 
@@ -24,7 +23,7 @@ func (m *Manifest) Complete(s store.Store) error {
 }
 
 // Choose returns the copies that restore a moment: of some tables, or of all that existed then. It never leaves one out
-// in silence. With no moment it takes the last that has them all, which for a table that was dropped is its last cut.
+// in silence. With no moment it takes the last that has them all, which for a table that was dropped is its end.
 func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, chosen []*Copy, _ error) {
 	if err := m.Complete(s); err != nil {
 		return 0, nil, err
@@ -44,23 +43,33 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 		return 0, nil, fmt.Errorf("the backup has been pruned, and begins at %s, after %s", Moment(m.PrunedUs),
 			Moment(atUs))
 	}
-	if len(tables) == 0 {
+	all := len(tables) == 0
+	if all {
 		for _, c := range m.Copies {
-			if (c.SinceUs < atUs || c.SinceUs == 0) && (c.GoneUs == 0 || atUs < c.GoneUs) {
+			if c.Has(atUs) || (c.SinceUs < atUs || c.SinceUs == 0) && (c.GoneUs == 0 || atUs < c.GoneUs) {
 				tables = append(tables, c.Table)
 			}
 		}
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(tables))) {
 		copies := m.usable(name)
-		at := slices.IndexFunc(copies, func(c *Copy) bool { return c.FromUs <= atUs && atUs <= c.ThroughUs })
+		at := slices.IndexFunc(copies, func(c *Copy) bool { return c.Has(atUs) })
 		if at < 0 {
 			return 0, nil, fmt.Errorf("the backup does not have table %q at %s%s; choose another moment, or name other tables with --table", name, Moment(atUs), spans(copies))
 		}
 		chosen = append(chosen, copies[at])
 	}
+	for _, span := range m.Unseen {
+		if all && span.AfterUs < atUs && atUs < span.BeforeUs {
+			return 0, nil, fmt.Errorf("a table that the backup never saw may have existed at %s, and been dropped by %s; "+
+				"choose another moment, or name the tables with --table", Moment(atUs), Moment(span.BeforeUs))
+		}
+	}
 	return atUs, chosen, nil
 }
+
+// Has reports whether the copy can restore a moment.
+func (c *Copy) Has(atUs int64) bool { return c.FromUs <= atUs && atUs <= c.ThroughUs }
 
 func (m *Manifest) usable(table string) []*Copy {
 	return slices.DeleteFunc(slices.Clone(m.Copies), func(c *Copy) bool { return c.Table != table || c.ThroughUs == 0 })
@@ -78,24 +87,4 @@ func spans(copies []*Copy) string {
 		}
 	}
 	return text.String()
-}
-
-// SchemaAt returns the table's definition as of the last cut up to a moment that the copy has.
-func (c *Copy) SchemaAt(atUs int64) (table *api.Table) {
-	for _, s := range c.Schemas {
-		if s.FromUs <= atUs {
-			table = s.Table.Table
-		}
-	}
-	return table
-}
-
-// NextSchema returns the definition that the next cut found, if that is another and may already have held at a moment.
-func (c *Copy) NextSchema(atUs int64) *api.Table {
-	for _, s := range c.Schemas {
-		if s.AfterUs < atUs && atUs < s.FromUs {
-			return s.Table.Table
-		}
-	}
-	return nil
 }

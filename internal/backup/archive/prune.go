@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -24,6 +25,7 @@ func (f File) FoldsInto(atUs int64) bool { return f.LastUs <= atUs }
 func (m *Manifest) Prune(ctx context.Context, s store.Store, atUs int64, folds []Fold) error {
 	m.PrunedUs = max(m.PrunedUs, atUs)
 	m.Prunes++
+	m.Unseen = slices.DeleteFunc(m.Unseen, func(span Span) bool { return span.BeforeUs <= atUs })
 	var kept []*Copy
 	for _, c := range m.Copies {
 		switch {
@@ -65,15 +67,52 @@ func (c *Copy) beginAt(ctx context.Context, s store.Store, atUs int64, folds []F
 // Unused returns those of some names that are of a backup's files, but of none that the manifest has.
 func (m *Manifest) Unused(ctx context.Context, s store.Store, names []string) ([]string, error) {
 	used := map[string]bool{}
+	unused := func() []string {
+		keep := func(name string) bool { return used[fileID(name)] || !fileName.MatchString(name) }
+		return slices.DeleteFunc(slices.Clone(names), keep)
+	}
+	for _, c := range m.Copies {
+		for _, f := range slices.Concat(c.Files, c.Lists) {
+			used[fileID(f.Name)] = true
+		}
+	}
+	if len(unused()) == 0 { // So it is after most cuts, which then need not read the lists.
+		return nil, nil
+	}
 	for _, c := range m.Copies {
 		files, err := c.AllFiles(ctx, s)
 		if err != nil {
 			return nil, err
 		}
-		for _, f := range append(files, c.Lists...) {
-			used[path.Base(f.Name)] = true // A file system that ignores case may spell the table's folder otherwise.
+		for _, f := range files {
+			used[fileID(f.Name)] = true
 		}
 	}
-	keep := func(name string) bool { return used[path.Base(name)] || !fileName.MatchString(name) }
-	return slices.DeleteFunc(slices.Clone(names), keep), nil
+	return unused(), nil
+}
+
+// fileID leaves out the table's folder, which a file system that ignores case may spell otherwise.
+func fileID(name string) string { return path.Base(name) }
+
+// Lacking returns a *Damage for each copy that names a file which is not stored. It takes a listing's word for the
+// files in it, and asks for the others, since the listing may be older than they are.
+func (m *Manifest) Lacking(ctx context.Context, s store.Store, listing []string) (map[*Copy]error, error) {
+	listed, lacking := map[string]bool{}, map[*Copy]error{}
+	for _, name := range listing {
+		listed[fileID(name)] = true
+	}
+	for _, c := range m.Copies {
+		files, err := c.AllFiles(ctx, s)
+		for _, f := range files {
+			if err == nil && !listed[fileID(f.Name)] {
+				_, err = f.get(ctx, s)
+			}
+		}
+		if _, damaged := errors.AsType[*Damage](err); damaged {
+			lacking[c] = err
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return lacking, nil
 }

@@ -19,8 +19,14 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// transferTimeout is for one file, so that a server that hangs cannot stop a backup for good.
-const transferTimeout = 5 * time.Minute
+const (
+	// transferTimeout is for one file, so that a server that trickles cannot stop a backup for good.
+	transferTimeout = 5 * time.Minute
+	// The S3 client repeats a request only until the headers of its reply have come. One whose body breaks off is made
+	// so many times, with a pause that doubles.
+	maxDownloads       = 8
+	firstDownloadPause = 20 * time.Millisecond
+)
 
 type bucket struct {
 	client       minio.Core
@@ -46,9 +52,13 @@ func openBucket(u *url.URL) (Store, error) {
 	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
 		sources = append(sources, &credentials.IAM{})
 	}
+	transport, err := newTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials(sources),
-		Secure: endpoint.Scheme == "https", Region: region,
+		Secure: endpoint.Scheme == "https", Region: region, Transport: transport,
 	})
 	return bucket{minio.Core{Client: client}, u.Host, strings.Trim(path.Clean("/"+u.Path), "/")}, err
 }
@@ -75,15 +85,34 @@ func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b bucket) get(ctx context.Context, name string) (data []byte, etag string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, "", b.explain(name, err)
+	err := download(ctx, func() (brokeOff bool, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+		defer cancel()
+		body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+		if err != nil {
+			return false, err
+		}
+		defer body.Close()
+		etag = info.ETag
+		data, err = io.ReadAll(body)
+		return err != nil, err
+	})
+	return data, etag, b.explain(name, err)
+}
+
+// download repeats a read that breaks off.
+func download(ctx context.Context, read func() (brokeOff bool, _ error)) error {
+	for tries := 1; ; tries++ {
+		brokeOff, err := read()
+		if !brokeOff || tries == maxDownloads {
+			return err
+		}
+		select {
+		case <-time.After(firstDownloadPause << (tries - 1)):
+		case <-ctx.Done():
+			return err
+		}
 	}
-	defer body.Close()
-	data, err = io.ReadAll(body)
-	return data, info.ETag, b.explain(name, err)
 }
 
 // Swap is a conditional write. On a server that lacks those, only the comparison just before it guards the file.
@@ -100,26 +129,42 @@ func (b bucket) Swap(ctx context.Context, name string, old, data []byte) error {
 		condition.SetMatchETag(etag)
 	}
 	err := b.put(ctx, name, data, condition)
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusPreconditionFailed, http.StatusConflict:
-		return ErrChanged
-	case http.StatusNotImplemented:
+	status := minio.ToErrorResponse(err).StatusCode
+	switch {
+	case err == nil:
+		return nil
+	case status == http.StatusNotImplemented:
 		return b.Put(ctx, name, data)
+	}
+	// The S3 client repeats a write whose reply was lost, and the condition then fails against the first try.
+	switch found, failure := b.Get(ctx, name); {
+	case failure == nil && bytes.Equal(found, data):
+		return nil
+	case status == http.StatusPreconditionFailed, status == http.StatusConflict:
+		return ErrChanged
 	}
 	return b.explain(name, err)
 }
 
 func (b bucket) List(ctx context.Context) (names []string, _ error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name,
-		minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}) {
-		if object.Err != nil {
-			return nil, b.explain("", object.Err)
+	options := minio.ListObjectsOptions{Prefix: b.key(""), Recursive: true}
+	err := download(ctx, func() (brokeOff bool, _ error) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				_, unanswered := errors.AsType[*url.Error](object.Err)
+				return !unanswered && minio.ToErrorResponse(object.Err).Code == "", object.Err
+			}
+			options.StartAfter = object.Key
+			if name := strings.TrimPrefix(object.Key, b.key("")); strings.Count(name, "/") == 1 {
+				names = append(names, name)
+			}
 		}
-		if name := strings.TrimPrefix(object.Key, b.key("")); strings.Count(name, "/") == 1 {
-			names = append(names, name)
-		}
+		return false, ctx.Err()
+	})
+	if err != nil {
+		return nil, b.explain("", err)
 	}
-	return names, ctx.Err()
+	return names, nil
 }
 
 func (b bucket) Delete(ctx context.Context, name string) error {

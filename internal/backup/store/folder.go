@@ -3,12 +3,14 @@ package store
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -16,84 +18,189 @@ import (
 	"github.com/ledgerline/ledgerline/internal/sys/durable"
 )
 
-const lockRetry = 10 * time.Millisecond
+const (
+	lockName, idName = ".lock", ".id"
+	lockRetry        = 10 * time.Millisecond
+)
 
 // folder lets only its owner read what it is given.
-type folder string
+//
+// Its path leads to another directory, or to none, while a volume is unmounted. So each call opens the directory once,
+// makes sure that it is the one which the earlier calls used, and works only within it.
+type folder struct {
+	path string
 
-func (f folder) String() string { return string(f) }
-
-func (f folder) path(name string) (string, error) {
-	local, err := filepath.Localize(name)
-	if err != nil {
-		return "", fmt.Errorf("%q is no name for a file of a backup", name)
-	}
-	return filepath.Join(string(f), local), nil
+	mu sync.Mutex
+	// first is the directory as it was first found. A volume may return as another device, so the first write also gives
+	// the directory a random id, by which it is known from then on.
+	first fs.FileInfo
+	id    []byte
 }
 
-func (f folder) Get(_ context.Context, name string) ([]byte, error) {
-	path, err := f.path(name)
+func (f *folder) String() string { return f.path }
+
+// open returns fs.ErrNotExist only if the folder has never been found.
+func (f *folder) open() (_ *os.Root, hasID bool, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	root, err := os.OpenRoot(f.path)
+	if errors.Is(err, fs.ErrNotExist) && f.first != nil {
+		return nil, false, f.replaced()
+	} else if err != nil {
+		return nil, false, err
+	}
+	if err := f.recognize(root); err != nil {
+		return nil, false, errors.Join(err, root.Close())
+	}
+	return root, f.id != nil, nil
+}
+
+func (f *folder) recognize(root *os.Root) error {
+	info, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	switch id, err := root.ReadFile(idName); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case f.id != nil && !bytes.Equal(id, f.id), f.id == nil && f.first != nil && !os.SameFile(info, f.first):
+		return f.replaced()
+	default:
+		f.first, f.id = info, id
+		return nil
+	}
+}
+
+func (f *folder) replaced() error {
+	return fmt.Errorf("%s has gone, or is not the folder that this command began with; see that its volume is mounted", f.path)
+}
+
+// openToWrite makes the folder if it has never been found, and gives it an id if it has none.
+func (f *folder) openToWrite(ctx context.Context) (*os.Root, error) {
+	root, hasID, err := f.open()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = makeDir(f.path); err == nil {
+			root, hasID, err = f.open()
+		}
+	}
+	if err != nil || hasID {
+		return root, err
+	}
+	defer root.Close()
+	if err := f.swap(ctx, root, idName, nil, []byte(rand.Text())); err != nil && !errors.Is(err, ErrChanged) {
+		return nil, f.explain(err)
+	}
+	again, _, err := f.open()
+	return again, err
+}
+
+// explain adds the folder, which the errors of an os.Root leave out.
+func (f *folder) explain(err error) error {
+	if err == nil || errors.Is(err, ErrChanged) {
+		return err
+	}
+	return fmt.Errorf("%s: %w", f.path, err)
+}
+
+func (f *folder) Get(_ context.Context, name string) ([]byte, error) {
+	root, _, err := f.open()
 	if err != nil {
 		return nil, err
 	}
-	return os.ReadFile(path)
+	defer root.Close()
+	data, err := root.ReadFile(name)
+	return data, f.explain(err)
 }
 
-func (f folder) Put(_ context.Context, name string, data []byte) error {
-	path, err := f.path(name)
+func (f *folder) Put(ctx context.Context, name string, data []byte) error {
+	root, err := f.openToWrite(ctx)
 	if err != nil {
 		return err
 	}
-	dir := filepath.Dir(path)
-	if err := makeDir(dir); err != nil {
+	defer root.Close()
+	return f.explain(put(root, name, data))
+}
+
+func put(root *os.Root, name string, data []byte) error {
+	dir := path.Dir(name)
+	if err := root.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, "*.partial")
+	partial := path.Join(dir, rand.Text()+".partial")
+	file, err := root.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = root.Rename(partial, name)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, root.Remove(partial))
 	}
-	return durable.SyncDir(dir)
+	// Whoever made one of these directories may have died before it synced the one above.
+	for ; name != "." && err == nil; name = path.Dir(name) {
+		if file, err = root.Open(path.Dir(name)); err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+	}
+	return err
 }
 
-// Swap holds a lock, which ends with the process.
-func (f folder) Swap(ctx context.Context, name string, old, data []byte) error {
-	if err := makeDir(string(f)); err != nil {
+func (f *folder) Swap(ctx context.Context, name string, old, data []byte) error {
+	root, err := f.openToWrite(ctx)
+	if err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(string(f), ".lock"))
+	defer root.Close()
+	return f.explain(f.swap(ctx, root, name, old, data))
+}
+
+// swap holds a lock, which ends with the process.
+func (f *folder) swap(ctx context.Context, root *os.Root, name string, old, data []byte) error {
+	lock := flock.New(filepath.Join(f.path, lockName))
 	if _, err := lock.TryLockContext(ctx, lockRetry); err != nil {
 		return err
 	}
 	defer lock.Close()
-	switch found, err := f.Get(ctx, name); {
+	locked, err := lock.Stat()
+	if own, _ := root.Stat(lockName); err != nil || !os.SameFile(locked, own) {
+		return errors.Join(f.replaced(), err)
+	}
+	switch found, err := root.ReadFile(name); {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
 	case !bytes.Equal(found, old):
 		return ErrChanged
 	}
-	return f.Put(ctx, name, data)
+	return put(root, name, data)
 }
 
-func (f folder) List(context.Context) ([]string, error) {
-	dir := os.DirFS(string(f))
-	names, err := fs.Glob(dir, "*/*")
-	return slices.DeleteFunc(names, func(name string) bool {
-		info, err := fs.Stat(dir, name)
-		return err != nil || info.IsDir()
-	}), err
+func (f *folder) List(context.Context) (names []string, _ error) {
+	root, _, err := f.open()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	dirs, err := fs.ReadDir(root.FS(), ".")
+	for _, dir := range dirs {
+		files, _ := fs.ReadDir(root.FS(), dir.Name()) // It may be a file, or a volume's lost+found.
+		for _, file := range files {
+			if !file.IsDir() {
+				names = append(names, path.Join(dir.Name(), file.Name()))
+			}
+		}
+	}
+	return names, f.explain(err)
 }
 
-func (f folder) Delete(_ context.Context, name string) error {
-	path, err := f.path(name)
+func (f *folder) Delete(_ context.Context, name string) error {
+	root, _, err := f.open()
 	if err == nil {
-		err = os.Remove(path)
+		defer root.Close()
+		err = f.explain(root.Remove(name))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

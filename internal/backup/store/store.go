@@ -1,6 +1,7 @@
 // Package store is where a backup's files lie: a folder, or a bucket of S3-compatible storage.
 //
-// It promises that a file appears whole or not at all, and is durable once Put has returned.
+// It promises that a file appears whole or not at all, and is durable once Put has returned. All calls of one Store go to
+// the same place, or fail.
 package store
 
 import (
@@ -45,5 +46,5 @@ func Open(place string) (Store, error) {
 		return nil, errors.New("name a folder or a bucket for the backup")
 	}
 	path, err := filepath.Abs(place)
-	return folder(path), err
+	return &folder{path: path}, err
 }

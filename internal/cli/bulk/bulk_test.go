@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 type single interface {
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 }
 
 // backwards makes the writes of a bulk write one by one, from the last to the first.
@@ -86,6 +88,10 @@ func (t *table) Write(_ context.Context, req *api.WriteRequest) (*api.WriteReply
 	return &api.WriteReply{}, nil
 }
 
+func (*table) Query(context.Context, *api.QueryRequest) (*api.QueryReply, error) {
+	return &api.QueryReply{}, nil
+}
+
 // Scan expects ids from 0 up, and gives one in each page.
 func (t *table) Scan(_ context.Context, req *api.ScanRequest) (*api.ScanReply, error) {
 	reply := &api.ScanReply{Records: [][]byte{t.records[int64(len(req.Cursor))]}}
@@ -113,19 +119,19 @@ func TestBadLinesCostOnlyThemselves(t *testing.T) {
 	}}
 	text := "\ufeff" + strings.Join([]string{
 		`{"id":0,"price":19.90}`,
-		`{"id":1,`,
+		`{"id":1,"id":2}`,
 		``,
 		`{"name":"no key"}`,
 		`{"id":9}`,
-		`{"id":8,"long":"` + strings.Repeat("x", 2*maxLineBytes) + `"}`,
+		`{"id":8,"long":"` + strings.Repeat("x", 2*record.MaxBytes) + `"}`,
 		`{"id":1,"first":true}` + "\r",
 		`{"id":1,"last":true}`,
 	}, "\n")
 	at, refused, err := into.load(t.Context(), text, Position{})
-	if want := (Position{Offset: int64(len(text)), Lines: 8, Imported: 3, Refused: 4}); err != nil || at != want {
+	if want := (Position{Offset: int64(len(text)), Lines: 8, Imported: 3, Refused: 4}); err != nil || !reflect.DeepEqual(at, want) {
 		t.Fatalf("ended at %+v with %v, want %+v", at, err, want)
 	}
-	if want := []int64{2, 4, 5, 6}; !slices.Equal(refused, want) {
+	if want := []int64{2, 4, 6, 5}; !slices.Equal(refused, want) {
 		t.Errorf("refused lines %v, want %v", refused, want)
 	}
 	var out bytes.Buffer

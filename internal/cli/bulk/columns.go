@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ledgerline/ledgerline/record"
@@ -97,7 +98,12 @@ type column struct {
 	name string
 	// kind is a key of cellKinds, or empty until settle.
 	kind string
-	seen [shapes]sightings
+	// declaredNumber says that the table or an index takes only numbers, and held what the table's records have.
+	declaredNumber bool
+	held           []record.Kind
+	seen           [shapes]sightings
+	// commas has the cells that are another number, or only then a number, if a comma is the decimal point.
+	commas sightings
 	// spellings is nil unless the column is a field of the key.
 	spellings *spellings
 }
@@ -138,6 +144,11 @@ func (c *column) see(cell string, line int64) {
 		return
 	}
 	looks := shapeOf(cell)
+	if looks == localNumber || looks == words && c.declaredNumber {
+		if other := number(cell, ".", ","); other != nil && !record.Equal(other, number(cell, ",", ".")) {
+			c.commas.add(cell, line)
+		}
+	}
 	if c.seen[looks].add(cell, line); c.spellings != nil && looks.isNumber() {
 		c.spellings.see(cell, line)
 	}
@@ -145,13 +156,56 @@ func (c *column) see(cell string, line int64) {
 
 // settle gives the column a kind by all that it has seen, or says why the user must.
 func (c *column) settle(separator rune) error {
-	if c.kind != "" {
-		return nil
-	}
 	var all int64
 	for _, s := range c.seen {
 		all += s.count
 	}
+	switch {
+	case c.kind != "":
+		return nil
+	case c.declaredNumber:
+		return c.settleNotation(separator)
+	case all == 0, slices.Equal(c.held, []record.Kind{record.KindText}):
+		c.kind = "text"
+		return nil
+	}
+	if err := c.infer(all, separator); err != nil {
+		return err
+	}
+	return c.checkHeld()
+}
+
+func (c *column) settleNotation(separator rune) error {
+	c.kind = "number"
+	s := c.commas
+	if s.count == 0 && separator != ',' {
+		s = c.seen[threeDecimals]
+	}
+	if s.count == 0 {
+		return nil
+	}
+	const text = "the numbers of column %q can be read in two ways: line %d has %.40q; add --type %q for 1,234.5, or %q for 1.234,5"
+	return fmt.Errorf(text, c.name, s.line, s.first, c.name+"=number", c.name+"=decimal-comma")
+}
+
+// checkHeld refuses to give a field another kind than the table's records have. A unique index would take both 7 and "7".
+func (c *column) checkHeld() error {
+	kind := map[string]record.Kind{"text": record.KindText, "number": record.KindNumber, "bool": record.KindBool}[c.kind]
+	if len(c.held) == 0 || slices.Contains(c.held, kind) {
+		return nil
+	}
+	var s sightings
+	for _, telling := range []shape{plainNumber, threeDecimals, truthValue, localNumber, words, leadingZero} {
+		if c.seen[telling].count > 0 {
+			s = c.seen[telling]
+		}
+	}
+	const text = "column %q looks like %v, since line %d has %.40q, but a record of the table has %v there; add --type %q to name its kind"
+	return fmt.Errorf(text, c.name, kind, s.line, s.first, c.held[0], c.name+"=KIND")
+}
+
+// infer goes by the column's cells alone.
+func (c *column) infer(all int64, separator rune) error {
 	numbers := c.seen[plainNumber].count + c.seen[threeDecimals].count + c.seen[localNumber].count
 	// A spreadsheet separates by something else than commas where those are decimal points. A column of
 	// which no more than half looks like numbers is one of names or codes, some of which happen to be digits.

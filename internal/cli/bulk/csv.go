@@ -1,122 +1,62 @@
 package bulk
 
 import (
-	"bufio"
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// OpenCSV reads a whole input from a position on. Its first row names the fields. A field's kind is in kinds, or in the
-// table's definition, or else shows in all of its column. So the input is read twice, and each call of open begins it again.
+// CSVOptions are what is known of an input besides its text.
+type CSVOptions struct {
+	// Kinds are those that the user has named, by column.
+	Kinds map[string]string
+	// Quotes says whether a quote encloses a cell, unless it is nil.
+	Quotes *bool
+	// Held returns what the table's records have in some fields.
+	Held func(fields []string) (Held, error)
+}
+
+// OpenCSV reads a whole input from a position on. Its first row names the fields. A field's kind is named, or is in the
+// table's definition or its records, or else shows in all of its column. So the input is read twice, and each call of open begins it again.
 // Whatever is wrong with the input as a whole is found in the first pass, before anything is written.
-func OpenCSV(open func() (io.Reader, error), table *api.Table, kinds map[string]string, at Position) (Source, error) {
-	rows, err := openRows(open, table)
+func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOptions, at Position) (Source, error) {
+	quoted := options.Quotes == nil || *options.Quotes
+	rows, header, err := openRows(open, table, quoted)
 	if err != nil {
 		return nil, err
 	}
-	columns, err := columnsOf(rows.header, table, kinds)
+	columns, err := columnsOf(rows.header, table, options)
 	if err != nil {
 		return nil, err
 	}
-	if err := survey(rows, columns); err != nil {
+	quotes := newQuoting(rows.parser.Comma, header)
+	if err := survey(rows, columns, &quotes); err != nil {
 		return nil, err
 	}
-	if rows, err = openRows(open, table); err != nil {
+	if err := quotes.settle(); err != nil && options.Quotes == nil {
+		return nil, err
+	}
+	for _, c := range columns {
+		err = errors.Join(err, c.settle(rows.parser.Comma))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if rows, _, err = openRows(open, table, quoted); err != nil {
 		return nil, err
 	}
 	items := &csvItems{rows: rows, columns: columns}
 	return items, skipItems(items, at)
 }
 
-// csvRows reads the rows that are not empty.
-type csvRows struct {
-	input  bounded
-	parser *csv.Reader
-	header []string
-}
-
-func openRows(open func() (io.Reader, error), table *api.Table) (*csvRows, error) {
-	input, err := open()
-	if err != nil {
-		return nil, err
-	}
-	text := asText(input)
-	r := &csvRows{input: bounded{input: text}}
-	r.parser = csv.NewReader(&r.input)
-	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text)
-	r.parser.FieldsPerRecord = -1
-	header, line, err := r.next()
-	if err == nil && header[0] == "sep=" { // Excel's way to name the separator.
-		header, line, err = r.next()
-	}
-	if errors.Is(err, io.EOF) {
-		return nil, errors.New("the input is empty: its first row must name the fields")
-	} else if err != nil {
-		return nil, err
-	}
-	for _, name := range header {
-		if name = strings.TrimSpace(name); strings.Contains(name, "\r") {
-			return nil, errors.New("the lines end in CR alone: save the file with LF or CRLF")
-		} else if name != "" && slices.Contains(r.header, name) {
-			return nil, fmt.Errorf("line %d names the field %q twice", line, name)
-		}
-		r.header = append(r.header, name)
-	}
-	for _, name := range table.Key {
-		if !slices.Contains(r.header, name) {
-			return nil, fmt.Errorf("no column is the key's field %q: the first row must name the fields, and line %d has %.40q",
-				name, line, r.header[:min(len(r.header), 20)])
-		}
-	}
-	return r, nil
-}
-
-// separatorOf returns the comma, semicolon or tab that the first line has most of, outside of quotes.
-// It also reports whether a space follows each, which then belongs to no value.
-func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
-	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
-	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
-	counts, quoted := map[rune]int{}, false
-	for _, b := range first {
-		if quoted = quoted != (b == '"'); !quoted {
-			counts[rune(b)]++
-		}
-	}
-	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
-	return separator, separator != '\t' && bytes.Count(first, []byte{byte(separator), ' '}) >= max(counts[separator], 1)
-}
-
-// next returns a row and the line on which it begins.
-func (r *csvRows) next() (cells []string, line int64, err error) {
-	for !slices.ContainsFunc(cells, filled) {
-		r.input.renew()
-		if cells, err = r.parser.Read(); errors.Is(err, errTooLong) {
-			return nil, 0, fmt.Errorf("a row near byte %d may lack a closing quote: %w", r.parser.InputOffset(), err)
-		} else if err != nil {
-			return nil, 0, err
-		}
-	}
-	begins, _ := r.parser.FieldPos(0)
-	if slices.ContainsFunc(cells, func(cell string) bool { return !utf8.ValidString(cell) }) {
-		return nil, 0, fmt.Errorf("line %d is no UTF-8 text: save the file as CSV UTF-8", begins)
-	}
-	return cells, int64(begins), nil
-}
-
-func filled(cell string) bool { return strings.TrimSpace(cell) != "" }
-
-func columnsOf(header []string, table *api.Table, named map[string]string) ([]*column, error) {
-	kindOf := map[string]string{}
+func columnsOf(header []string, table *api.Table, options CSVOptions) ([]*column, error) {
+	kindOf, named := map[string]string{}, options.Kinds
 	declared := slices.Clone(table.Types)
 	for _, index := range slices.Concat(table.Indexes, table.LocalIndexes) {
 		declared = append(declared, index.Definition.GetTypes()...)
@@ -131,9 +71,16 @@ func columnsOf(header []string, table *api.Table, named map[string]string) ([]*c
 			return nil, fmt.Errorf("--type names %q, which is no column", name)
 		}
 	}
+	held, err := options.Held(slices.DeleteFunc(slices.Clone(header), func(name string) bool { return kindOf[name] != "" }))
+	if err != nil {
+		return nil, fmt.Errorf("cannot tell what kinds of value the table has: %w", err)
+	}
 	var columns []*column
 	for _, name := range header {
-		c := &column{name: name, kind: kindOf[name]}
+		c := &column{name: name, kind: kindOf[name], held: held[name]}
+		if c.declaredNumber = c.kind == "number" && named[name] == ""; c.declaredNumber {
+			c.kind = "" // A declaration says nothing of how numbers are written.
+		}
 		if slices.Contains(table.Key, name) {
 			c.spellings = &spellings{decimals: map[int]bool{}}
 		}
@@ -142,28 +89,32 @@ func columnsOf(header []string, table *api.Table, named map[string]string) ([]*c
 	return columns, nil
 }
 
-// survey gives every column a kind, or names those that could have several.
-func survey(rows *csvRows, columns []*column) error {
+// survey shows every row to the columns, and to quotes.
+func survey(rows *csvRows, columns []*column, quotes *quoting) error {
 	for {
-		cells, line, err := rows.next()
+		r, err := rows.next()
 		if errors.Is(err, io.EOF) {
-			break
+			return nil
 		} else if err != nil {
 			return err
-		} else if slices.Equal(cells, rows.header) {
-			return fmt.Errorf("line %d names the fields again: remove it", line)
+		} else if namesFields(r.cells, rows.header) {
+			return fmt.Errorf("line %d names the fields again: remove it", r.line)
 		}
-		if misfit(cells, columns) == nil {
-			for i, c := range columns[:min(len(columns), len(cells))] {
-				c.see(cells[i], line)
+		if quotes.see(r); misfit(r.cells, columns) == nil {
+			for i, c := range columns[:min(len(columns), len(r.cells))] {
+				c.see(r.cells[i], r.line)
 			}
 		}
 	}
-	var doubts []error
-	for _, c := range columns {
-		doubts = append(doubts, c.settle(rows.parser.Comma))
-	}
-	return errors.Join(doubts...)
+}
+
+// namesFields reports whether a row is the first of another file, which may have its columns in another order.
+func namesFields(cells, header []string) bool {
+	return !slices.ContainsFunc(header, func(name string) bool {
+		return name != "" && !slices.ContainsFunc(cells, func(cell string) bool {
+			return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)), name)
+		})
+	})
 }
 
 // misfit refuses a row whose cells do not line up with the names, since its values could land in the wrong fields.
@@ -185,21 +136,20 @@ type csvItems struct {
 	columns []*column
 	// The items so far stand for this much of the input.
 	given item
-	// The next row has been read ahead, unless cells is nil.
-	cells []string
-	line  int64
+	// The next row has been read ahead, unless its cells are nil.
+	row
 }
 
 func (*csvItems) Unit() string { return "line" }
 
 func (c *csvItems) next() (it item, err error) {
 	if c.cells == nil {
-		if c.cells, c.line, err = c.rows.next(); err != nil {
+		if c.row, err = c.rows.next(); err != nil {
 			return item{}, err
 		}
 	}
 	if it.lines = c.line - 1 - c.given.lines; it.lines == 0 {
-		it = item{lines: 1, bytes: c.rows.parser.InputOffset() - c.given.bytes}
+		it = item{lines: 1, bytes: int64(len(c.text))}
 		it.doc, it.refusal = c.record()
 		c.cells = nil
 	}

@@ -29,6 +29,7 @@ type Cluster interface {
 	Write(context.Context, *api.WriteRequest) (*api.WriteReply, error)
 	BulkWrite(_ context.Context, _ []*api.WriteRequest, stop <-chan struct{}) []*api.WriteResult
 	Scan(context.Context, *api.ScanRequest) (*api.ScanReply, error)
+	Query(context.Context, *api.QueryRequest) (*api.QueryReply, error)
 }
 
 const (

@@ -3,15 +3,19 @@ package bulk
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/record"
+	"github.com/ledgerline/ledgerline/record/decimal"
 )
 
 // Other stores export JSON in which each value may be wrapped in its type. These decoders take the wrappers off.
@@ -44,7 +48,7 @@ func fromMongo(text []byte) (record.Doc, error) {
 		return nil, invalid("this is no JSON object: %v", err)
 	}
 	var fields bson.D
-	if err := bson.UnmarshalExtJSON(text, false, &fields); err != nil {
+	if err := bson.UnmarshalExtJSON(wrapInexact(text), false, &fields); err != nil {
 		return nil, invalid("this is no document in MongoDB's Extended JSON: %v", err)
 	}
 	doc, err := mongoDoc(fields)
@@ -52,6 +56,32 @@ func fromMongo(text []byte) (record.Doc, error) {
 		return nil, err
 	}
 	return checked(doc)
+}
+
+// wrapInexact takes sound JSON, and makes a decimal of each bare number that the library would round to a double.
+// The library refuses a decimal that it cannot hold exactly.
+func wrapInexact(text []byte) (wrapped []byte) {
+	parser, copied := jsontext.NewDecoder(bytes.NewBuffer(text)), 0
+	for token, err := parser.ReadToken(); err == nil; token, err = parser.ReadToken() {
+		if token.Kind() != '0' {
+			continue
+		}
+		if number, end := token.String(), int(parser.InputOffset()); !isExact(number) {
+			wrapped = fmt.Appendf(append(wrapped, text[copied:end-len(number)]...), `{"$numberDecimal":%q}`, number)
+			copied = end
+		}
+	}
+	return append(wrapped, text[copied:]...)
+}
+
+func isExact(number string) bool {
+	if _, err := strconv.ParseInt(number, 10, 64); err == nil {
+		return true
+	}
+	double, rangeErr := strconv.ParseFloat(number, 64)
+	given, givenErr := decimal.Parse([]byte(number))
+	kept, keptErr := decimal.Parse(strconv.AppendFloat(nil, double, 'e', -1, 64))
+	return cmp.Or(rangeErr, givenErr, keptErr) == nil && given.Compare(&kept) == 0
 }
 
 func mongoDoc(fields bson.D) (doc record.Doc, _ error) {

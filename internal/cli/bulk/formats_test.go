@@ -18,7 +18,7 @@ func open(format Format, text string, kinds map[string]string, at Position) (Sou
 		return OpenJSON(strings.NewReader(text), format, "file.json", at)
 	}
 	table := &api.Table{Key: []string{"id"}, Types: []*api.FieldType{{Field: "code", Kind: api.FieldType_TEXT}}}
-	return OpenCSV(func() (io.Reader, error) { return strings.NewReader(text), nil }, table, kinds, at)
+	return OpenCSV(func() (io.Reader, error) { return strings.NewReader(text), nil }, table, CSVOptions{Kinds: kinds, Held: holding(nil)}, at)
 }
 
 // read spells what an input gives: each record or refusal after its line, and then the error that ends it.
@@ -53,7 +53,7 @@ func TestFormats(t *testing.T) {
 		"spaced":            {CSV, "id, a\n1, \"x, y\"\n", nil, []string{`{"id":1,"a":"x, y"}`}},
 		"tabs":              {CSV, "id\tprice\n1\t19.90\n", nil, []string{`2 {"id":1,"price":19.90}`}},
 		"a named separator": {CSV, "sep=;\nid;a,b,c\n1;x\n", nil, []string{`3 {"id":1,"a,b,c":"x"}`}},
-		"lines in a cell":   {CSV, "id,a\n1,\"x\n9,y\"\n2,z", nil, []string{`2 {"id":1,"a":"x\n9,y"}`, `4 {"id":2,"a":"z"}`}},
+		"lines in a cell":   {CSV, "id,a\n1,\"x\n9,y\"\n2,\"z,\"", nil, []string{`2 {"id":1,"a":"x\n9,y"}`, `4 {"id":2,"a":"z,"}`}},
 		"a declared kind":   {CSV, "id,code\n1,7\n", nil, []string{`{"id":1,"code":"7"}`}},
 		"a title in digits": {CSV, "id,a\n1,1984\n2,Emma\n", nil, []string{`"a":"1984"`, `"a":"Emma"`}},
 		"a decimal comma":   {CSV, "id;a\n1;2\n2;1,5\n", nil, []string{`stop: column "a" may hold numbers or text: line 3 has "1,5"`}},
@@ -84,7 +84,7 @@ func TestFormats(t *testing.T) {
 		"MongoDB": {Mongo, `{"_id":{"$oid":"65a1b2c3d4e5f60718293a4b"},"at":{"$date":"2024-01-02T03:04:05.006Z"},` +
 			`"a":[{"n":{"$numberLong":"9007199254740993"}},{"$numberDecimal":"19.90"},1.5,null]}` + "\n" + `{"a":{"$numberDouble":"NaN"}}` + "\n{} {}", nil,
 			[]string{`{"_id":"65a1b2c3d4e5f60718293a4b","at":"2024-01-02T03:04:05.006000000Z","a":[{"n":9007199254740993},19.90,1.5,null]}`,
-				"a record cannot hold", "3 invalid"}},
+				"a record cannot hold", "line 3 is malformed"}},
 		"MongoDB's array":  {Mongo, `[{"id":{"$numberInt":"1"}}]`, nil, []string{`{"id":1}`}},
 		"MongoDB, unnamed": {Unnamed, `{"id":1,"a":[{"$date":0}]}`, nil, []string{"add --format mongo"}},
 		"a map of $date":   {JSONLines, `{"id":1,"a":{"$date":0}}`, nil, []string{`{"id":1,"a":{"$date":0}}`}},

@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // jsonArray reads the elements of one JSON array, each of which counts as a line.
@@ -26,8 +28,7 @@ func beginsWithArray(text *bufio.Reader) bool {
 
 func newJSONArray(text io.Reader, decode decoder) Source {
 	a := &jsonArray{input: bounded{input: text}, decode: decode}
-	// These faults are left to the decoder, so that they cost only their own record.
-	a.parser = jsontext.NewDecoder(&a.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	a.parser = newParser(&a.input)
 	_, _ = a.parser.ReadToken() // It is the bracket that beginsWithArray has seen.
 	return a
 }
@@ -52,6 +53,6 @@ func (a *jsonArray) next() (item, error) {
 		return item{}, fmt.Errorf("record %d of the array is malformed: %w", a.elements+1, err)
 	}
 	a.elements++
-	doc, refusal := a.decode(text)
-	return item{lines: 1, bytes: int64(len(text)), doc: doc, refusal: refusal}, nil
+	text = bytes.Clone(text)
+	return item{lines: 1, bytes: int64(len(text)), parse: func() (record.Doc, error) { return a.decode(text) }}, nil
 }

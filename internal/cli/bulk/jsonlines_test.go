@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -22,26 +21,35 @@ func TestOnlyWholeValuesAreImported(t *testing.T) {
 	for name, c := range map[string]struct {
 		text          string
 		want, refused []int64
+		// malformed is the line that the error names, if there is one.
+		malformed int
 	}{
-		"an indented array":   {`[|  {|    "id": 9,|    "items": [|      {"id": 1}|    ]|  }|]`, nil, []int64{1}},
-		"indented objects":    {`{|  "id": 8,|  "items": [|    {"id": 1}|  ]|}||{|  "id": 9|}|`, []int64{8, 9}, nil},
-		"no indentation":      {`{"id": 9, "item":|{"id": 1}|}`, []int64{9}, nil},
-		"indented lines":      {`  {"id": 8}|  {"id": 9}`, []int64{8, 9}, nil},
-		"brackets in strings": {`{"id": 8, "a": "\"[{:"}|{"id": 9, "a": "\\"}`, []int64{8, 9}, nil},
-		"after a bad line":    {`oops|{|"id": 9, "items": [|{"id": 1}|]}`, []int64{9}, []int64{1}},
-		"a bad line within":   {`{|"id": 8, oops|"items": [|{"id": 1}|{"id": 1}|]}|{"id": 9}`, []int64{9}, []int64{1}},
-		"a stray quote":       {`{"id": 9, "a": "5" nails", "items": [{"id": 1},|{"id": 1}`, nil, []int64{1}},
-		"closed too early":    {`{|  "items": []}}|    {"id": 1}|    {"id": 1}|{"id": 9}`, []int64{9}, []int64{1}},
-		"cut in a string":     {`{"id": 8, "na|{"id": 9}`, []int64{9}, []int64{1}},
-		"cut in an array":     {`{"id": 8}|{"id": 9, "items": [|{"id": 1}`, []int64{8}, []int64{2}},
-		"no beginning":        {`    {"id": 1}|||  ]|}|{"id": 9}`, []int64{9}, []int64{1}},
-		"longer than a batch": {`[` + strings.Repeat(`|{"id": 1}|,`, batchLines) + `0]|oops|{"id": 9}`, []int64{9},
-			[]int64{1, 2*batchLines + 2}},
+		"an indented array":   {`[|  {|    "id": 9,|    "items": [|      {"id": 1}|    ]|  }|]`, nil, []int64{1}, 0},
+		"indented objects":    {`{|  "id": 8,|  "items": [|    {"id": 1}|  ]|}||{|  "id": 9|}|`, []int64{8, 9}, nil, 0},
+		"no indentation":      {`{"id": 9, "item":|{"id": 1}|}`, []int64{9}, nil, 0},
+		"indented lines":      {`  {"id": 8}|  {"id": 9}`, []int64{8, 9}, nil, 0},
+		"joined files":        {"{\"id\": 8}|\ufeff{\"id\": 9}||5", []int64{8, 9}, []int64{4}, 0},
+		"brackets in strings": {`{"id": 8, "a": "\"[{:"}|{"id": 9, "a": "\\"}`, []int64{8, 9}, nil, 0},
+		"longer than a batch": {`[` + strings.Repeat(`|{"id": 1}|,`, batchLines) + `0]|5|{"id": 9}`, []int64{9},
+			[]int64{1, 2*batchLines + 2}, 0},
+		"after a bad line":  {text: `oops|{|"id": 9, "items": [|{"id": 1}|]}`, malformed: 1},
+		"a bad line within": {text: `{|"id": 8, oops|"items": [|{"id": 1}|{"id": 1}|]}|{"id": 9}`, malformed: 1},
+		"a stray quote":     {text: `{"id": 9, "a": "5" nails", "items": [{"id": 1},|{"id": 1}`, malformed: 1},
+		"closed too early":  {text: `{|  "items": []}}|    {"id": 1}|    {"id": 1}|{"id": 9}`, malformed: 1},
+		"cut in a string":   {text: `{"id": 8, "na|{"id": 9}`, malformed: 1},
+		"cut in an array":   {text: `{"id": 8}||{"id": 9, "items": [|{"id": 1}`, malformed: 3},
+		"no beginning":      {text: `    {"id": 1}|||  ]|}|{"id": 9}`, malformed: 1},
+		"two on a line":     {text: `{"id": 8} {"id": 9}`, malformed: 1},
+		"lines in a string": {text: `{"id": 9, "note": "they sent:|this|{"id": 1}|and left"}`, malformed: 1},
+		"a cell of CSV":     {text: `id,payload|9,"|{"id": 1}|"`, malformed: 1},
+		"between comments":  {text: `{"id": 9, "item": // the first|{"id": 1}|// no more|}`, malformed: 1},
+		"commented out":     {text: `{"id": 9}|/*|{"id": 1}|*/`, malformed: 2},
 	} {
 		into := &table{}
 		_, refused, err := into.load(t.Context(), strings.ReplaceAll(c.text, "|", "\n"), Position{})
 		got := slices.Sorted(maps.Keys(into.records))
-		if err != nil || !slices.Equal(got, c.want) || !slices.Equal(refused, c.refused) {
+		named := err != nil && strings.Contains(err.Error(), fmt.Sprintf("line %d is malformed", c.malformed))
+		if !named && (err != nil || c.malformed != 0) || !slices.Equal(got, c.want) || !slices.Equal(refused, c.refused) {
 			t.Errorf("%s: it put %v and refused lines %v, not %v and %v: %v", name, got, refused, c.want, c.refused, err)
 		}
 	}
@@ -59,7 +67,7 @@ func TestNoCutAndNoLostByteOrLineMakesARecordOfAFragment(t *testing.T) {
 			lineEnd := at + strings.IndexByte(whole[at:], '\n')
 			for _, text := range []string{whole[:at], whole[at:], whole[:at] + whole[at+1:], whole[:at] + whole[lineEnd:]} {
 				items := linesOf(text)
-				for it, err := items.next(); !errors.Is(err, io.EOF); it, err = items.next() {
+				for it, err := items.next(); err == nil; it, err = items.next() {
 					if it = it.parsed(); it.doc != nil && string(it.doc.AppendJSON(nil)) == `{"id":1}` {
 						t.Fatalf("a fragment is taken from\n%s", text)
 					}

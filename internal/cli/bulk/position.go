@@ -21,6 +21,8 @@ type Position struct {
 	Refused  int64 `json:"refused"`
 	Skipped  int64 `json:"skipped"`
 	InDoubt  int64 `json:"in_doubt"`
+	// Witnesses stand for all the lines that are known to be written.
+	Witnesses []Witness `json:"witnesses,omitempty"`
 }
 
 // Batch is what has become of the lines after a position's offset. It is empty if none has been sent.
@@ -30,7 +32,18 @@ type Batch struct {
 	// Millis and Seed give each line that is marked as sent its request id.
 	Millis int64  `json:"millis"`
 	Seed   uint64 `json:"seed,string"`
+	// Order is how the lines that are marked as sent are being sent. Version 0.1.0 saved none.
+	Order order `json:"order,omitempty"`
 }
+
+type order string
+
+const (
+	// byRuns sends runs side by side, and ends each at its first refusal.
+	byRuns order = "runs"
+	// byLines sends all lines as one run.
+	byLines order = "lines"
+)
 
 type mark = byte
 

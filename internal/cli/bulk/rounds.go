@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/sys/parallel"
-	"github.com/ledgerline/ledgerline/record"
 )
 
 // A line that is put twice can undo a later write, and only its request id keeps the cluster from putting it twice.
@@ -30,6 +30,9 @@ import (
 //     after a crash the refused line could otherwise succeed, on top of its successor.
 //
 // A line whose id the cluster has forgotten stays in doubt.
+//
+// Runs go side by side, and nothing shows which unique value a line makes its record give up. So a duplicate is not
+// final at first. Its line and the rest of its run are held back until all others are done, and then go one by one.
 
 const (
 	// writers is how many single writes are in flight at once.
@@ -60,13 +63,16 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	lines, due, ahead := b.lines, sent, r.at
 	if !slices.ContainsFunc(lines, func(l *line) bool { return l.mark == sent }) {
 		due = unwritten
-		marks := marksOf(lines)
+		marks, order := marksOf(lines), byLines
+		if holdBackRuns(lines); slices.ContainsFunc(soundLines(lines, unwritten), func(l *line) bool { return !l.heldBack }) {
+			order = byRuns
+		}
 		for i, l := range lines {
-			if l.mark == unwritten && l.refusal == nil {
+			if l.mark == unwritten && l.refusal == nil && (order == byLines || !l.heldBack) {
 				marks[i] = sent
 			}
 		}
-		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64()}
+		ahead.Batch = Batch{Marks: string(marks), Millis: r.timeForIDs(ctx, lines).UnixMilli(), Seed: rand.Uint64(), Order: order}
 	}
 	if err := r.Reached(ahead); err != nil {
 		return err
@@ -76,17 +82,43 @@ func (r *importer) round(ctx context.Context, b *batch) error {
 	open := slices.DeleteFunc(slices.Clone(lines), func(l *line) bool { return !l.open() })
 	runs := b.firstRuns
 	if b.firstRuns = nil; runs == nil {
-		runs = runsOf(open, due)
+		runs = r.runsOfRound(lines, due)
 	}
 	setback, err := r.send(ctx, runs)
 	for _, l := range open {
 		r.count(l)
 	}
-	r.at.Batch.Marks = string(marksOf(lines))
+	r.at.Batch.Marks, r.at.Witnesses = string(marksOf(lines)), r.written.list()
 	if err == nil && !slices.ContainsFunc(open, func(l *line) bool { return !l.open() }) {
 		return setback
 	}
 	return err
+}
+
+// holdBackRuns lets no line overtake one of its run that is held back.
+func holdBackRuns(lines []*line) {
+	if !slices.ContainsFunc(lines, func(l *line) bool { return l.heldBack }) {
+		return
+	}
+	for _, run := range runsOf(lines, unwritten) {
+		for i, l := range run[1:] {
+			l.heldBack = l.heldBack || run[i].heldBack
+		}
+	}
+}
+
+// runsOfRound groups the lines whose ids have just been saved.
+func (r *importer) runsOfRound(lines []*line, due mark) [][]*line {
+	var chosen []*line
+	for i, l := range lines {
+		if r.at.Batch.Marks[i] == sent {
+			chosen = append(chosen, l)
+		}
+	}
+	if chosen = soundLines(chosen, due); r.at.Batch.Order == byLines && len(chosen) > 0 {
+		return [][]*line{chosen}
+	}
+	return runsOf(chosen, due)
 }
 
 // timeForIDs goes by the cluster's time. A line whose id is of a wrong time would stay in doubt after any failover, since the refusal of a retry says nothing of the first try.
@@ -109,11 +141,7 @@ func (r *importer) timeForIDs(ctx context.Context, lines []*line) time.Time {
 
 // askTime has a line's shard refuse an id of the last time that there is, and so name a usable one. The write's condition never holds.
 func (r *importer) askTime(ctx context.Context, l *line) error {
-	var key record.Doc
-	for _, name := range r.Table.Key {
-		value, _ := l.doc.Get(name)
-		key = key.With(name, value)
-	}
+	key := fieldsOf(l.doc, r.Table.Key)
 	_, err := r.Cluster.Write(ctx, &api.WriteRequest{
 		Table: r.Table.Name, Op: api.WriteRequest_DELETE, Key: key, IfVersion: new(api.LSN(math.MaxUint64)),
 		RequestId: schema.NewRequestID(time.UnixMilli(1<<48-1), rand.Uint64()).Bytes(),
@@ -238,6 +266,7 @@ func (r *importer) sendFirstLines(ctx context.Context, runs [][]*line) (unfinish
 		first, answer := runs[i][0], answers[i]
 		if finished[i] = len(runs[i]) == 1 && answer.GetReply() != nil && !r.strayed(answer.Reply); finished[i] {
 			first.mark = written
+			r.noteWritten(first, answer.Reply)
 		} else {
 			first.answer = answer
 		}
@@ -262,6 +291,11 @@ func (r *importer) strayed(reply *api.WriteReply) bool {
 	return slices.ContainsFunc(t.Positions, func(p token.Position) bool { return p.Table != r.Table.Id })
 }
 
+func (r *importer) noteWritten(l *line, reply *api.WriteReply) {
+	partition := r.Table.Key[:cmp.Or(int(r.Table.PartitionFields), len(r.Table.Key))]
+	r.written.add(reply.Token, func() []byte { return fieldsOf(l.doc, partition) })
+}
+
 // try sends a line once, unless a bulk write has just done so.
 func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteReply, error) {
 	answer := l.answer
@@ -275,7 +309,7 @@ func (r *importer) try(ctx context.Context, l *line, retry bool) (*api.WriteRepl
 }
 
 // putRun stops at the first line that is neither written nor refused, and returns it.
-// By the third rule it also stops after a refused line whose key comes again.
+// It also stops after a refused line if other runs go beside it, or by the third rule if its key comes again.
 func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 	for i, l := range run {
 		if err := ctx.Err(); err != nil && l.answer == nil {
@@ -285,19 +319,23 @@ func (r *importer) putRun(ctx context.Context, run []*line) (*line, error) {
 		if err == nil {
 			continue
 		}
-		var comesAgain bool
-		for _, later := range run[i+1:] {
-			if later.key != l.key {
-				continue
-			}
-			if comesAgain = true; l.mark == unwritten { // By the third rule, no earlier run has sent it.
-				later.mark = unwritten
+		rest, sideBySide := run[i+1:], r.at.Batch.Order == byRuns
+		ends := sideBySide || slices.ContainsFunc(rest, func(later *line) bool { return later.key == l.key })
+		holdsBack := sideBySide && l.mark == unwritten && errors.Is(err, client.ErrDuplicate)
+		if ends && l.mark == unwritten { // An earlier import has stopped here too, and so has sent none of the rest.
+			for _, later := range rest {
+				later.mark, later.heldBack = unwritten, later.heldBack || refuses(err, l)
 			}
 		}
-		if !refuses(err, l) {
+		switch {
+		case !refuses(err, l):
 			return l, err
+		case holdsBack:
+			l.heldBack = true
+		default:
+			l.refusal = err
 		}
-		if l.refusal = err; comesAgain {
+		if ends {
 			break
 		}
 	}
@@ -316,7 +354,9 @@ func (r *importer) put(ctx context.Context, l *line) error {
 	var strayed bool
 	write := func(retry bool) error {
 		reply, err := r.try(ctx, l, retry)
-		strayed = err == nil && r.strayed(reply)
+		if strayed = err == nil && r.strayed(reply); err == nil && !strayed {
+			r.noteWritten(l, reply)
+		}
 		return err
 	}
 	var outcome error

@@ -92,8 +92,20 @@ func OpenJSON(input io.Reader, format Format, file string, at Position) (Source,
 		items := newJSONArray(text, decoders[format])
 		return items, skipItems(items, at)
 	}
-	err := skipLines(text, at)
-	return newJSONLines(text, decoders[format]), err
+	items := newJSONLines(text, decoders[format])
+	items.given.lines = at.Lines
+	return items, skipLines(text, at)
+}
+
+// Check reads a source to its end, and returns what would stop an import of it.
+func Check(items Source) error {
+	for {
+		if _, err := items.next(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 func skipLines(text *bufio.Reader, to Position) error {

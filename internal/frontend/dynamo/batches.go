@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -169,18 +170,26 @@ func (c *call) batchGetItem(r *batchGetRequest) error {
 		return err
 	}
 
+	// Once the caller has run out of room, the rest are unprocessed. The first item always fits.
+	room := true
 	c.answerByTable("Responses", parts, func(p *part) {
-		var items []record.Doc
+		c.member(p.given)
+		c.reply = append(c.reply, '[')
 		for _, result := range results[p.start:p.end] {
 			item := record.Doc(result.Reply.GetRecord())
-			if result.Error == nil {
-				items = append(items, item)
+			switch {
+			case result.Error != nil:
+			case room:
+				c.reply = attribute.Separate(c.reply)
+				c.turns.Do(len(item), func() { room = c.appendItem(projections[p.given].Apply(item)) })
+			default:
+				result.Error = limits.NoMemory()
 			}
 			if !postponed(result.Error) && r.wantsCapacity() {
 				p.used.table += readUnits(item.Size(), r.RequestItems[p.given].ConsistentRead)
 			}
 		}
-		c.answerItems(p.given, items, projections[p.given])
+		c.reply = append(c.reply, ']')
 	})
 	c.answerByTable("UnprocessedKeys", parts, func(p *part) {
 		var keys []record.Doc
@@ -211,6 +220,9 @@ func (c *call) getAll(gets []*api.GetRequest) ([]*api.GetResult, error) {
 			break
 		}
 		reply, err := c.backend.BatchGet(c.ctx, batch)
+		if err != nil && size > 0 { // What has been read may be just what leaves no room for more.
+			break
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -229,7 +241,11 @@ func (c *call) getAll(gets []*api.GetRequest) ([]*api.GetResult, error) {
 func (c *call) answerUnprocessedKeys(name string, r getting, keys []record.Doc) (err error) {
 	c.member(name)
 	c.reply = append(c.reply, '{')
-	c.answerItems("Keys", keys, nil)
+	texts := make([]string, len(keys)) // They take no more room than they did in the request.
+	for i, key := range keys {
+		texts[i] = string(attribute.AppendItem(nil, key))
+	}
+	c.answerList("Keys", texts)
 	for _, p := range []struct {
 		parameter
 		value any

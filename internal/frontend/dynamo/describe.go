@@ -77,12 +77,9 @@ func (c *call) describe(t table) *description {
 	labels := labelled(t.Labels)
 	createdMs, _ := strconv.ParseInt(labels.get(createdLabel), 10, 64)
 	shown := &description{
-		TableName: t.Name, TableStatus: "ACTIVE", TableArn: c.arn(t.Name), CreationDateTime: float64(createdMs) / 1000,
+		TableName: t.Name, TableStatus: t.status(), TableArn: c.arn(t.Name), CreationDateTime: float64(createdMs) / 1000,
 		TableID:   uuid.NewSHA1(uuid.Nil, fmt.Append(nil, c.backend.Cluster(), t.Id)).String(),
 		KeySchema: t.keySchema().elements(), ProvisionedThroughput: labels.throughput(""), DeletionProtectionEnabled: labels.get(protectionLabel) == "true",
-	}
-	if t.Dropping {
-		shown.TableStatus = "DELETING"
 	}
 	if s := t.stream(); s != nil {
 		shown.StreamSpecification = &streamSpec{new(true), &s.view}
@@ -111,6 +108,18 @@ func (c *call) describe(t table) *description {
 		shown.GlobalSecondaryIndexes = append(shown.GlobalSecondaryIndexes, index)
 	}
 	return shown
+}
+
+// status is ACTIVE only once the indexes that came with the table answer, since SDKs' waiters look at nothing else.
+func (t table) status() string {
+	unfinished := func(x *api.Index) bool { return x.WithTable && indexStatus(x) == "CREATING" }
+	switch {
+	case t.Dropping:
+		return "DELETING"
+	case t.Restoring, slices.ContainsFunc(t.globalIndexes(), unfinished):
+		return "CREATING"
+	}
+	return "ACTIVE"
 }
 
 func (t table) describeIndex(x *api.Index, tableARN string) indexDescription {

@@ -18,6 +18,7 @@
 //	capacity.go  what DynamoDB would have charged
 //	create.go    CreateTable
 //	tables.go    the other calls on tables
+//	alter.go     how a change reaches the table that was checked, and no other
 //	describe.go  descriptions of tables
 //	tags.go      tags, and time to live
 //	reply.go     lists and tokens in replies
@@ -73,6 +74,7 @@ type Backend interface {
 	GetThen(context.Context, *api.GetRequest, func(*api.GetReply, error))
 	QueryThen(context.Context, *api.QueryRequest, func(*api.QueryReply, error))
 
+	// BatchWrite cuts no result, since this protocol has no way to say so.
 	BatchWrite(context.Context, *api.BatchWriteRequest) (*api.BatchWriteReply, error)
 	BatchGet(context.Context, *api.BatchGetRequest) (*api.BatchGetReply, error)
 	Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error)
@@ -87,6 +89,8 @@ type Backend interface {
 	Cluster() uint64
 	// CatalogVersion is that of the copy which Table reads.
 	CatalogVersion() uint64
+	// Format is the data format that the cluster is at, by that copy.
+	Format() uint32
 	ClusterTime() time.Time
 	// RequestRetention is how long shards keep the results of writes, or 0 for the default.
 	RequestRetention() time.Duration
@@ -121,14 +125,14 @@ var operations = map[string]operation{
 	streamsPrefix + "GetRecords":       {decoded((*call).getRecords), dataTimeout, false},
 
 	"CreateTable":               {decoded((*call).createTable), alterTimeout, false},
-	"UpdateTable":               {decoded((*call).updateTable), alterTimeout, false},
-	"DeleteTable":               {decoded((*call).deleteTable), alterTimeout, false},
+	"UpdateTable":               {changing((*call).updateTable), alterTimeout, false},
+	"DeleteTable":               {changing((*call).deleteTable), alterTimeout, false},
 	"DescribeTable":             {decoded((*call).describeTable), dataTimeout, false},
 	"ListTables":                {decoded((*call).listTables), dataTimeout, false},
-	"TagResource":               {decoded((*call).tagResource), alterTimeout, false},
-	"UntagResource":             {decoded((*call).untagResource), alterTimeout, false},
+	"TagResource":               {changing((*call).tagResource), alterTimeout, false},
+	"UntagResource":             {changing((*call).untagResource), alterTimeout, false},
 	"ListTagsOfResource":        {decoded((*call).listTags), dataTimeout, false},
-	"UpdateTimeToLive":          {decoded((*call).updateTimeToLive), alterTimeout, false},
+	"UpdateTimeToLive":          {changing((*call).updateTimeToLive), alterTimeout, false},
 	"DescribeTimeToLive":        {decoded((*call).describeTimeToLive), dataTimeout, false},
 	"DescribeContinuousBackups": {decoded((*call).describeContinuousBackups), dataTimeout, false},
 }
@@ -168,6 +172,9 @@ type call struct {
 	writes  bool
 	// requestID is for the call's writes, if it has any.
 	requestID []byte
+	// subject is the table that the call changes, as it was read. changed says that one of its changes has been made.
+	subject *api.Table
+	changed bool
 
 	header http.Header
 	// reply is a JSON object that has not been closed.

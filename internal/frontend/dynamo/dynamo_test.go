@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -146,6 +147,8 @@ func (f *fake) Cluster() uint64        { return 1 }
 func (f *fake) ClusterTime() time.Time { return time.Now() }
 
 func (f *fake) CatalogVersion() uint64 { return 7 }
+
+func (f *fake) Format() uint32 { return version.Format5 }
 
 func (f *fake) RequestRetention() time.Duration { return 0 }
 

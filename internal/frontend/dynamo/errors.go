@@ -106,6 +106,8 @@ func translate(err error) *exception {
 			"to tell whether it has been carried out. Send it again, and if that does not help, set the caller's clock"
 	case worded:
 		e.message = message
+	case cause.Code == api.Error_CONDITION_FAILED && cause.Cut:
+		e.message = "The conditional request failed. The item existed, but is left out for its size"
 	case cause.Code == api.Error_CONDITION_FAILED:
 		e.message = "The conditional request failed"
 	case cause.Code == api.Error_DUPLICATE:

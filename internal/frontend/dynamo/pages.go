@@ -18,8 +18,9 @@ import (
 )
 
 // DynamoDB reads up to Limit items or a megabyte, and only then filters and projects them. A global index's filter
-// sees just what the index has. So the rows are read unfiltered, in as many of our own pages as that takes, and
-// are filtered here, by the shards' own evaluator. The last that was read is where the next call goes on.
+// sees just the attributes that the index has. So the rows are read unfiltered, and are filtered here, by the shards' own evaluator.
+// The last that was read is where the next call goes on. A table is read in as many of our own pages as that takes.
+// The reply from an index ends with the first, since a row that moved between two would be in both or in neither.
 
 const pageBytes = 1 << 20
 
@@ -116,8 +117,22 @@ func (r *reading) locate(t table) error {
 
 func (r *reading) global() bool { return r.index != nil && !r.index.Definition.Local }
 
-// whole reports whether the rows must be whole records. A local index has only to look beside it for what it lacks.
-func (r *reading) whole() bool { return r.index != nil && r.index.Definition.Local }
+func (r *reading) local() bool { return r.index != nil && r.index.Definition.Local }
+
+// whole reports whether the rows must be whole, current records. A local index has only to look beside it for what it lacks.
+// The entries of a global one may trail their records in all but their keys, so a filter cannot judge them by the rest.
+func (r *reading) whole() bool { return r.local() || r.global() && r.looksBeyondKeys(r.filter) }
+
+func (r *reading) looksBeyondKeys(c *api.Condition) bool {
+	var beyond func(o *api.Operand) bool
+	beyond = func(o *api.Operand) bool {
+		isKey := func(k keySchema) bool { return len(o.Path.Steps) == 1 && k.has(o.Path.Steps[0].Name) }
+		// Of a list, only the one element is in the entry's key.
+		inKey := o.Path == nil || slices.ContainsFunc(r.keys, isKey) && o.Path.Steps[0].Name != r.index.Definition.Each
+		return !inKey || slices.ContainsFunc(o.Operands, beyond)
+	}
+	return slices.ContainsFunc(c.GetOperands(), beyond) || slices.ContainsFunc(c.GetTerms(), r.looksBeyondKeys)
+}
 
 func (r *reading) checkGlobal() error {
 	switch x := r.index; {
@@ -145,6 +160,10 @@ type rows struct {
 	records [][]byte
 	more    bool
 	lag     *uint32
+	// beginsValue says that the next rows are those of another partition or value.
+	beginsValue bool
+	// passed is the place that a query has reached, if it has more and that may not be the last of these rows.
+	passed record.Doc
 }
 
 // page is one of DynamoDB's.
@@ -161,9 +180,10 @@ func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
 	if r.filter == nil {
 		pg.items = slices.Grow(pg.items, len(rows))
 	}
+	cutDown := r.global() && r.projected != nil && (r.index.Definition.Unique || r.whole())
 	for _, row := range rows {
 		item := record.Doc(row)
-		if r.global() && r.index.Definition.Unique && r.projected != nil {
+		if cutDown {
 			item = pick(item, r.projected)
 		}
 		passes, err := pg.evaluator.Holds(r.filter, item)
@@ -214,7 +234,10 @@ func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 			pg.last = nil
 			return pg, nil
 		}
-		if pg.last != nil && time.Now().After(enoughAt) {
+		if part.passed != nil {
+			pg.last = part.passed
+		}
+		if pg.last != nil && (r.index != nil && !part.beginsValue || time.Now().After(enoughAt)) {
 			return pg, nil
 		}
 	}
@@ -230,7 +253,7 @@ func (c *call) answerPage(r *reading, next nextRows) error {
 	c.answerNumber("ScannedCount", pg.scanned)
 	if selected := text(r.Select); selected != "COUNT" {
 		projection := r.projection
-		if projection == nil && r.whole() && selected != "ALL_ATTRIBUTES" {
+		if projection == nil && r.local() && selected != "ALL_ATTRIBUTES" {
 			projection = projectionOf(r.projected)
 		}
 		c.answerItems("Items", pg.items, projection)
@@ -298,7 +321,7 @@ func (c *call) query(r *queryRequest) error {
 	if r.Limit != nil && *r.Limit < 1 {
 		k.fail("", "Limit", "Member must have value greater than or equal to 1")
 	}
-	q := &api.QueryRequest{Table: r.name(), Index: text(r.IndexName), After: r.ExclusiveStartKey.Doc, Tokens: c.takeTokens(r)}
+	q := &api.QueryRequest{Table: r.name(), Index: text(r.IndexName), After: r.ExclusiveStartKey.Doc, Tokens: c.takeTokens(&r.paging)}
 	q.Descending = r.ScanIndexForward != nil && !*r.ScanIndexForward
 	s, err := r.scope(
 		[]parameter{{"ProjectionExpression", r.ProjectionExpression != nil}, {"FilterExpression", r.FilterExpression != nil}, {"KeyConditionExpression", r.KeyConditionExpression != nil}},
@@ -342,27 +365,27 @@ func (c *call) answerQuery(r *reading, q *api.QueryRequest) {
 			return
 		}
 		if r.filter == nil && (reply.Cursor == "" || len(reply.Records) >= r.limit()) {
-			c.failure = c.answerPage(r, func(_, _ uint32) (rows, error) { return rowsOf(reply), nil })
+			c.failure = c.answerPage(r, func(_, _ uint32) (rows, error) { return r.rowsOf(q, reply) })
 			return
 		}
-		task.Of(c.ctx).Block(func() { c.failure = c.answerPage(r, c.rowsFrom(reply, q.CloneVT())) })
+		task.Of(c.ctx).Block(func() { c.failure = c.answerPage(r, c.rowsFrom(r, reply, q.CloneVT())) })
 	})
 }
 
 // rowsFrom is rowsOfQuery for a query whose first reply has come.
-func (c *call) rowsFrom(reply *api.QueryReply, q *api.QueryRequest) nextRows {
+func (c *call) rowsFrom(r *reading, reply *api.QueryReply, q *api.QueryRequest) nextRows {
 	q.Cursor = reply.Cursor
-	rest, begun := c.rowsOfQuery(q), false
+	rest, begun := c.rowsOfQuery(r, q), false
 	return func(limit, maxBytes uint32) (rows, error) {
 		if begun {
 			return rest(limit, maxBytes)
 		}
 		begun = true
-		return rowsOf(reply), nil
+		return r.rowsOf(q, reply)
 	}
 }
 
-func (c *call) rowsOfQuery(q *api.QueryRequest) nextRows {
+func (c *call) rowsOfQuery(r *reading, q *api.QueryRequest) nextRows {
 	return func(limit, maxBytes uint32) (rows, error) {
 		asked := q.CloneVT() // A request that has timed out may still be in use.
 		asked.Limit, asked.MaxBytes = limit, maxBytes
@@ -371,14 +394,20 @@ func (c *call) rowsOfQuery(q *api.QueryRequest) nextRows {
 			return rows{}, err
 		}
 		q.Cursor = reply.Cursor
-		return rowsOf(reply), nil
+		return r.rowsOf(q, reply)
 	}
 }
 
-func rowsOf(reply *api.QueryReply) rows { return rows{reply.Records, reply.Cursor != "", reply.LagMs} }
+func (r *reading) rowsOf(q *api.QueryRequest, reply *api.QueryReply) (part rows, err error) {
+	part = rows{records: reply.Records, more: reply.Cursor != "", lag: reply.LagMs}
+	if part.more && len(part.records) == 0 && r.index != nil {
+		part.passed, err = schema.NewIndex(r.table.Table, r.index.Definition).RowAt(q, reply.Cursor)
+	}
+	return part, err
+}
 
 // takeTokens returns those of the header, and those of the reserved value, which it removes.
-func (c *call) takeTokens(r *queryRequest) (tokens []string) {
+func (c *call) takeTokens(r *paging) (tokens []string) {
 	lists := c.request.Header[tokenHeader]
 	if v := r.ExpressionAttributeValues[tokenValue]; v.Kind() == record.KindText {
 		lists = append(slices.Clip(lists), string(v.Raw()))
@@ -458,6 +487,7 @@ func (c *call) scan(r *scanRequest) error {
 	k.between(r.Limit, "limit", 1, math.MaxInt32)
 	k.between(r.TotalSegments, "totalSegments", 1, schema.MaxSegments)
 	k.between(r.Segment, "segment", 0, schema.MaxSegments-1)
+	tokens := c.takeTokens(&r.paging)
 	s, err := r.scope(
 		[]parameter{{"ProjectionExpression", r.ProjectionExpression != nil}, {"FilterExpression", r.FilterExpression != nil}},
 		[]parameter{{"AttributesToGet", r.AttributesToGet != nil}, {"ScanFilter", r.ScanFilter != nil}, {"ConditionalOperator", r.ConditionalOperator != nil}},
@@ -478,14 +508,19 @@ func (c *call) scan(r *scanRequest) error {
 	}); err != nil {
 		return err
 	}
-	q.Full = read.whole()
-	return c.answerPage(read, c.rowsOfScan(q))
+	return c.answerPage(read, c.rowsOfScan(read, q, tokens))
 }
 
-func (c *call) rowsOfScan(q *api.ScanRequest) nextRows {
+func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextRows {
+	q.Full, q.Tokens = r.whole(), tokens
 	return func(limit, maxBytes uint32) (rows, error) {
 		q.Limit, q.MaxBytes = limit, maxBytes
 		reply, err := c.backend.Scan(c.ctx, q)
+		if len(q.Tokens) > 0 && !r.global() && asError(err).GetReason() == api.Error_NEEDS_UPGRADE {
+			// Before data format 5 a scan takes no tokens. A table's own shards reflect their writes anyway.
+			q.Tokens = nil
+			reply, err = c.backend.Scan(c.ctx, q)
+		}
 		if asError(err).GetReason() == api.Error_OTHER_SEGMENT {
 			err = invalid("The provided starting key is invalid: Invalid ExclusiveStartKey. Please use ExclusiveStartKey with correct Segment. TotalSegments: %d Segment: %d", q.Segments, q.Segment)
 		}
@@ -493,7 +528,7 @@ func (c *call) rowsOfScan(q *api.ScanRequest) nextRows {
 			return rows{}, err
 		}
 		q.Cursor = reply.Cursor
-		return rows{reply.Records, len(reply.Cursor) > 0, reply.LagMs}, nil
+		return rows{records: reply.Records, more: len(reply.Cursor) > 0, lag: reply.LagMs}, nil
 	}
 }
 

@@ -2,7 +2,6 @@ package dynamo
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"net/http"
 	"strings"
 	"time"
@@ -67,41 +66,6 @@ func (c *call) identify(w *api.WriteRequest) *api.WriteRequest {
 		w.RequestId, w.Stamped, w.Retry = c.requestID, true, IsRetry(c.request)
 	}
 	return w
-}
-
-// alter gives a change to the catalog an id that it has in every try of its call, so that a late DeleteTable cannot take
-// a later table of the name. The catalog keeps an id's time apart from the id. With the time of the signing, it refuses
-// a try that is older than all that it remembers.
-func (c *call) alter(req *api.AlterRequest) error {
-	// Every change but a creation follows a fresh reading of its table. Creations must not share
-	// an outcome, since of two callers who create one table, one is to hear that it exists.
-	if req.GetCreateTable() == nil {
-		req.SeenVersion = c.backend.CatalogVersion()
-	}
-	invocation, err := uuid.Parse(c.request.Header.Get(invocationHeader))
-	if err != nil {
-		_, err := c.backend.Alter(c.ctx, req)
-		return err
-	}
-	now := c.backend.ClusterTime()
-	signed, err := sigv4.SignedAt(c.request)
-	if err != nil || signed.After(now) {
-		signed = now
-	}
-	req.Stamped = true
-	// A call may make several changes, so the id also says which this is.
-	req.RequestId = schema.Hash(binary.BigEndian.AppendUint64(invocation[:], schema.AlterFingerprint(req)))
-	req.RequestMs = signed.UnixMilli()
-	_, err = c.backend.Alter(c.ctx, req)
-	// If clocks were once ahead, the catalog has forgotten ids of the present itself. A try that is not late may then
-	// take the time which the catalog names. It keeps its id, by which the catalog finds any recent try's outcome.
-	usable, refused := idtime.Refused(err)
-	if refused && usable.After(c.backend.ClusterTime().Add(time.Second)) && now.Sub(signed) <= schema.MaxClockLead {
-		req = req.CloneVT()
-		req.RequestMs = usable.UnixMilli()
-		_, err = c.backend.Alter(c.ctx, req)
-	}
-	return err
 }
 
 // untimely reports whether a try was refused for the time of its signing.

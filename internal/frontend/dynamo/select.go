@@ -156,20 +156,23 @@ func (c *call) queryRows(read *reading, queries []*api.QueryRequest, token *sele
 	queries[at].After = token.After
 	return func(limit, maxBytes uint32) (rows, error) {
 		q := queries[at]
-		q.Full, q.Tokens = read.whole(), c.takeTokens(&queryRequest{})
-		part, err := c.rowsOfQuery(q)(limit, maxBytes)
+		q.Full, q.Tokens = read.whole(), c.takeTokens(&paging{})
+		part, err := c.rowsOfQuery(read, q)(limit, maxBytes)
 		if read.index.GetDefinition().GetCaseInsensitive() {
+			if part.more && len(part.records) > 0 {
+				part.passed = part.records[len(part.records)-1]
+			}
 			// The queries for two spellings of a value find the same rows. Each row belongs to that of its own.
 			part.records = slices.DeleteFunc(slices.Clone(part.records), func(row []byte) bool {
 				return !hasExactly(row, q.Match)
 			})
 		}
-		if len(part.records) > 0 {
+		if len(part.records) > 0 || part.passed != nil {
 			token.Partition = uint(at)
 		}
 		if !part.more {
 			at++
-			part.more = at < len(queries)
+			part.more, part.beginsValue = at < len(queries), true
 		}
 		return part, err
 	}
@@ -213,8 +216,8 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	var next nextRows
 	switch {
 	case queries == nil:
-		scan := &api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After, Full: read.whole()}
-		next = c.rowsOfScan(scan)
+		scan := &api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After}
+		next = c.rowsOfScan(read, scan, c.takeTokens(&paging{}))
 	case token.Partition < uint(len(queries)):
 		next = c.queryRows(read, queries, &token)
 	default:
@@ -245,7 +248,7 @@ func (c *call) answerRows(read *reading, s *statement, pg page) (err error) {
 		return err
 	}
 	var projection *expression.Projection
-	if s.Columns == nil && read.whole() {
+	if s.Columns == nil && read.local() {
 		projection = projectionOf(read.projected)
 	}
 	c.answerItems("Items", pg.items, projection)

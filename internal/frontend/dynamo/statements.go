@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/partiql"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -220,13 +221,6 @@ func (b *statementBatch) write() error {
 	var tokens []string
 	for at, i := range b.sound {
 		s, w, result := b.statements[i], batch.Writes[at], reply.Results[at]
-		if result.Cut && s.Returning != "" && w.RequestId != nil { // A retry returns the records that did not fit.
-			again := w.CloneVT()
-			again.Retry = true
-			if result.Reply, err = b.backend.Write(b.ctx, again); err != nil {
-				return err
-			}
-		}
 		b.items[i], b.failures[i] = returned(w, s.Returning, result.Reply), s.refusal(result.Error)
 		if b.failures[i] != nil {
 			continue
@@ -274,7 +268,14 @@ func (b *statementBatch) answerStatement(i int) error {
 		b.answerText("Message", e.message)
 		b.reply = append(e.appendItem(b.reply, b.turns), '}')
 	case s.Verb == partiql.Select:
-		return b.answerSelected(s, b.items[i])
+		err := b.answerSelected(s, b.items[i])
+		if b.overdrawn { // The rest are left for another call, so that each call gets some way.
+			for later := i + 1; later < len(b.failures); later++ {
+				b.failures[later] = first(b.failures[later], limits.NoMemory())
+			}
+			b.overdrawn = false
+		}
+		return err
 	case len(b.items[i]) > 0:
 		b.answerItem("Item", b.items[i])
 	}

@@ -2,11 +2,14 @@ package dynamo
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/stream"
+	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -170,7 +173,7 @@ func (c *call) getShardIterator(r *shardIteratorRequest) error {
 	if segment < 0 {
 		return notFound(": Shard does not exist")
 	}
-	shard := stream.Shard{Feed: c.backend, Table: t.Table, Segment: uint32(segment), Segments: s.shards}
+	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Segment: uint32(segment), Segments: s.shards}
 	place, err := c.startOf(r, shard)
 	if err != nil {
 		return err
@@ -195,6 +198,31 @@ func (c *call) startOf(r *shardIteratorRequest, shard stream.Shard) (stream.Plac
 	}
 }
 
+// steppedFeed charges for each page of a feed only until it has come. A call may go through more of them than its caller
+// has room for, and keeps little of each.
+type steppedFeed struct{ feed stream.Feed }
+
+func (f steppedFeed) Changes(ctx context.Context, req *api.ChangesRequest) (*api.ChangesReply, error) {
+	ctx, release := limits.Step(ctx)
+	defer release()
+	return f.feed.Changes(ctx, req)
+}
+
+func (f steppedFeed) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) (string, error) {
+	ctx, release := limits.Step(ctx)
+	defer release()
+	return f.feed.Cut(ctx, req, untilUs)
+}
+
+type streamRecords []stream.Record
+
+func (records streamRecords) SizeVT() (size int) {
+	for _, r := range records {
+		size += r.SizeVT()
+	}
+	return size
+}
+
 type getRecordsRequest struct {
 	ShardIterator string
 	Limit         *int64
@@ -214,7 +242,10 @@ func (c *call) getRecords(r *getRecordsRequest) error {
 		return err
 	}
 	limit := int(*cmp.Or(r.Limit, new(int64(maxStreamRecords))))
-	records, next, err := stream.Shard{Feed: c.backend, Table: t.Table}.Read(c.ctx, from.Place, limit)
+	records, next, err := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table}.Read(c.ctx, from.Place, limit)
+	if err == nil {
+		_, err = limits.ReserveReply(c.ctx, streamRecords(records))
+	}
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package dynamo
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -39,10 +40,13 @@ func (c *call) tableToChange(r onTable, k constraints) (table, error) {
 		return table{}, err
 	}
 	t, err := c.freshTable(r.name(), false)
-	if err == nil && t.Dropping {
-		err = except("ResourceInUseException", "Attempt to change a resource which is still in use: Table is being deleted: %s", t.Name)
+	switch {
+	case err != nil:
+		return t, err
+	case t.Dropping:
+		return t, except("ResourceInUseException", "Attempt to change a resource which is still in use: Table is being deleted: %s", t.Name)
 	}
-	return t, err
+	return t, c.aimAt(t)
 }
 
 func (c *call) deleteTable(r *onTable) error {
@@ -52,15 +56,19 @@ func (c *call) deleteTable(r *onTable) error {
 	t, err := c.freshTable(r.name(), false)
 	// Only the catalog knows whether an earlier try has deleted it. If none has, it must note the refusal, for one that is still on its way.
 	if err != nil && IsRetry(c.request) && translate(err).name == "ResourceNotFoundException" {
-		t, err = table{&api.Table{Name: r.name()}}, nil
+		t, err = table{&api.Table{Name: r.name(), Id: math.MaxUint32}}, nil // No table that is made meanwhile has this id.
+	}
+	if err == nil {
+		err = c.aimAt(t)
 	}
 	if err != nil {
 		return err
 	}
+	drop := &api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.Name}}
 	if labelled(t.Labels).get(protectionLabel) == "true" {
-		return invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first.")
+		return c.forgo(drop, invalid("Resource cannot be deleted as it is currently protected against deletion. Disable deletion protection first."))
 	}
-	if err := c.alter(&api.AlterRequest{Change: &api.AlterRequest_DropTable{DropTable: t.Name}}); err != nil {
+	if err := c.alter(drop); err != nil {
 		return err
 	}
 	if t.Key == nil { // Nothing is left to describe.
@@ -133,7 +141,7 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err != nil {
 		return err
 	}
-	u, err := r.plan(t)
+	u, err := r.plan(t, IsRetry(c.request))
 	ofStream, streamErr := c.planStream(t, r.StreamSpecification)
 	err = first(err, streamErr)
 	// The index goes first, since it is the one that the catalog may refuse.
@@ -143,8 +151,8 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	if err == nil {
 		err = c.setLabels(t, u.set, u.remove)
 	}
-	for i := 0; i < len(ofStream) && err == nil; i++ {
-		err = c.alter(ofStream[i])
+	if err == nil {
+		err = c.switchStream(t, ofStream)
 	}
 	if err != nil {
 		return err
@@ -152,7 +160,8 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	return c.answerTable("TableDescription", t.Name)
 }
 
-func (r *updateTableRequest) plan(t table) (u tableUpdate, err error) {
+// plan refuses no retry for what an earlier try may have done. The catalog knows that by the change's id.
+func (r *updateTableRequest) plan(t table, retry bool) (u tableUpdate, err error) {
 	old := labelled(t.Labels)
 	mode := cmp.Or(text(r.BillingMode), old.billingMode())
 	switch u.set, err = r.labels(mode); {
@@ -164,7 +173,7 @@ func (r *updateTableRequest) plan(t table) (u tableUpdate, err error) {
 		return u, invalid("At least one of ProvisionedThroughput, BillingMode, UpdateStreamEnabled, GlobalSecondaryIndexUpdates or SSESpecification or ReplicaUpdates is required")
 	case mode == provisioned && old.billingMode() != provisioned && r.ProvisionedThroughput == nil:
 		return u, invalidValues("ProvisionedThroughput must be specified when BillingMode is PROVISIONED")
-	case r.ProvisionedThroughput != nil && old.billingMode() == provisioned && len(r.GlobalSecondaryIndexUpdates) == 0 &&
+	case !retry && r.ProvisionedThroughput != nil && old.billingMode() == provisioned && len(r.GlobalSecondaryIndexUpdates) == 0 &&
 		r.ProvisionedThroughput.label("").Value == old.get(throughputLabel):
 		return u, invalid("The provisioned throughput for the table will not change. The requested value equals the current value. "+
 			"Current ReadCapacityUnits provisioned for the table: %d. Requested ReadCapacityUnits: %[1]d. "+
@@ -188,8 +197,8 @@ func (r *updateTableRequest) plan(t table) (u tableUpdate, err error) {
 		case spec != change.Update && u.index != nil:
 			err = except("LimitExceededException", "Subscriber limit exceeded: Only 1 online index can be created or deleted simultaneously per table")
 		case spec == change.Create:
-			err = r.planIndex(&u, t, *spec)
-		case x == nil || x.Definition.Local:
+			err = r.planIndex(&u, t, *spec, retry)
+		case x == nil && (!retry || spec != change.Delete), x.GetDefinition().GetLocal():
 			err = notFound(": Index %s for table %s", name, t.Name)
 		case spec == change.Delete:
 			u.index = &api.AlterRequest{Change: &api.AlterRequest_DropIndex{DropIndex: &api.IndexName{Table: t.Name, Index: name}}}
@@ -204,14 +213,14 @@ func (r *updateTableRequest) plan(t table) (u tableUpdate, err error) {
 	return u, nil
 }
 
-func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec) error {
+func (r *updateTableRequest) planIndex(u *tableUpdate, t table, spec indexSpec, retry bool) error {
 	create, labels, err := r.indexFrom(spec, false, slices.Concat(u.set, t.Labels))
 	switch name, others := *spec.IndexName, t.globalIndexes(); {
-	case t.index(name) != nil && t.index(name).State != api.Index_FAILED:
+	case !retry && t.index(name) != nil && t.index(name).State != api.Index_FAILED:
 		return invalidValues("Attempting to create an index which already exists: %s", name)
 	case err != nil:
 		return err
-	case len(others) >= maxGlobalIndexes:
+	case len(others) >= maxGlobalIndexes && t.index(name) == nil:
 		return except("LimitExceededException", "Subscriber limit exceeded: Number of global secondary indexes exceeds per-table limit of %d", maxGlobalIndexes)
 	}
 	for _, defined := range t.definitions() {

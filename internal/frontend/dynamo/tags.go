@@ -91,8 +91,10 @@ func (c *call) resource(r onResource, k constraints) (table, error) {
 	// Any account will do for a table that exists, since programs put ARNs together from their own settings.
 	t, err := c.backend.Table(c.ctx, name, true)
 	switch {
-	case err != nil || t != nil:
-		return table{t}, err
+	case err != nil:
+		return table{}, err
+	case t != nil:
+		return table{t}, c.aimAt(table{t})
 	case account != c.account():
 		return table{}, except("AccessDeniedException", "Access is denied: this cluster is account %s, and has no table %s", c.account(), name)
 	}
@@ -171,12 +173,12 @@ func (c *call) updateTimeToLive(r *timeToLiveRequest) error {
 		return err
 	}
 	change := &api.SetExpiry{Table: t.Name}
-	switch {
+	switch retry := IsRetry(c.request); { // An earlier try may have made the change.
 	case t.Expires != "" && t.Expires != *spec.AttributeName:
 		return invalid("TimeToLive is active on a different AttributeName: current AttributeName is %s", t.Expires)
-	case t.Expires != "" && *spec.Enabled:
+	case t.Expires != "" && *spec.Enabled && !retry:
 		return invalid("TimeToLive is already enabled")
-	case t.Expires == "" && !*spec.Enabled:
+	case t.Expires == "" && !*spec.Enabled && !retry:
 		return invalid("TimeToLive is already disabled")
 	case *spec.Enabled:
 		change.Field = *spec.AttributeName

@@ -64,7 +64,9 @@ func New(cfg Config) *Gateway {
 }
 
 func hold(ctx context.Context, bytes int) error {
-	if !limits.ReservationOf(ctx).Grow(bytes) {
+	if memory := limits.ReservationOf(ctx); bytes < 0 {
+		memory.Shrink(-bytes)
+	} else if !memory.Grow(bytes) {
 		return limits.NoMemory()
 	}
 	return nil

@@ -19,8 +19,8 @@ const (
 	// gRPC announces these two, which are the protocol's defaults.
 	maxFrameBytes, headerTableBytes = 16 << 10, 4 << 10
 	// The protocol has fewer than 16 settings. With them a frame takes no more than controlScraps in gRPC's queue.
-	maxSettingsBytes, controlScraps = 16 * 6, 4
-	priorityBytes                   = 5
+	maxSettingsBytes, controlScraps = 16 * settingBytes, 4
+	priorityBytes, settingBytes     = 5, 6
 	// gRPC gives a smaller frame a buffer of its own size.
 	minPooledBytes = 1 << 10
 )
@@ -74,11 +74,29 @@ func (m *meter) admit(h http2.FrameHeader) (err error) {
 				s.scraps++
 			}
 		})
+	case h.Type == http2.FrameSettings:
+		if err := m.noteSettings(h); err != nil {
+			return err
+		}
 	case h.Type == http2.FrameRSTStream && s != nil && !s.reset:
 		s.reset = true
 		s.linger()
 	}
 	return m.admitControl()
+}
+
+// noteSettings keeps the caller's limit on trailers. gRPC breaks off a call whose status passes it, and tells no handler of it.
+func (m *meter) noteSettings(h http2.FrameHeader) error {
+	frame, err := m.in.Peek(frameHeaderBytes + int(h.Length))
+	if err != nil {
+		return err
+	}
+	for rest := frame[frameHeaderBytes:]; len(rest) >= settingBytes; rest = rest[settingBytes:] {
+		if http2.SettingID(binary.BigEndian.Uint16(rest)) == http2.SettingMaxHeaderListSize {
+			m.maxTrailers.Store(binary.BigEndian.Uint32(rest[2:]))
+		}
+	}
+	return nil
 }
 
 // admitControl counts the other frames, which gRPC queues for its writer, as the scraps of a stream that lingers.

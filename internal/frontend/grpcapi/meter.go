@@ -52,6 +52,8 @@ type meter struct {
 	// changed wakes a reader that waits for room.
 	changed chan struct{}
 	writing atomic.Bool
+	// maxTrailers is the limit that the caller has announced for lists of headers, or 0.
+	maxTrailers atomic.Uint32
 
 	// These are the reader's. It has let through a frame of which `left` bytes are unread.
 	in      *bufio.Reader

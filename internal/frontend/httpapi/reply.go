@@ -45,6 +45,7 @@ type errorDetail struct {
 	ClusterTimeMS int64         `json:"cluster_time_ms,omitzero"`
 	Record        record.Doc    `json:"record,omitzero"`
 	Version       api.LSN       `json:"version,omitzero"`
+	Cut           bool          `json:"cut,omitzero"`
 	Index         string        `json:"index,omitzero"`
 	Item          *uint32       `json:"item,omitzero"`
 	Others        []errorDetail `json:"others,omitzero"`
@@ -58,7 +59,7 @@ func describeError(e *api.Error) errorReply {
 	if len(e.Record) > 0 {
 		detail.Record = e.Record
 	}
-	detail.Item, detail.Index = e.Item, e.Index
+	detail.Item, detail.Index, detail.Cut = e.Item, e.Index, e.Cut
 	for _, other := range e.Others {
 		detail.Others = append(detail.Others, describeError(other).Error)
 	}

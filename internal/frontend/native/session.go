@@ -278,6 +278,11 @@ func (r *request) respond(reply *wire.Reply) {
 	s.open.remove(r)
 	s.mu.Unlock()
 	r.release()
+	if !r.write && !s.Caller.Trusted { // Its key may have ended while the read waited.
+		if _, ended := s.Caller.Rights(s.Host.View()); ended != nil {
+			reply = &wire.Reply{Error: ended}
+		}
+	}
 	outcome := limits.Outcome{Size: r.size, Write: r.write, Full: r.full, Page: reply.GetQuery(), Err: reply.Error}
 	waits := s.charge(s.Throttle.CostOf(r.account, outcome))
 	if waits {

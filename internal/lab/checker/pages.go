@@ -188,7 +188,8 @@ func (p *page) shows(row history.Record) func(history.Record) bool {
 	}
 }
 
-// checkComplete is P5, and the rule that paging skips nothing.
+// checkComplete is P5, and the rule that paging skips nothing. A record is demanded if it had some place in the page
+// all along, even one that changed.
 func (p *page) checkComplete(stays []*stay) {
 	low, high := p.after.position, p.last
 	if p.Cursor == "" {
@@ -198,6 +199,7 @@ func (p *page) checkComplete(stays []*stay) {
 		low, high = high, low
 	}
 	low = max(low, p.x.prefix(p.Search.Lower))
+	moved, judged := map[*life]bool{}, map[*life]bool{}
 	for _, s := range stays[sort.Search(len(stays), func(i int) bool { return stays[i].position >= low }):] {
 		if (high != "" && s.position > high) || !p.x.within(p.Search.Upper, s.entry, -1) {
 			break
@@ -206,7 +208,14 @@ func (p *page) checkComplete(stays []*stay) {
 		if p.nearCursor(s.position) {
 			since, promise = min(since, p.after.since), Paging
 		}
-		if s.from > since || s.until < p.Done || p.rows[s.life] != nil || !p.covers(s.position) {
+		if judged[s.life] || p.rows[s.life] != nil || !p.covers(s.position) {
+			continue
+		}
+		if s.from > since || s.until < p.Done {
+			if s.from <= p.since && !p.nearCursor(s.position) && !moved[s.life] {
+				moved[s.life] = true
+				judged[s.life] = p.checkMoved(s)
+			}
 			continue
 		}
 		stood := func(r history.Record) bool { e, ok := p.x.entry(r, s.value); return ok && e == s.entry }
@@ -216,6 +225,20 @@ func (p *page) checkComplete(stays []*stay) {
 				s.life.key, seconds(since-p.c.Start), p.c.timeline(s.life, since, p.Done))
 		}
 	}
+}
+
+// checkMoved judges the absence of a record that once had a place in the page, and reports whether that is wrong.
+func (p *page) checkMoved(s *stay) bool {
+	belongs := func(r history.Record) bool {
+		e, ok := p.x.match(p.Search, r)
+		return ok && p.covers(e.position) && !p.nearCursor(e.position)
+	}
+	wrong := s.life.must(p.since, p.Done, belongs)
+	if wrong {
+		p.c.violate(p.x.blame(P5), p.Op, "the page lacks %s, which has moved only within it since before %s%s",
+			s.life.key, seconds(p.since-p.c.Start), p.c.timeline(s.life, p.since, p.Done))
+	}
+	return wrong
 }
 
 // checkTokens is P3.

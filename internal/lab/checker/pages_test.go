@@ -69,6 +69,14 @@ func TestLag(t *testing.T) {
 			s.shop().set(8, 9, b, "total", int64(2))
 			s.list(10, 11, a, c).lag(5)
 		}},
+		{"a move within the page is no excuse", P5, func(s *script) {
+			s.shop().set(8, 12, b, "at", int64(2))
+			s.list(10, 11, a, c).lag(5)
+		}},
+		{"a move out of the range is an excuse", "", func(s *script) {
+			s.shop().set(8, 12, b, "at", int64(9))
+			s.list(10, 11, a, c).lag(5).Search.Upper = &history.Bound{Fields: rec{"at": int64(7)}}
+		}},
 		{"an unknown close is an excuse", "", func(s *script) {
 			s.shop().update(2, 3, 2, rec{"open": false}).unknown()
 			s.list(10, 11, a, c)

@@ -157,6 +157,12 @@ func (c *Cluster) secure() (err error) {
 		if err := makeCertificates(c.CertsDir()); err != nil {
 			return err
 		}
+		// The certificates lie beside the nodes' directories and were copied with them, so nobody knows of further revocations.
+		for i := range c.ports.first {
+			if err := certs.EndDoubt(c.plan(i).Dir); err != nil {
+				return err
+			}
+		}
 		c.tls, err = certs.LoadClient(c.CertsDir())
 	}
 	c.prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.TLS()}}

@@ -133,7 +133,11 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 		return aheadOfSome && (drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit)
 	case strings.Contains(reason, "created again"):
 		inherited := c.takenAround(c.now, drawn, spread) || c.inheritsAllIDs()
-		return req.Table == trials && inherited && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
+		if inherited && req.Retry { // Its first try may have been stamped so much earlier.
+			drawn = drawn.Add(-spread)
+		}
+		// A stamp from before the drop is refused whether or not the old table took any.
+		return req.Table == trials && (inherited || req.Stamped) && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))
 	}
 	// Where results are kept for seconds, they still outlast the ids that callers have just drawn. A stamp's spread takes most of that margin up.
 	margin := c.retention / 2

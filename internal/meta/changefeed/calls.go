@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// AnswerBytes is about the most that a shard sends at a time, unless a single change is larger.
+	// AnswerBytes is about the most that a shard sends at a time, unless the changes of one commit time are larger.
 	AnswerBytes = 256 << 10
 	// WatchWait is how long a shard holds a call when it has nothing, and how often a watch then passes on its cursor.
 	WatchWait = 2 * time.Second
 	// A shard is not asked again so soon after it had no more. That bounds the calls to a busy one, and is most of a
 	// change's delay.
 	watchPace = 30 * time.Millisecond
+	// A shard has a part for each of its parents, or as many as a forged cursor likes. So many of them ask at a time.
+	maxCallsPerShard = 8
 )
 
 // Call is a request for the shard that has the hashes of its position. It ends by Answer, Fail or Withdraw.
@@ -44,11 +46,21 @@ func (r *Reader) Calls(view *topology.View, now time.Time) (calls []*Call) {
 		run := rest[:runLength(table, rest)]
 		rest = rest[len(run):]
 		meetAt := int64(0)
-		if r.page.watching && r.req.Backup == nil {
+		if r.page.watching && r.req.Backup == nil && r.untilUs() == 0 {
 			meetAt = meetingTime(run)
 		}
+		room := maxCallsPerShard
 		for _, p := range run {
+			if p.asking {
+				room--
+			}
+		}
+		for _, p := range byNeed(run) {
+			if room <= 0 {
+				break
+			}
 			if ask := r.requestOf(p, behind, meetAt); ask != nil {
+				room--
 				calls = append(calls, &Call{Request: ask, Pause: max(p.nextAt.Sub(now), 0), part: p})
 			}
 		}
@@ -56,9 +68,31 @@ func (r *Reader) Calls(view *topology.View, now time.Time) (calls []*Call) {
 	calls = r.makeRoomForLarge(calls)
 	for _, c := range calls {
 		c.part.asking, c.part.nextAt = true, now.Add(c.Pause+watchPace)
-		c.part.meeting = c.Request.UntilUs != r.req.Backup.GetUntilUs()
+		c.part.meeting = c.Request.UntilUs != r.untilUs()
 	}
 	return calls
+}
+
+func (r *Reader) untilUs() int64 { return cmp.Or(r.req.Backup.GetUntilUs(), r.req.UntilUs) }
+
+// byNeed orders the parts of one shard, if they cannot all ask at once. First come those that a page waits to hear of,
+// then those that have more, and among either those that are furthest behind.
+func byNeed(run []*part) []*part {
+	if len(run) <= maxCallsPerShard {
+		return run
+	}
+	class := func(p *part) int {
+		switch {
+		case !p.heard:
+			return 0
+		case !p.current:
+			return 1
+		}
+		return 2
+	}
+	return slices.SortedStableFunc(slices.Values(run), func(a, b *part) int {
+		return cmp.Or(class(a)-class(b), cmp.Compare(a.at.TimeUs, b.at.TimeUs))
+	})
 }
 
 // requestOf returns nil if the part has nothing to ask.
@@ -67,7 +101,7 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 		return nil
 	}
 	ask := &api.ShardChangesRequest{
-		From: p.at, Start: r.req.Start, Backup: r.req.Backup != nil, UntilUs: r.req.Backup.GetUntilUs(),
+		From: p.at, Start: r.req.Start, Backup: r.req.Backup != nil, UntilUs: r.untilUs(),
 	}
 	switch {
 	case p.at.TimeUs < meetAt:
@@ -80,7 +114,7 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 	return ask
 }
 
-// makeRoomForLarge lets the parts whose next change is larger than their share take turns, those that are furthest
+// makeRoomForLarge lets the parts whose next changes are larger than their share take turns, those that are furthest
 // behind first. Otherwise a reader of many shards could hold a large change from each.
 func (r *Reader) makeRoomForLarge(calls []*Call) []*Call {
 	granted := 0
@@ -91,7 +125,7 @@ func (r *Reader) makeRoomForLarge(calls []*Call) []*Call {
 	made := calls[:0]
 	for _, c := range calls {
 		if extra := c.part.nextBytes - int(c.Request.MaxBytes); extra > 0 {
-			if granted > 0 && granted+extra > pageBytes {
+			if granted > 0 && granted+extra > pageBytes && !c.part.leads {
 				continue
 			}
 			granted, c.part.extraBytes, c.Request.MaxBytes = granted+extra, extra, uint32(c.part.nextBytes)

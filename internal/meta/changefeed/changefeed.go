@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -52,7 +53,9 @@ func Absent(t *api.Table, backup bool) *api.Error {
 // Divide cuts a position at the bounds of a table's shards.
 func Divide(t *api.Table, p *api.FeedPosition) (parts []*api.FeedPosition) {
 	for _, span := range schema.SplitSpan(t, Span(p)) {
-		parts = append(parts, &api.FeedPosition{First: span.First, Last: span.Last, TimeUs: p.TimeUs, Timeline: p.Timeline, Snapshot: p.Snapshot})
+		part := p.CloneVT()
+		part.First, part.Last = span.First, span.Last
+		parts = append(parts, part)
 	}
 	return parts
 }
@@ -66,7 +69,7 @@ func Span(p *api.FeedPosition) *api.HashSpan { return &api.HashSpan{First: p.Fir
 //	format (1) | cluster (8) | table (4) | first hash (8) | positions | CRC-32 of all that (4)
 //
 // where a position is its last hash (8), its timeline (8), its time less the one before (a varint), and its snapshot or
-// nothing (with a length).
+// nothing (with a length). In skippingFormat it then has how far its SkippedUs lies beyond its time (a varint).
 type Cursor struct {
 	Cluster   uint64
 	Table     api.TableID
@@ -74,13 +77,18 @@ type Cursor struct {
 }
 
 const (
-	cursorFormat = 1
-	cursorHead   = 1 + 8 + 4 + 8
+	// A cursor has the later format only if it needs that, so version 0.1.0 reads all that a cluster at its format makes.
+	plainFormat, skippingFormat = 1, 2
+	cursorHead                  = 1 + 8 + 4 + 8
 )
 
 // String joins the neighbours that have come equally far, as those of a merged shard do.
 func (c Cursor) String() string {
-	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{cursorFormat}, c.Cluster), uint32(c.Table))
+	format := byte(plainFormat)
+	if slices.ContainsFunc(c.Positions, func(p *api.FeedPosition) bool { return p.SkippedUs > p.TimeUs }) {
+		format = skippingFormat
+	}
+	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{format}, c.Cluster), uint32(c.Table))
 	b = binary.BigEndian.AppendUint64(b, c.Positions[0].First)
 	var before int64
 	for i, p := range c.Positions {
@@ -93,14 +101,16 @@ func (c Cursor) String() string {
 		if s := p.Snapshot; s != nil {
 			snapshot = append(binary.AppendUvarint(nil, uint64(s.Version)), s.Key...)
 		}
-		b = protowire.AppendBytes(b, snapshot)
+		if b = protowire.AppendBytes(b, snapshot); format == skippingFormat {
+			b = binary.AppendUvarint(b, uint64(max(p.SkippedUs-p.TimeUs, 0)))
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
 
 // Alike reports whether two positions have come equally far.
 func Alike(a, b *api.FeedPosition) bool {
-	return a.TimeUs == b.TimeUs && a.Timeline == b.Timeline && a.Snapshot.EqualVT(b.Snapshot)
+	return a.TimeUs == b.TimeUs && a.Timeline == b.Timeline && a.SkippedUs == b.SkippedUs && a.Snapshot.EqualVT(b.Snapshot)
 }
 
 // maxPositions allows for a table of the most shards, in the middle of being resharded.
@@ -111,15 +121,15 @@ func ParseCursor(text string) (Cursor, error) {
 	damaged := api.Errorf(api.Error_INVALID, "the cursor is damaged; pass it on just as the change feed returned it")
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(b) - crc32.Size
-	if err != nil || end <= cursorHead || b[0] != cursorFormat ||
+	if err != nil || end <= cursorHead || b[0] != plainFormat && b[0] != skippingFormat ||
 		crc32.ChecksumIEEE(b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return Cursor{}, damaged
 	}
 	c := Cursor{Cluster: binary.BigEndian.Uint64(b[1:]), Table: api.TableID(binary.BigEndian.Uint32(b[9:]))}
-	before := &api.FeedPosition{Last: binary.BigEndian.Uint64(b[13:]) - 1}
+	format, before := b[0], &api.FeedPosition{Last: binary.BigEndian.Uint64(b[13:]) - 1}
 	for b = b[cursorHead:end]; len(b) > 0; {
 		var p *api.FeedPosition
-		if p, b = parsePosition(b, before); p == nil || p.First == 0 && len(c.Positions) > 0 ||
+		if p, b = parsePosition(b, format, before); p == nil || p.First == 0 && len(c.Positions) > 0 ||
 			len(c.Positions) == maxPositions {
 			return Cursor{}, damaged
 		}
@@ -129,7 +139,7 @@ func ParseCursor(text string) (Cursor, error) {
 }
 
 // parsePosition returns nil for one that is malformed.
-func parsePosition(b []byte, before *api.FeedPosition) (_ *api.FeedPosition, rest []byte) {
+func parsePosition(b []byte, format byte, before *api.FeedPosition) (_ *api.FeedPosition, rest []byte) {
 	if len(b) < 16 {
 		return nil, nil
 	}
@@ -149,7 +159,16 @@ func parsePosition(b []byte, before *api.FeedPosition) (_ *api.FeedPosition, res
 		}
 		p.Snapshot = &api.SnapshotPosition{Version: api.LSN(version), Key: slices.Clone(snapshot[at:])}
 	}
-	return p, b[16+n+size:]
+	if rest = b[16+n+size:]; format == plainFormat {
+		return p, rest
+	}
+	beyond, n := binary.Uvarint(rest)
+	if n <= 0 || beyond > uint64(math.MaxInt64-p.TimeUs) {
+		return nil, nil
+	} else if beyond > 0 {
+		p.SkippedUs = p.TimeUs + int64(beyond)
+	}
+	return p, rest[n:]
 }
 
 // Begin checks a request, and returns its cursor. If it has none, the result names no table, and its one position has
@@ -161,17 +180,36 @@ func Begin(req *api.ChangesRequest) (Cursor, error) {
 		}
 	}
 	switch segments := max(req.Segments, 1); {
-	case req.Cursor != "":
+	case req.Cursor != "" && req.Segments == 0:
 		return ParseCursor(req.Cursor)
 	case req.Segment >= segments || segments > schema.MaxShards:
 		return Cursor{}, api.Errorf(api.Error_INVALID, "segment must be less than segments, which may be at most %d",
 			schema.MaxShards)
+	case req.Cursor != "":
+		return parseCursorOf(req.Cursor, req.Segment, segments)
 	case api.ChangesRequest_Start_name[int32(req.Start)] == "":
 		return Cursor{}, api.Errorf(api.Error_INVALID, "start must be oldest, now or snapshot")
 	default:
 		span := schema.Segment(req.Segment, segments)
 		return Cursor{Positions: []*api.FeedPosition{{First: span.First, Last: span.Last}}}, nil
 	}
+}
+
+// parseCursorOf refuses the cursor of another segment. Consumers that kept their cursors while their number changed
+// would otherwise read some keys twice, or never.
+func parseCursorOf(text string, segment, segments uint32) (Cursor, error) {
+	c, err := ParseCursor(text)
+	if err != nil {
+		return c, err
+	}
+	has := &api.HashSpan{First: c.Positions[0].First, Last: c.Positions[len(c.Positions)-1].Last}
+	if has.EqualVT(schema.Segment(segment, segments)) {
+		return c, nil
+	}
+	const refusal = "the cursor is that of segment %.0f of %.0f, and not of segment %d of %d; " +
+		"name its own, or begin again without it"
+	width := float64(has.Last-has.First) + 1
+	return Cursor{}, api.Errorf(api.Error_INVALID, refusal, float64(has.First)/width, (1<<64)/width, segment, segments)
 }
 
 // ParseStart reads a start as the HTTP API and the command line spell it.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 )
 
@@ -15,6 +16,9 @@ const NoteInterval = 5 * time.Second
 func AsOf(view *topology.View, noted []*api.Progress, now time.Time) (current []*api.Progress) {
 	for _, p := range noted {
 		if p.Table != "" && view.TableNamed(p.Table).GetChanges() == nil {
+			continue
+		}
+		if schema.CheckProgress(p) != nil { // Version 0.1.0 stored any name.
 			continue
 		}
 		p = p.CloneVT()

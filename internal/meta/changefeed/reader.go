@@ -21,6 +21,9 @@ const (
 //
 // It has a part for each shard, and at most one call under way for each part. A page is made of whole answers, and its
 // cursor of the positions that those lead to. So an answer that is dropped is only read again.
+//
+// A page begins with the oldest changes that any shard has offered, whatever their size. Its bounds only end it after
+// those. So every page moves on the part that is furthest behind, also for a caller who keeps nothing but the cursor.
 type Reader struct {
 	req     *api.ChangesRequest
 	cluster uint64
@@ -33,6 +36,8 @@ type Reader struct {
 	// nowUs is the latest time that a shard has named, at heardAt.
 	nowUs   int64
 	heardAt time.Time
+	// trimmed is the highest that has come with a first position.
+	trimmed *api.ChangeRank
 }
 
 type part struct {
@@ -46,9 +51,11 @@ type part struct {
 	meeting bool
 	// starting says that it has only been given its first position, so its lag is a mere bound.
 	starting bool
+	// leads says that it has the oldest changes, which were more than its share, and that the page waits for them.
+	leads bool
 	// throughUs is a time up to which the pages have all its changes.
 	throughUs int64
-	// nextBytes, unless 0, is the size of its next change. extraBytes is what its call may bring beyond its share.
+	// nextBytes, unless 0, is the size of its next changes. extraBytes is what its call may bring beyond its share.
 	nextBytes, extraBytes int
 	// failure is why its last call failed.
 	failure *api.Error
@@ -77,12 +84,16 @@ func (r *Reader) Bind(view *topology.View) error {
 // Source returns the reader's table, and may be called from any goroutine once Bind has succeeded. It leaves it to the
 // shards to say whether the table has a feed, since the view may be old.
 func (r *Reader) Source(view *topology.View) (*api.Table, error) {
-	switch table, refusal := view.ServingTable(r.req.Table); {
+	table, refusal := view.ServingTable(r.req.Table)
+	if id := r.req.Backup.GetTable(); id != 0 {
+		table, refusal = view.TableForBackup(id)
+	}
+	switch {
 	case refusal != nil:
 		return nil, refusal
 	case r.table == 0, r.cluster == view.Cluster && r.table == table.Id:
 		return table, nil
-	case r.cluster == view.Cluster && view.Table(r.table) != nil:
+	case r.cluster == view.Cluster && view.Table(r.table) != nil && !topology.Dropped(view.Table(r.table)):
 		return nil, api.Errorf(api.Error_INVALID, "the cursor is from another table than %q", table.Name)
 	default:
 		return nil, api.Errorf(api.Error_CURSOR_EXPIRED, "the cursor is from another cluster, or from before "+
@@ -114,7 +125,9 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	if !settled && !lingered {
 		return nil
 	}
-	r.take()
+	if r.take(); r.anyPart(func(p *part) bool { return p.leads }) {
+		return nil
+	}
 	current := !r.anyPart(func(p *part) bool { return !p.current })
 	if len(page.changes) > 0 && (page.full() || current || lingered) || current && r.saidMore ||
 		waited && (current || page.watching || lingered && settled) {
@@ -139,6 +152,14 @@ func (r *Reader) anyPart(is func(*part) bool) bool { return slices.ContainsFunc(
 func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
+	if p.at.TimeUs == 0 { // A node of version 0.1.0 tells no more than the position.
+		r.trimmed = Higher(r.trimmed, cmp.Or(reply.Trimmed, LastRankAt(reply.To.TimeUs)))
+	} else if len(reply.Changes) > 0 && reply.Changes[0].TimeUs > p.at.TimeUs {
+		// Even if no page has room for the answer, the part has come to just before its first change.
+		p.at = p.at.CloneVT()
+		p.at.TimeUs, p.at.Timeline = reply.Changes[0].TimeUs-1, reply.To.Timeline
+		p.throughUs = max(p.throughUs, p.at.TimeUs)
+	}
 	if reply.NowUs > r.nowUs {
 		r.nowUs, r.heardAt = reply.NowUs, now
 	}
@@ -147,7 +168,7 @@ func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 // Fail takes the refusal of a call, and reports whether the reader goes on, and will make the call again.
 func (r *Reader) Fail(c *Call, why *api.Error, now time.Time) bool {
 	p := c.part
-	p.asking, p.current, p.extraBytes = false, false, 0
+	p.asking, p.current, p.leads, p.extraBytes = false, false, false, 0
 	p.failure, p.nextAt = why, now.Add(retryPause)
 	return why.Code == api.Error_UNAVAILABLE || why.Code == api.Error_OVERLOADED
 }
@@ -188,41 +209,57 @@ type page struct {
 	lingerUntil, waitUntil time.Time
 	// watching says that the parts which have all their changes ask too, and wait at their shards.
 	watching bool
+	// ends says that some part's next changes would not fit, so they are left for the next page.
+	ends bool
 }
 
-func (p *page) full() bool { return p.rows <= 0 || p.bytes <= 0 }
+func (p *page) full() bool { return p.rows <= 0 || p.bytes <= 0 || p.ends }
 
 // take adds the answers that fit, those of the parts that are furthest behind first.
 func (r *Reader) take() {
 	page := &r.page
-	var held []*part
+	var offers []*part
 	for _, p := range r.parts {
-		if p.held != nil {
-			held = append(held, p)
+		if p.held != nil && len(p.held.Changes) == 0 {
+			r.takeAnswer(p)
+		}
+		if p.leads = false; p.held != nil || p.nextBytes > 0 && p.failure == nil && !page.watching {
+			offers = append(offers, p)
 		}
 	}
-	slices.SortStableFunc(held, func(a, b *part) int { return cmp.Compare(a.at.TimeUs, b.at.TimeUs) })
-	for _, p := range held {
-		reply, size := p.held, p.held.SizeVT()
-		if len(page.changes) > 0 && len(reply.Changes) > 0 && (len(reply.Changes) > page.rows || size > page.bytes) {
+	slices.SortStableFunc(offers, func(a, b *part) int { return cmp.Compare(a.at.TimeUs, b.at.TimeUs) })
+	for _, p := range offers {
+		switch reply, begun := p.held, len(page.changes) > 0; {
+		case reply == nil && !begun:
+			// A watch need not wait, since it keeps its calls and their answers for the next page.
+			p.leads = true
+			return
+		case reply == nil:
+			page.ends = page.ends || p.nextBytes > page.bytes
+		case begun && (len(reply.Changes) > page.rows || reply.SizeVT() > page.bytes):
 			page.rows, p.current = 0, false
-			continue
-		}
-		page.changes, page.rows, page.bytes = append(page.changes,
-			reply.Changes...), page.rows-len(reply.Changes), page.bytes-size
-		p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
-		p.starting = p.at.TimeUs == 0 && reply.More
-		p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs
-		if p.current && !p.meeting {
-			p.throughUs = reply.NowUs
-		} else {
-			p.nextAt = time.Time{}
+		default:
+			r.takeAnswer(p)
 		}
 	}
 }
 
+func (r *Reader) takeAnswer(p *part) {
+	page, reply := &r.page, p.held
+	page.changes = append(page.changes, reply.Changes...)
+	page.rows, page.bytes = page.rows-len(reply.Changes), page.bytes-reply.SizeVT()
+	p.nextBytes, p.extraBytes = int(reply.NextBytes), 0
+	p.starting = p.at.TimeUs == 0 && reply.More
+	p.at, p.held, p.current, p.throughUs = reply.To, nil, !reply.More, reply.To.TimeUs
+	if p.current && !p.meeting {
+		p.throughUs = reply.NowUs
+	} else {
+		p.nextAt = time.Time{}
+	}
+}
+
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
-	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs}
+	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed}
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {
 		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()

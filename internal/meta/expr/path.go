@@ -93,20 +93,26 @@ func stepOf(s *api.Step) step {
 }
 
 // fits reports whether a value is of the kind that the step leads into.
-func (s step) fits(v record.Value) bool {
+func (e *Evaluator) fits(s step, v record.Value) bool {
 	if s.index == byName {
-		return hasFields(v)
+		return e.hasFields(v)
 	}
 	return v.Kind() == record.KindList
 }
 
 // hasFields leaves out sets, so that no update turns one into an ordinary map by giving it a second field.
-func hasFields(v record.Value) bool { return v.Kind() == record.KindMap && !v.IsSet() }
+// A map that begins as a set does may prove to be none only at its last member, so that is paid for first.
+func (e *Evaluator) hasFields(v record.Value) bool {
+	fields, isMap := v.Map()
+	for first := range fields.All() {
+		return string(first) != record.SetName || e.spendOnShape(v) && !v.IsSet()
+	}
+	return isMap
+}
 
 func (e *Evaluator) child(v record.Value, s step) record.Value {
 	switch {
-	case !s.fits(v):
-		e.spendOnShape(v)
+	case !e.fits(s, v):
 		return nil
 	case s.index == byName:
 		return e.field(v.Raw(), s.name)

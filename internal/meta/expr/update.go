@@ -218,7 +218,7 @@ func (u *updater) places(p *api.Path, creates bool) (places []place, err *api.Er
 	for i := range places {
 		at := &places[i]
 		for _, s := range steps {
-			if !stepOf(s).fits(at.value) {
+			if !u.fits(stepOf(s), at.value) {
 				return nil, badPath()
 			}
 			at.steps, at.value = append(at.steps, stepOf(s)), u.child(at.value, stepOf(s))
@@ -237,7 +237,7 @@ func (u *updater) existing(places []place, steps []step, doc record.Doc, path st
 			places = append(places, place{append(slices.Clip(steps), step{path, byName}), v})
 		case enters && v.Kind() == record.KindList:
 			return nil, badPath()
-		case enters && hasFields(v):
+		case enters && u.hasFields(v):
 			if places, err = u.existing(places, append(slices.Clip(steps), step{string(name), byName}), v.Raw(), rest); err != nil {
 				return nil, err
 			}
@@ -261,7 +261,7 @@ func (u *updater) vacant(path string) ([]place, *api.Error) {
 		if outer == nil {
 			break
 		}
-		if !hasFields(outer) {
+		if !u.hasFields(outer) {
 			return nil, badPath()
 		}
 		steps, doc, path = append(steps, step{path[:len(path)-len(rest)-1], byName}), outer.Raw(), rest
@@ -289,7 +289,7 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 		return nil, invalid(text).Because(api.Error_WRONG_KIND)
 	case !isSet:
 		return nil, invalid("only a number or a set can be added, and only a set deleted, and not %v", operand.Kind()).Because(api.Error_WRONG_KIND)
-	case old != nil && KindName(old) != KindName(operand):
+	case old != nil && !old.IsEmptySet() && KindName(old) != KindName(operand):
 		return nil, invalid("its kind is %s, and not %s", KindName(old), KindName(operand)).Because(api.Error_WRONG_KIND)
 	case !u.spendOn(old, operand):
 		return nil, errSpent

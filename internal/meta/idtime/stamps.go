@@ -31,3 +31,17 @@ func (spans Spans) HoldStampNear(millis int64, within time.Duration) bool {
 	first, last := OfStamp(millis)-within.Milliseconds(), OfStamp(millis)+within.Milliseconds()
 	return slices.ContainsFunc(spans, func(s *api.TimeSpan) bool { return s.First <= last && first <= s.Last })
 }
+
+// LastStampBy returns the latest stamp that a right clock has given any try by some time. SDKs sign in whole seconds,
+// so the tries of one second cannot be told apart.
+func LastStampBy(now time.Time) int64 { return now.Truncate(time.Second).UnixMilli() + 999 }
+
+// maxDropLead is how far ahead of the present a table's drop can seem to be. Beyond that, clocks were wrong at the time.
+// It then says nothing of the stamps of right clocks, and would keep the next table from taking any.
+const maxDropLead = 30 * time.Second
+
+// Predates reports whether a stamp is from before the drop of the last table that had this table's name.
+func Predates(millis int64, table *api.Table, now time.Time) bool {
+	freed := table.GetNameFreedMs()
+	return freed != 0 && millis <= freed && freed <= now.Add(maxDropLead).UnixMilli()
+}

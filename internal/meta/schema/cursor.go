@@ -9,7 +9,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // cursor names a gap between two rows of a query, and the side of it on which the page lies. So a page and its
@@ -98,8 +100,7 @@ func (p *Plan) resume(text string) error {
 	end := len(b) - checksumSize
 	if err != nil || end < 1 || end > p.index.maxKeyBytes || b[0]&^(beforeFlag|backFlag) != cursorFormat ||
 		binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
-		return invalid("the cursor is damaged, or belongs to a query with another index, match or order: " +
-			"pass it on exactly as the last page returned it")
+		return damagedCursor()
 	}
 	c := cursor{key: slices.Concat(p.Value, b[1:end]), before: b[0]&beforeFlag != 0, back: b[0]&backFlag != 0}
 	if c.back && p.count {
@@ -118,4 +119,28 @@ func (p *Plan) resume(text string) error {
 		p.Lo = above
 	}
 	return nil
+}
+
+func damagedCursor() error {
+	return invalid("the cursor is damaged, or belongs to a query with another index, match or order: " +
+		"pass it on exactly as the last page returned it")
+}
+
+// RowAt returns the key and the indexed fields of the entry after which a page's cursor goes on.
+func (x *Index) RowAt(q *api.QueryRequest, text string) (row record.Doc, _ error) {
+	p, err := x.Plan(&api.QueryRequest{Match: q.Match, Descending: q.Descending, Cursor: text})
+	if err != nil {
+		return nil, err
+	}
+	values, err := keys.Decode(p.start.key)
+	names := slices.Concat(x.def.Partition, x.def.Sort, x.recordKey)
+	if err != nil || len(values) != len(names) {
+		return nil, damagedCursor()
+	}
+	for i, name := range slices.Backward(names) { // The record's key comes last, and has its text unfolded.
+		if _, has := row.Get(name); !has {
+			row = row.With(name, values[i])
+		}
+	}
+	return row, nil
 }

@@ -148,3 +148,8 @@ func (p *Plan) RowID(entryKey []byte, recordAt int) []byte {
 	}
 	return slices.Concat(p.index.ValueOf(entryKey), entryKey[recordAt:])
 }
+
+// ScanRowID is [Plan.RowID] for a scan.
+func (x *Index) ScanRowID(entryKey []byte) []byte {
+	return (&Plan{index: x}).RowID(entryKey, len(entryKey)-len(x.RecordKey(entryKey)))
+}

@@ -80,7 +80,7 @@ const CreatedLabel = "aws:created_ms"
 // It leaves out the times that differ between the tries of an SDK for DynamoDB.
 func AlterFingerprint(req *api.AlterRequest) uint64 {
 	req = req.CloneVT()
-	req.SeenVersion = 0
+	req.SeenVersion, req.IfTable, req.IfTableVersion = 0, 0, 0
 	if req.Stamped {
 		req.RequestMs = 0
 	}

@@ -11,6 +11,11 @@ import (
 )
 
 func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
+	tellsWritesApart(t, Fingerprint)
+	tellsWritesApart(t, DigestOf)
+}
+
+func tellsWritesApart[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
 	fields := func(text string) record.Doc {
 		d, err := record.FromJSON([]byte("{" + text + "}"))
 		if err != nil {
@@ -35,15 +40,15 @@ func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
 		{put(`"a":null`)}, {put(`"a":false`)}, {put(`"a":true`)}, {put(`"a":0`)}, {put(`"a":[]`)}, {put(`"a":{}`)}, {put(`"a":[null]`)},
 		{put(`"a":""`)}, {put(`"a":{"$bytes":""}`)}, {put(`"a":"0"`)}, {put(``)},
 	}
-	seen := map[uint64]int{}
+	seen := map[Sum]int{}
 	for i, spellings := range writes {
-		sum := Fingerprint(spellings[0])
+		sum := sumOf(spellings[0])
 		if other, taken := seen[sum]; taken {
 			t.Errorf("writes %d and %d have one fingerprint", other, i)
 		}
 		seen[sum] = i
 		for j, w := range spellings {
-			if Fingerprint(w) != sum {
+			if sumOf(w) != sum {
 				t.Errorf("spelling %d of write %d has a fingerprint of its own", j, i)
 			}
 		}
@@ -52,12 +57,17 @@ func TestAFingerprintTellsWritesApartAndNotTheirSpellings(t *testing.T) {
 
 // Were a field forgotten, a write that differs only in it would be acknowledged with the other's result.
 func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
+	coversEveryField(t, Fingerprint)
+	coversEveryField(t, DigestOf)
+}
+
+func coversEveryField[Sum comparable](t *testing.T, sumOf func(*api.WriteRequest) Sum) {
 	without := []protoreflect.Name{"table", "request_id", "retry", "stamped", "return_record", "return_old", "return_on_failure"}
 	w := &api.WriteRequest{}
 	var vary func(m protoreflect.Message, depth int)
 	vary = func(m protoreflect.Message, depth int) {
 		for i := range m.Descriptor().Fields().Len() {
-			field, before := m.Descriptor().Fields().Get(i), Fingerprint(w)
+			field, before := m.Descriptor().Fields().Get(i), sumOf(w)
 			var v protoreflect.Value
 			switch field.Kind() {
 			case protoreflect.MessageKind:
@@ -83,7 +93,7 @@ func TestAFingerprintCoversEveryFieldThatSaysWhatAWriteDoes(t *testing.T) {
 			} else {
 				m.Set(field, v)
 			}
-			if covered := Fingerprint(w) != before; covered == slices.Contains(without, field.Name()) {
+			if covered := sumOf(w) != before; covered == slices.Contains(without, field.Name()) {
 				t.Errorf("%s: covered is %t", field.FullName(), covered)
 			}
 			m.Clear(field)
@@ -98,5 +108,6 @@ func BenchmarkFingerprint(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		Fingerprint(w)
+		DigestOf(w)
 	}
 }

@@ -22,11 +22,11 @@ func PermitQuery(format uint32, q *api.QueryRequest) *api.Error {
 	switch {
 	case q == nil:
 	case q.Index == "":
-		return version.Require(format, "a query without an index")
+		return version.Require(format, version.Format4, "a query without an index")
 	case version.Behind(format) && GoesBack(q.Cursor):
-		return version.Require(format, "a cursor that goes back")
+		return version.Require(format, version.Format4, "a cursor that goes back")
 	case len(q.Filter) > format3FilterTerms:
-		return version.Require(format, fmt.Sprintf("a filter of more than %d conditions", format3FilterTerms))
+		return version.Require(format, version.Format4, fmt.Sprintf("a filter of more than %d conditions", format3FilterTerms))
 	}
 	return nil
 }
@@ -35,7 +35,7 @@ func PermitQuery(format uint32, q *api.QueryRequest) *api.Error {
 func PermitAlter(format uint32, req *api.AlterRequest) *api.Error {
 	table, index := req.GetCreateTable().GetName(), req.GetCreateIndex().GetName().GetIndex()
 	if max(len(table), len(index)) > format3NameBytes {
-		return version.Require(format, fmt.Sprintf("a name of more than %d characters", format3NameBytes))
+		return version.Require(format, version.Format4, fmt.Sprintf("a name of more than %d characters", format3NameBytes))
 	}
 	return nil
 }
@@ -45,9 +45,9 @@ func PermitWrite(format uint32, w *api.WriteRequest, before, after record.Doc) *
 	switch {
 	case !version.Behind(format):
 	case len(after) > record.MaxBytes:
-		return version.Require(format, fmt.Sprintf("a record that is stored in more than %d bytes", record.MaxBytes))
+		return version.Require(format, version.Format4, fmt.Sprintf("a record that is stored in more than %d bytes", record.MaxBytes))
 	case w.GetOp() == api.WriteRequest_UPDATE && expr.ReachesInside(before, w):
-		return version.Require(format, "an update of a field inside a map")
+		return version.Require(format, version.Format4, "an update of a field inside a map")
 	}
 	return nil
 }

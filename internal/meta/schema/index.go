@@ -20,9 +20,9 @@ type Index struct {
 	def *api.IndexDefinition
 	// names lists the path of every field that an entry has, once. The rest refer to it by position.
 	names   []string
-	heads   heads // of the names
-	nested  bool  // some path has a dot
-	indexed []int // the partition fields, then the sort fields
+	paths   pathSet // of the names
+	nested  bool    // some path has a dot
+	indexed []int   // the partition fields, then the sort fields
 	where   []whereTerm
 	each    int // the field whose elements have the entries, or -1
 	// identity ties a cursor to this order of this table, in whichever build.
@@ -68,9 +68,26 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 		x.position(name)
 	}
 	x.each = slices.Index(x.names, def.Each)
-	x.heads = headsOf(x.names)
+	x.paths = newPathSet(x.names)
 	x.nested = slices.ContainsFunc(x.names, isNested)
 	return x
+}
+
+// Local reports whether the index lies on its table's shards.
+func (x *Index) Local() bool { return x.def.Local }
+
+// RowsIdentity is the same for two definitions just if they give the same records the same places. It is never 0.
+func (x *Index) RowsIdentity() uint64 {
+	d := x.def
+	var terms []string
+	for _, term := range x.where {
+		terms = append(terms, fmt.Sprintf("%q=%x", x.names[term.at], []byte(term.value)))
+	}
+	for _, t := range d.Types {
+		terms = append(terms, fmt.Sprintf("%q:%d", t.Field, t.Kind))
+	}
+	slices.Sort(terms)
+	return Hash(fmt.Appendf(nil, "%d %q %q %t %t", x.identity, terms, d.Each, d.CaseInsensitive, d.Normalized)) | 1
 }
 
 func (x *Index) position(name string) int {
@@ -111,11 +128,11 @@ func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, k
 	values := append(make([]record.Value, 0, 12), make([]record.Value, len(x.names))...)
 	whole, large := doc, len(doc) > MaxCarriedBytes
 	if large && x.nested {
-		doc = project(doc, x.names) // Each path would otherwise be sought in all of it.
+		doc = x.paths.project(doc) // Each path would otherwise be sought in all of it.
 	}
 	missing := len(x.names)
 	for name, v := range doc.All() {
-		if large && !x.heads[string(name)] {
+		if large && x.paths.after(name).empty() {
 			continue
 		}
 		for i := range x.names {
@@ -146,7 +163,7 @@ func (x *Index) AppendEntries(entries []Entry, buffer *[]byte, doc record.Doc, k
 		fields = whole
 	case x.def.Unique:
 	case x.nested:
-		fields = project(doc, x.names)
+		fields = x.paths.project(doc)
 	default:
 		flat = values
 	}
@@ -214,7 +231,10 @@ func (x *Index) Carries(doc record.Doc) bool {
 }
 
 // Uses reports whether an entry that does not carry its record can depend on a top-level field.
-func (x *Index) Uses(field []byte) bool { return x.heads[string(field)] }
+func (x *Index) Uses(field []byte) bool {
+	ends, inner := x.paths.follow(field)
+	return ends || !inner.empty()
+}
 
 // Digest hashes what an entry shows of its record. One that carries the record shows its version too.
 func (x *Index) Digest(fields []byte, version api.LSN) uint64 {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -24,49 +25,45 @@ func valueAt(doc record.Doc, path string) (record.Value, error) {
 	return nil, invalid("field %.64q is ambiguous: it occurs both inside a map and under a name with a dot", path)
 }
 
-// follow reports whether some path ends at a field, and returns what is left of those that enter it.
-func follow(paths []string, name []byte) (ends bool, inner []string) {
-	for _, path := range paths {
-		if rest, enters := expr.Below(path, name); enters {
-			inner = append(inner, rest)
-		}
-		ends = ends || path == string(name)
-	}
-	return ends, inner
+// pathSet is some paths, ready to be followed into many records. Those may have tens of thousands of other fields,
+// which must not each be compared with each path, and paths may have hundreds of dots, which must not each cost memory.
+type pathSet struct {
+	// sorted paths all have the same first bytes, as many as have been followed.
+	sorted   []string
+	followed int
 }
 
-// heads are the names of the fields at which some paths end, or which they enter.
-// A record may have tens of thousands of others, which must not each be compared with each path.
-type heads map[string]bool
+func newPathSet(paths []string) pathSet { return pathSet{sorted: slices.Sorted(slices.Values(paths))} }
 
-func headsOf(paths []string) heads {
-	h := heads{}
-	for _, path := range paths {
-		h[path] = true
-		for end := range len(path) {
-			if path[end] == '.' {
-				h[path[:end]] = true
-			}
-		}
+func (s pathSet) empty() bool { return len(s.sorted) == 0 }
+
+// after returns the paths that go on with some text, followed to its end.
+func (s pathSet) after(text []byte) pathSet {
+	next := func(i int) string {
+		rest := s.sorted[i][s.followed:]
+		return rest[:min(len(rest), len(text))]
 	}
-	return h
+	from := sort.Search(len(s.sorted), func(i int) bool { return next(i) >= string(text) })
+	count := sort.Search(len(s.sorted)-from, func(i int) bool { return next(from+i) != string(text) })
+	return pathSet{s.sorted[from : from+count], s.followed + len(text)}
 }
 
-// project returns a copy of the values at some paths, nested as the document has them.
-func project(doc record.Doc, paths []string) (part record.Doc) {
-	var wanted heads
-	if len(doc) > MaxCarriedBytes {
-		wanted = headsOf(paths)
+// follow reports whether some path ends at a field, and returns those that enter it.
+func (s pathSet) follow(name []byte) (ends bool, inner pathSet) {
+	if s = s.after(name); s.empty() {
+		return false, s
 	}
+	return len(s.sorted[0]) == s.followed, s.after([]byte{'.'})
+}
+
+// project returns a copy of the values at the paths, nested as the document has them.
+func (s pathSet) project(doc record.Doc) (part record.Doc) {
 	for name, v := range doc.All() {
-		if wanted != nil && !wanted[string(name)] {
-			continue
-		}
-		switch ends, inner := follow(paths, name); {
-		case ends, inner != nil && v.Kind() == record.KindList:
+		switch ends, inner := s.follow(name); {
+		case ends, !inner.empty() && v.Kind() == record.KindList:
 			part = part.With(string(name), v)
-		case inner != nil && v.Kind() == record.KindMap:
-			if nested := project(v.Raw(), inner); len(nested) > 0 {
+		case !inner.empty() && v.Kind() == record.KindMap:
+			if nested := inner.project(v.Raw()); len(nested) > 0 {
 				part = part.With(string(name), record.Map(nested))
 			}
 		}
@@ -83,7 +80,7 @@ func flatten(doc record.Doc, paths []string) (record.Doc, error) {
 	if err := record.Check(doc); err != nil {
 		return nil, err
 	}
-	if len(project(doc, paths)) != len(doc) {
+	if len(newPathSet(paths).project(doc)) != len(doc) {
 		return nil, invalid("unexpected field: want %q", paths)
 	}
 	var flat record.Doc

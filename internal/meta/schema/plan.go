@@ -41,6 +41,8 @@ type Plan struct {
 	MaxBytes int
 	// Whole asks for whole, current records instead of the entries' fields.
 	Whole bool
+	// Total asks for the number of rows in all of the range.
+	Total bool
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor
@@ -83,6 +85,7 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	if bytes.Compare(p.Lo, p.Hi) > 0 {
 		p.Hi = p.Lo
 	}
+	p.Total = q.Count && q.Total
 	return p, nil
 }
 

@@ -3,7 +3,8 @@ package schema
 import "github.com/ledgerline/ledgerline/api"
 
 const (
-	maxKeepSeconds = 366 * 24 * 60 * 60
+	// MaxKeepSeconds is the longest that a table keeps its changes.
+	MaxKeepSeconds = 366 * 24 * 60 * 60
 	// maxRestoredVersion leaves the versions of a restored table within what JSON's readers keep exactly.
 	maxRestoredVersion = 1 << 52
 	// MaxReplaced bounds the earlier tables that a restored one remembers.
@@ -12,8 +13,8 @@ const (
 
 // CheckRetention checks how long a table's changes are to be kept. With nil, they are not.
 func CheckRetention(r *api.ChangeRetention) error {
-	if r != nil && (r.KeepS < 1 || r.KeepS > maxKeepSeconds) {
-		return invalid("changes: keep_s must be from 1 to %d, which is a year", maxKeepSeconds)
+	if r != nil && (r.KeepS < 1 || r.KeepS > MaxKeepSeconds) {
+		return invalid("changes: keep_s must be from 1 to %d, which is a year", MaxKeepSeconds)
 	}
 	return nil
 }

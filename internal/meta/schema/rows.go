@@ -70,8 +70,21 @@ func (p *Plan) inSpan(key []byte) bool {
 // Spent reports whether the filter has done as much work as one page may take. The page should then end short.
 func (p *Plan) Spent() bool { return p.work >= expr.MaxWork/4 }
 
-// Empty reports whether nothing is left to read.
-func (p *Plan) Empty() bool { return bytes.Equal(p.Lo, p.Hi) }
+// endOfValue is a byte with which no field of a key begins.
+const endOfValue = 0xff
+
+// EndOfValue returns a place in a scan that lies after all of a value's entries, and before those of the next.
+func EndOfValue(value []byte) []byte { return append(slices.Clip(value), endOfValue) }
+
+// EndsValue tells such a place from the key of an entry.
+func (x *Index) EndsValue(place []byte) bool {
+	value, ends := bytes.CutSuffix(place, []byte{endOfValue})
+	fields, err := keys.Decode(value)
+	return ends && err == nil && len(fields) == len(x.def.Partition)
+}
+
+// Match returns a value as a document of the partition fields.
+func (x *Index) Match(value []byte) record.Doc { return keys.Document(x.def.Partition, value) }
 
 // RecordKey returns the part of an entry's key that is its record's.
 func (x *Index) RecordKey(key []byte) []byte { return key[len(keys.Prefix(key, len(x.indexed))):] }
@@ -107,8 +120,6 @@ func (p *Plan) setAfter(row record.Doc) error {
 		return err
 	case !bytes.HasPrefix(key, p.Value):
 		return invalid("after: the row does not agree with match")
-	case p.index.def.Unique: // It was the value's only row.
-		p.Lo = p.Hi
 	default:
 		p.start = cursor{key: key}
 		p.skipThrough(key)
@@ -144,13 +155,23 @@ func (p *Plan) Trim(page *api.QueryReply) {
 	case p.count:
 		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
 	case len(p.project) > 0:
+		paths := newPathSet(p.project)
 		for i, row := range page.Records {
-			page.Records[i] = project(row, p.project)
+			page.Records[i] = paths.project(row)
 		}
 	}
 }
 
 // AsScan returns a finished page as one shard's part of a scan, given its rows' keys and the key after which more may lie.
-func AsScan(page *api.QueryReply, rowKeys [][]byte, end []byte) *api.ScanReply {
-	return &api.ScanReply{Records: page.Records, Versions: page.Versions, Count: page.Count, LagMs: page.LagMs, Keys: rowKeys, Cursor: end}
+// A page that ends in another segment's value passes over the rest of that, which may be gigabytes.
+func (p *Plan) AsScan(page *api.QueryReply, rowKeys [][]byte, end []byte) *api.ScanReply {
+	if end != nil && !p.Spans(end) {
+		if past := EndOfValue(p.index.ValueOf(end)); len(past) <= len(end) {
+			end = past
+		}
+	}
+	return &api.ScanReply{
+		Records: page.Records, Versions: page.Versions, Count: page.Count, LagMs: page.LagMs,
+		Keys: rowKeys, Cursor: end, StoppedEarly: page.StoppedEarly,
+	}
 }

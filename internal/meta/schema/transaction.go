@@ -2,7 +2,9 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,7 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 )
 
-// MaxTransactionBytes bounds what a transaction reads or logs at one shard, and the records in its answer.
+// MaxTransactionBytes bounds what a transaction reads or logs at one shard, and the records that a transactional get returns.
 const MaxTransactionBytes = 6 << 20
 
 // maxTransactionNodes bounds the trees of all its parts together, so that a node decodes any request that keeps to it.
@@ -41,21 +43,64 @@ func CheckParts(count int) *api.Error {
 
 // PlaceWrites checks all of a transaction that does not depend on the stored records, and finds each of those.
 func PlaceWrites(tables Tables, req *api.TransactRequest) ([]Place, *api.Error) {
-	if err := checkRequestID(req.RequestId, req.Retry); err != nil {
-		return nil, asRefusal(err)
-	}
-	if len(req.ProtoReflect().GetUnknown()) > 0 {
-		const text = "the transaction asks for something that this version of Ledgerline does not know"
-		return nil, api.Errorf(api.Error_INVALID, text)
+	if refusal := checkWhole(req); refusal != nil {
+		return nil, refusal
 	}
 	var nodes Nodes
 	return placeAll(tables, req.Writes, func(table *api.Table, w *api.WriteRequest) ([]byte, error) {
-		key, err := partKey(table, w)
+		single, err := asSingleWrite(w)
+		if err != nil {
+			return nil, err
+		}
+		key, err := WriteKey(table, single)
 		if err != nil {
 			return nil, err
 		}
 		return key, nodes.Add(w)
 	})
+}
+
+// CheckTransaction refuses a transaction that no tables would take.
+func CheckTransaction(req *api.TransactRequest) *api.Error {
+	if refusal := cmp.Or(checkWhole(req), CheckParts(len(req.Writes))); refusal != nil {
+		return refusal
+	}
+	var nodes Nodes
+	for i, w := range req.Writes {
+		single, err := asSingleWrite(w)
+		if err == nil {
+			err = CheckWrite(single)
+		}
+		if err == nil {
+			err = nodes.Add(w)
+		}
+		if err != nil {
+			return asRefusal(err).OfPart(i)
+		}
+		// Which fields of a put are its key depends on the table.
+		twin := func(other *api.WriteRequest) bool {
+			return other.Table == w.Table && bytes.Equal(other.Key, w.Key) && (len(w.Key) > 0 || bytes.Equal(other.Fields, w.Fields))
+		}
+		if earlier := slices.IndexFunc(req.Writes[:i], twin); earlier >= 0 {
+			return keyTwice(earlier).OfPart(i)
+		}
+	}
+	return nil
+}
+
+func checkWhole(req *api.TransactRequest) *api.Error {
+	if err := checkRequestID(req.RequestId, req.Retry); err != nil {
+		return asRefusal(err)
+	}
+	if len(req.ProtoReflect().GetUnknown()) > 0 {
+		return api.Errorf(api.Error_INVALID, "the transaction asks for something that this version of Ledgerline does not know")
+	}
+	return nil
+}
+
+func keyTwice(earlier int) *api.Error {
+	const text = "part %d has the same key; a transaction may name a record only once"
+	return api.Errorf(api.Error_INVALID, text, earlier).Because(api.Error_KEY_TWICE)
 }
 
 // Nodes counts the terms, operands and steps of a transaction.
@@ -95,8 +140,7 @@ func placeAll[Part interface{ GetTable() string }](
 		}
 		for j, earlier := range places[:i] {
 			if earlier.Table == table && bytes.Equal(earlier.Key, key) {
-				const text = "part %d has the same key; a transaction may name a record only once"
-				return nil, api.Errorf(api.Error_INVALID, text, j).Because(api.Error_KEY_TWICE).OfPart(i)
+				return nil, keyTwice(j).OfPart(i)
 			}
 		}
 		places[i] = Place{table, key, RecordShard(table, key)}
@@ -104,25 +148,27 @@ func placeAll[Part interface{ GetTable() string }](
 	return places, nil
 }
 
-// partKey is WriteKey for a part of a transaction.
-func partKey(table *api.Table, w *api.WriteRequest) ([]byte, error) {
+// asSingleWrite checks what is special to a part of a transaction, and returns a write that has the rest.
+func asSingleWrite(w *api.WriteRequest) (*api.WriteRequest, error) {
 	switch {
+	case w == nil:
+		return nil, invalid("the write is empty")
 	case len(w.RequestId) > 0 || w.Retry || w.Stamped:
 		return nil, invalid("request_id and retry belong to the whole transaction, and not to a part")
 	case w.Op != api.WriteRequest_CHECK && !w.MayBeAbsent:
-		return WriteKey(table, w)
+		return w, nil
 	case w.Op != api.WriteRequest_CHECK:
 	case len(w.Fields)+len(w.Remove)+len(w.Actions) > 0 || w.Upsert || w.ReturnOld || w.ReturnRecord:
 		return nil, invalid("a check takes a key and conditions, and neither changes nor returns the record")
 	case w.Condition == nil && w.IfVersion == nil && !w.IfAbsent:
 		return nil, invalid("a check needs a condition, if_version or if_absent")
 	}
-	// The rest is checked as that of a single write. A check has the form of a conditional delete.
+	// A check has the form of a conditional delete.
 	alike := w.CloneVT()
 	if alike.MayBeAbsent = false; w.Op == api.WriteRequest_CHECK {
 		alike.Op = api.WriteRequest_DELETE
 	}
-	return WriteKey(table, alike)
+	return alike, nil
 }
 
 func checkRequestID(id []byte, retry bool) (err error) {

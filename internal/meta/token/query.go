@@ -49,14 +49,16 @@ func (d *Demand) add(t Token, view *topology.View, table *api.Table) error {
 	}
 	own := NameOf(table)
 	d.LaterTable = d.LaterTable || slices.ContainsFunc(t.Names, func(n Name) bool { return n.Follows(own) })
-	replaced := view.Table(table.Id).GetOrigin().GetReplaces()
+	origin := view.Table(table.Id).GetOrigin()
+	if origin != nil && slices.ContainsFunc(t.Names, own.Follows) {
+		return beforeRestore(table)
+	}
 	for _, at := range t.Positions {
 		// A shard that the catalog does not list may have been split or merged, or be newer than this copy.
 		listed := view.Shard(at.Shard)
 		switch {
-		case slices.Contains(replaced, at.Table):
-			return api.Errorf(api.Error_INVALID,
-				"a token is from before table %q was restored, and its write may have been undone; begin a new session", table.Name)
+		case slices.Contains(origin.GetReplaces(), at.Table): // A token of data format 3 has no names.
+			return beforeRestore(table)
 		case at.Table != table.Id && view.History().SkippedTable(at.Table): // It may have had this table's name.
 			return NoSuchWrite(at.Shard)
 		case at.Table != table.Id:
@@ -67,6 +69,11 @@ func (d *Demand) add(t Token, view *topology.View, table *api.Table) error {
 		}
 	}
 	return nil
+}
+
+func beforeRestore(table *api.Table) error {
+	return api.Errorf(api.Error_INVALID,
+		"a token is from before table %q was restored, and its write may have been undone; begin a new session", table.Name)
 }
 
 // LostTable is the refusal of a token from a later table of the same name.

@@ -13,62 +13,83 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 )
 
-// While a cluster is at format 3, any of its nodes may run the older program. That program ignores an option of a read
-// that it does not know, and so answers another question than was asked. It stops at such a field in its log.
+// While a cluster is at an older format, any of its nodes may run the program of that format. That program ignores an
+// option of a read that it does not know, and so answers another question than was asked. It stops at such a field in its log.
 //
-// One rule keeps both from happening: a request may use only the messages, fields and enum values that format 3 has.
+// One rule keeps both from happening: a request may use only the messages, fields and enum values that the cluster's format has.
 // Those are on record, so a field that is added later is refused without its author having to think of it.
 
-//go:embed format-3.txt
-var format3 string
+var (
+	//go:embed format-3.txt
+	format3 string
+	//go:embed format-4.txt
+	format4 string
+)
 
-// Behind reports whether a cluster has yet to rise to format 4. A copy of the catalog that is still empty has format 0,
-// and nothing can be sent by it anyway.
-func Behind(format uint32) bool { return format == FirstFormat }
+// released has the record of each format before the newest.
+var released = map[uint32]func() record{
+	FirstFormat: sync.OnceValue(func() record { return readRecord(format3) }),
+	Format4:     sync.OnceValue(func() record { return readRecord(format4) }),
+}
+
+// Lacks reports whether a cluster has yet to rise to the needed format. A copy of the catalog that is still empty has
+// format 0, and nothing can be sent by it anyway.
+func Lacks(format, needed uint32) bool { return format >= FirstFormat && format < needed }
+
+// Behind reports whether a cluster has yet to rise to format 4.
+func Behind(format uint32) bool { return Lacks(format, Format4) }
+
+// Gated reports whether Permit and Strip have anything to do at a format.
+func Gated(format uint32) bool { return Lacks(format, Format5) }
 
 // Permit refuses a request that uses anything which a cluster's data format lacks.
 // At the newest format that costs one comparison.
 func Permit(format uint32, request proto.Message) *api.Error {
-	if !Behind(format) {
+	if !Gated(format) {
 		return nil
 	}
-	if name := firstUnknown(request.ProtoReflect()); name != "" {
-		return Require(format, strconv.Quote(name))
+	name := released[format]().firstUnknown(request.ProtoReflect())
+	if name == "" {
+		return nil
 	}
-	return nil
+	needed := format + 1
+	for Gated(needed) && released[needed]().firstUnknown(request.ProtoReflect()) == name {
+		needed++
+	}
+	return Require(format, needed, strconv.Quote(name))
 }
 
-// Require refuses a feature of format 4 in a cluster that is not there yet. It is for the few features that Permit
-// cannot see, because they give an old field a value that used to be refused.
-func Require(format uint32, feature string) *api.Error {
-	if !Behind(format) {
+// Require refuses a feature in a cluster that lacks the needed format. It is for the few features that Permit
+// cannot see, because they give an old field a value that used to be refused, or to mean something else.
+func Require(format, needed uint32, feature string) *api.Error {
+	if !Lacks(format, needed) {
 		return nil
 	}
 	const text = "%s needs data format %d, and the cluster is still at format %d: " +
 		"upgrade every node first; `ledgerline status` names those that are left"
-	return api.Errorf(api.Error_INVALID, text, feature, Format4, format).Because(api.Error_NEEDS_UPGRADE)
+	return api.Errorf(api.Error_INVALID, text, feature, needed, format).Because(api.Error_NEEDS_UPGRADE)
 }
 
 // Strip clears the fields that a cluster's data format lacks, at any depth. It is for what this program adds by itself
-// to an ordinary command, such as the reason of a refusal. What is left is what the last release would have logged.
+// to an ordinary command, such as the reason of a refusal. What is left is what that format's release would have logged.
 func Strip(format uint32, command proto.Message) {
-	if Behind(format) {
-		strip(command.ProtoReflect())
+	if Gated(format) {
+		released[format]().strip(command.ProtoReflect())
 	}
 }
 
-func strip(m protoreflect.Message) {
+func (r record) strip(m protoreflect.Message) {
 	for field, v := range m.Range {
 		switch {
-		case !hasField(field):
+		case !r.hasField(field):
 			m.Clear(field)
 		case field.Message() == nil:
 		case field.IsList():
 			for i := range v.List().Len() {
-				strip(v.List().Get(i).Message())
+				r.strip(v.List().Get(i).Message())
 			}
 		default:
-			strip(v.Message())
+			r.strip(v.Message())
 		}
 	}
 }
@@ -81,7 +102,10 @@ type member struct {
 
 const wholeType = -1
 
-// renamed gives today's names of the messages that the record knows by others. A name is never sent or stored, but
+// record is all that the messages of one format have.
+type record map[member]bool
+
+// renamed gives today's names of the messages that a record knows by others. A name is never sent or stored, but
 // without its line here a renamed message would pass for a new one, and Strip would empty it.
 var renamed = map[string]string{
 	"wire.Era":         "wire.ShardEra",
@@ -89,10 +113,10 @@ var renamed = map[string]string{
 	"wire.Vouch":       "wire.Resumption",
 }
 
-// inFormat3 reads the record, whose lines begin with a type and a number, as in "v1.Node   2 name string".
-var inFormat3 = sync.OnceValue(func() map[member]bool {
-	known := map[member]bool{}
-	for line := range strings.Lines(format3) {
+// readRecord reads a record, whose lines begin with a type and a number, as in "v1.Node   2 name string".
+func readRecord(text string) record {
+	known := record{}
+	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
 		name := protoreflect.FullName("ledgerline." + cmp.Or(renamed[words[0]], words[0]))
 		known[member{name, wholeType}] = true
@@ -101,21 +125,21 @@ var inFormat3 = sync.OnceValue(func() map[member]bool {
 		}
 	}
 	return known
-})
+}
 
-func hasField(field protoreflect.FieldDescriptor) bool {
-	return inFormat3()[member{field.Parent().FullName(), int(field.Number())}]
+func (r record) hasField(field protoreflect.FieldDescriptor) bool {
+	return r[member{field.Parent().FullName(), int(field.Number())}]
 }
 
 // firstUnknown names the first part of a message that format 3 lacks, or returns "" if there is none.
-func firstUnknown(m protoreflect.Message) string {
+func (r record) firstUnknown(m protoreflect.Message) string {
 	described := m.Descriptor()
-	if !inFormat3()[member{described.FullName(), wholeType}] {
+	if !r[member{described.FullName(), wholeType}] {
 		return string(described.Name())
 	}
 	for i := range described.Fields().Len() {
 		if field := described.Fields().Get(i); m.Has(field) {
-			if name := unknownInField(field, m.Get(field)); name != "" {
+			if name := r.unknownInField(field, m.Get(field)); name != "" {
 				return name
 			}
 		}
@@ -123,26 +147,26 @@ func firstUnknown(m protoreflect.Message) string {
 	return ""
 }
 
-func unknownInField(field protoreflect.FieldDescriptor, v protoreflect.Value) string {
-	if !hasField(field) {
+func (r record) unknownInField(field protoreflect.FieldDescriptor, v protoreflect.Value) string {
+	if !r.hasField(field) {
 		return nameOf(field)
 	}
 	if !field.IsList() {
-		return unknownInValue(field, v)
+		return r.unknownInValue(field, v)
 	}
 	for i := range v.List().Len() {
-		if name := unknownInValue(field, v.List().Get(i)); name != "" {
+		if name := r.unknownInValue(field, v.List().Get(i)); name != "" {
 			return name
 		}
 	}
 	return ""
 }
 
-func unknownInValue(field protoreflect.FieldDescriptor, v protoreflect.Value) string {
+func (r record) unknownInValue(field protoreflect.FieldDescriptor, v protoreflect.Value) string {
 	if field.Message() != nil {
-		return firstUnknown(v.Message())
+		return r.firstUnknown(v.Message())
 	}
-	if enum := field.Enum(); enum != nil && !inFormat3()[member{enum.FullName(), int(v.Enum())}] {
+	if enum := field.Enum(); enum != nil && !r[member{enum.FullName(), int(v.Enum())}] {
 		// A number that no format has is left to the check of the request, since no upgrade would help it.
 		if value := enum.Values().ByNumber(v.Enum()); value != nil {
 			return string(enum.Parent().Name() + "." + value.Name())

@@ -3,6 +3,7 @@ package version
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -14,14 +15,22 @@ import (
 
 // The record was once written again by mistake, with the new fields in it, and Permit then let everything pass.
 func TestTheRecordOfAReleasedFormatNeverChanges(t *testing.T) {
-	const released = "1f30be5791b9425579ac81c5af907c951f97c6cee6d889581f36709f390e878a"
-	if got := fmt.Sprintf("%x", sha256.Sum256([]byte(format3))); got != released {
-		t.Error("format-3.txt is not as commit 07279f2b has it")
+	for _, r := range []struct{ commit, text, sum string }{
+		{"07279f2b", format3, "1f30be5791b9425579ac81c5af907c951f97c6cee6d889581f36709f390e878a"},
+		{"dd52f38e", format4, "9edfbdec21f4d917fa25d9493683f86d3f71e8a4a89c6b5bb6112afb52770959"},
+	} {
+		if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.text))); got != r.sum {
+			t.Errorf("the record of the format of commit %s is not as that commit has it", r.commit)
+		}
 	}
 }
 
-func TestEveryTypeOfFormat3IsKnownByItsPresentName(t *testing.T) {
-	for m := range inFormat3() {
+func TestEveryReleasedTypeIsKnownByItsPresentName(t *testing.T) {
+	all := record{}
+	for _, read := range released {
+		maps.Copy(all, read())
+	}
+	for m := range all {
 		if m.number != wholeType || strings.Contains(string(m.of), "(") { // The record lists methods too.
 			continue
 		}

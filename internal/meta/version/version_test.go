@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -109,4 +110,54 @@ func all[T any](list interface {
 		items = append(items, list.Get(i))
 	}
 	return items
+}
+
+// The fields come from the records, so one that is added to the newest format is tested without a line of its own.
+func TestEveryFieldThatAReleasedFormatLacksIsRefusedAndStrippedThere(t *testing.T) {
+	for format := version.Known.Oldest; format < version.Known.Newest; format++ {
+		if !version.Gated(format) {
+			t.Fatalf("format %d has no gate", format)
+		}
+		text, err := os.ReadFile(fmt.Sprintf("format-%d.txt", format))
+		if err != nil {
+			t.Fatal(err)
+		}
+		has := map[string]bool{}
+		for line := range strings.Lines(string(text)) {
+			has["ledgerline."+strings.Join(strings.Fields(line)[:2], " ")] = true
+		}
+		for kind := range protoregistry.GlobalTypes.RangeMessages {
+			name, fields := kind.Descriptor().FullName(), kind.Descriptor().Fields()
+			for i := range fields.Len() {
+				field, m := fields.Get(i), kind.New()
+				if !strings.HasPrefix(string(name), "ledgerline.v1.") || has[fmt.Sprint(name, " ", field.Number())] {
+					continue
+				}
+				fill(m, field)
+				if version.Permit(format, m.Interface()) == nil || version.Permit(version.Known.Newest, m.Interface()) != nil {
+					t.Errorf("%s should be refused at format %d, and pass at the newest", field.FullName(), format)
+				}
+				if version.Strip(format, m.Interface()); m.Has(field) {
+					t.Errorf("%s is kept at format %d", field.FullName(), format)
+				}
+			}
+		}
+	}
+}
+
+// fill gives a field some value other than its default.
+func fill(m protoreflect.Message, field protoreflect.FieldDescriptor) {
+	switch {
+	case field.IsList():
+		list := m.Mutable(field).List()
+		list.Append(list.NewElement())
+	case field.Message() != nil:
+		m.Mutable(field)
+	case field.Kind() == protoreflect.BoolKind:
+		m.Set(field, protoreflect.ValueOfBool(true))
+	case field.Kind() == protoreflect.BytesKind:
+		m.Set(field, protoreflect.ValueOfBytes([]byte{1}))
+	default:
+		m.Set(field, protoreflect.ValueOf(reflect.ValueOf(1).Convert(reflect.TypeOf(field.Default().Interface())).Interface()))
+	}
 }

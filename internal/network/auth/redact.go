@@ -21,7 +21,7 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 		RemovedTables: delta.RemovedTables, RemovedShards: delta.RemovedShards, // bare numbers
 	}
 	hidden := map[api.TableID]bool{}
-	for _, table := range view.Tables() {
+	for _, table := range view.TablesWithDropped() {
 		hidden[table.Id] = !r.Allow(table.Name, api.Grant_READ)
 	}
 	for _, table := range delta.Tables {
@@ -45,7 +45,7 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 			shown.ApiKeys = append(shown.ApiKeys, key)
 		}
 	}
-	return shown
+	return topology.HideDropped(shown)
 }
 
 // shadowsFirst returns a table with the shadows of its indexes at the start of their list. A Go client of data format 3

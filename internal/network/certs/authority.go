@@ -148,6 +148,13 @@ func (a *Authority) issue(wanted *x509.Certificate, write writer) error {
 	if err != nil {
 		return err
 	}
+	if RoleIn(wanted) == Node {
+		derivation, err := a.derivationPEM()
+		if err != nil {
+			return err
+		}
+		made.key = append(made.key, derivation...)
+	}
 	if err := create(a.issuedFile(Serial(wanted), ".crt"), made.cert, 0o644); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@
 //	admins/NAME/           what one more operator needs: ca.crt, admin.crt and admin.key
 //	issued/                every certificate ever made, by serial number, and the keys of those renewed
 //	revoked.crl            the revocation list
+//	revoked-keys/          a file for each API key that has been revoked
 //
 // A certificate names its holder and its holder's role. Only a node's opens the calls between nodes.
 // Nothing here destroys a certificate or a key, and nothing needs the catalog.

@@ -21,7 +21,9 @@ type Credentials struct {
 	*trust
 	dir, host string
 	own       atomic.Pointer[tls.Certificate]
-	saving    sync.Mutex
+	// derivationKey points to nil if the key file has none.
+	derivationKey atomic.Pointer[[]byte]
+	saving        sync.Mutex
 }
 
 // LoadNode loads the credentials of a node that others reach at a host. It refuses
@@ -56,6 +58,11 @@ func (c *Credentials) ReloadOwn() (changed bool, err error) {
 	if err := c.Fit(pair.Leaf); err != nil {
 		return false, err
 	}
+	derivationKey, err := readDerivationKey(c.dir)
+	if err != nil {
+		return false, err
+	}
+	c.derivationKey.Store(&derivationKey)
 	c.own.Store(&pair)
 	return true, nil
 }

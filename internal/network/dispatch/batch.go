@@ -46,7 +46,7 @@ func BatchGet(
 	return &api.BatchGetReply{Results: results}, err
 }
 
-// BatchWrite is BatchGet for writes.
+// BatchWrite is BatchGet for writes. If dropped is nil it leaves nothing out, which is for batches of only a few.
 func BatchWrite(
 	ctx context.Context, req *api.BatchWriteRequest,
 	write func(context.Context, *api.WriteRequest) (*api.WriteReply, error), dropped func(bytes int),
@@ -62,7 +62,7 @@ func BatchWrite(
 		// A reply's texts point into the message that it came in, and would keep all of that.
 		switch {
 		case cut && err != nil:
-			err.Record = nil
+			err.Record, err.Cut = nil, true
 			err = err.CloneVT()
 			err.Message = strings.Clone(err.Message)
 		case cut:
@@ -96,7 +96,7 @@ func (r *replyRoom) isFull() bool { return r.offered.Load() > MaxBatchReplyBytes
 
 // take reports whether some records fit.
 func (r *replyRoom) take(bytes int) bool {
-	if bytes == 0 || r.offered.Add(int64(bytes)) <= MaxBatchReplyBytes {
+	if bytes == 0 || r.dropped == nil || r.offered.Add(int64(bytes)) <= MaxBatchReplyBytes {
 		return true
 	}
 	r.dropped(bytes)

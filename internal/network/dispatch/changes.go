@@ -17,7 +17,9 @@ import (
 const (
 	maxChangesWait = time.Minute
 	// feedCallBytes is about what a call to one shard takes while it waits, most of it for its goroutine's stack.
-	feedCallBytes = 4 << 10
+	feedCallBytes = 8 << 10
+	// A reader holds more than this only with one large transaction, which no limit on memory may keep out of its page.
+	maxFeedCharge = 8 << 20
 )
 
 // feedReader drives a changefeed.Reader, with a goroutine for each of its calls. A watch keeps those from one page to
@@ -30,7 +32,7 @@ type feedReader struct {
 	life    context.Context
 	calls   sync.WaitGroup
 	answers chan feedAnswer
-	// open counts the calls under way. charged is the most that the reader has held at a time.
+	// open counts the calls under way. charged is what a gateway's caller is paying for.
 	open, charged int
 }
 
@@ -70,9 +72,12 @@ func (d *Dispatcher) Watch(ctx context.Context, req *api.ChangesRequest) iter.Se
 			page, err := r.page()
 			if err == nil { // The shards work on the next page while the caller deals with this one.
 				r.reader.BeginPage(time.Now(), 0, changefeed.WatchWait)
-				r.makeCalls(time.Now())
+				if err = r.makeCalls(time.Now()); !yield(page, nil) {
+					return
+				}
 			}
-			if !yield(page, err) || err != nil {
+			if err != nil {
+				yield(nil, err)
 				return
 			}
 		}
@@ -92,6 +97,7 @@ func (d *Dispatcher) newFeedReader(ctx context.Context, req *api.ChangesRequest)
 	return r, func() {
 		cancel()
 		r.calls.Wait()
+		_ = r.charge(0) // The page is charged as a reply.
 	}, nil
 }
 
@@ -104,8 +110,7 @@ func (r *feedReader) page() (*api.ChangesReply, error) {
 			}
 			return page, nil
 		}
-		r.makeCalls(now)
-		if err := r.charge(); err != nil {
+		if err := r.makeCalls(now); err != nil {
 			return nil, err
 		}
 		var wake <-chan time.Time
@@ -126,17 +131,16 @@ func (r *feedReader) page() (*api.ChangesReply, error) {
 	}
 }
 
-// charge has a gateway's caller pay for what the reader holds while it waits.
-func (r *feedReader) charge() error {
-	if r.config.Hold == nil {
+// charge has a gateway's caller pay for so many bytes in all, which may be less than before.
+func (r *feedReader) charge(bytes int) error {
+	if r.config.Hold == nil || bytes == r.charged {
 		return nil
 	}
-	more := r.reader.HeldBytes() + r.open*feedCallBytes - r.charged
-	if more <= 0 {
-		return nil
+	err := r.config.Hold(r.life, bytes-r.charged)
+	if err == nil {
+		r.charged = bytes
 	}
-	r.charged += more
-	return r.config.Hold(r.life, more)
+	return err
 }
 
 // note takes an answer, and the others that are there. It returns the first error that no retry can mend.
@@ -158,8 +162,13 @@ func (r *feedReader) note(a feedAnswer) error {
 	}
 }
 
-func (r *feedReader) makeCalls(now time.Time) {
-	for _, c := range r.reader.Calls(r.View(), now) {
+// makeCalls starts none unless the caller has room for them all. The reader cannot go on after an error.
+func (r *feedReader) makeCalls(now time.Time) error {
+	calls := r.reader.Calls(r.View(), now)
+	if err := r.charge(min(r.reader.HeldBytes(), maxFeedCharge) + (r.open+len(calls))*feedCallBytes); err != nil {
+		return err
+	}
+	for _, c := range calls {
 		r.open++
 		r.calls.Go(func() {
 			if c.Pause > 0 {
@@ -176,6 +185,7 @@ func (r *feedReader) makeCalls(now time.Time) {
 			}
 		})
 	}
+	return nil
 }
 
 func (r *feedReader) askShard(ask *api.ShardChangesRequest) (_ *api.ShardChangesReply, err error) {

@@ -69,6 +69,7 @@ type Config struct {
 	// LaneOf, unless nil, returns the lane of that node which has a shard. The lanes then read the connections.
 	LaneOf func(api.ShardID) Lane
 	// Hold, unless nil, charges a call for so many more bytes that it keeps while it waits, or refuses it.
+	// A negative number gives some back.
 	Hold func(ctx context.Context, bytes int) error
 }
 

@@ -2,24 +2,33 @@ package dispatch
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 )
 
-// sharedValues picks out of an index's scan the values that several records share. The rows of a value come
-// one after another, so a row is decided once the next one has come.
-type sharedValues struct {
-	index          *schema.Index
-	partition, key []string
+// holders are the rows that one reading has of a value. Each was true at some instant of its own, so two of them
+// may only show a value that was changing hands. A value is listed once two records have had it at one instant.
+type holders struct {
+	value []byte
+	rows  [][]byte // the keys of the entries
+	// shared says that this is known, from a transactional get or from the page before.
+	shared bool
+}
 
-	// The next page begins after the decided row. The pending one follows it. Both are keys of entries, or nil.
-	decided, pending []byte
-	found            []*api.Duplicate
-	// keys and bytes are what the page still has room for.
-	keys, bytes int
+// search is one page of the values that several records share.
+type search struct {
+	*scan
+	// keysLeft and bytesLeft are what the page still has room for.
+	keysLeft, bytesLeft int
+	// decided is where the next page begins: after all of some value, or after a row of one that has been listed.
+	decided []byte
+	// lone has what is left of a value that has filled a whole reading without proving to be shared.
+	lone holders
 }
 
 // findDuplicates reads one page of the values that several records share.
@@ -27,66 +36,134 @@ func (s *scan) findDuplicates(b *budget) (*api.ScanReply, error) {
 	if r := s.req; r.Count || r.Full || r.Filter != nil || len(r.After)+len(r.Project) > 0 {
 		return nil, api.Errorf(api.Error_INVALID, "a scan for duplicates takes no count, full, filter, after or project")
 	}
-	shared := &sharedValues{decided: s.at.after, keys: s.rows, bytes: s.bytes}
-	began := s.at.after
-	s.shared, s.rows, s.bytes = shared, schema.MaxLimit, scanPageBytes
-	for !shared.full() && !s.page.StoppedEarly {
-		switch ended, err := s.step(b.context()); {
+	h, began := &search{scan: s, decided: s.at.after, keysLeft: s.rows, bytesLeft: s.bytes}, s.at.after
+	s.rows, s.bytes = schema.MaxLimit, schema.MaxPageBytes
+	for !h.filled() && !s.page.StoppedEarly {
+		switch ended, err := h.readOn(b.context()); {
 		case errors.Is(err, errResharded):
 			s.parts = nil
 		case err != nil && !b.mayStopEarly():
 			return nil, err
 		case err != nil:
 			s.page.StoppedEarly = true
-		case shared.full():
 		case ended:
-			shared.take(nil)
-			s.page.Duplicates = shared.found
 			return s.page, nil
 		default:
-			b.advanced = !bytes.Equal(shared.decided, began)
-			s.page.StoppedEarly = b.advanced && b.searchedEnough()
+			b.advanced = !bytes.Equal(h.decided, began)
+			// The rest of a value that has been listed in part belongs to another page, since its rows may move meanwhile.
+			s.page.StoppedEarly = b.advanced && !h.filled() && (b.searchedEnough() || !s.order.EndsValue(h.decided))
 		}
 	}
-	s.at.after = shared.decided
-	s.page.Duplicates, s.page.Cursor = shared.found, s.at.encode(s.req)
+	s.at.after = h.decided
+	s.page.Cursor = s.at.encode(s.req)
 	return s.page, nil
 }
 
-// describeBy takes the definitions that the scan has found. It does nothing for an ordinary scan, whose v is nil.
-func (v *sharedValues) describeBy(table *api.Table, index *api.Index) error {
-	switch {
-	case v == nil:
-	case index == nil:
-		return api.Errorf(api.Error_INVALID, "a scan for duplicates needs an index, and one that is not local")
-	default:
-		v.index, v.partition, v.key = schema.NewIndex(table, index.Definition), index.Definition.Partition, table.Key
+func (h *search) filled() bool { return h.keysLeft <= 0 || h.bytesLeft <= 0 }
+
+// readOn lists the shared values of one reading, and reports whether they were the last.
+func (h *search) readOn(ctx context.Context) (ended bool, _ error) {
+	if h.parts == nil {
+		if err := h.divide(ctx); err != nil {
+			return false, err
+		}
+	}
+	if h.req.Index == "" || h.order.Local() {
+		return false, api.Errorf(api.Error_INVALID, "a scan for duplicates needs an index, and one that is not local")
+	}
+	rows, horizon, err := h.readAtOnce(ctx)
+	if err != nil {
+		return false, err
+	}
+	values := h.group(rows)
+	unfinished := len(values) > 0 && bytes.HasPrefix(horizon, values[len(values)-1].value)
+	if unfinished && len(values) > 1 { // The next reading begins with the last value, and so has all of it.
+		values, unfinished = values[:len(values)-1], false
+		horizon = schema.EndOfValue(values[len(values)-1].value)
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(values), func(v *holders) bool { return !v.shared && len(v.rows) < 2 })
+	for some := range slices.Chunk(doubtful, maxScanCalls) {
+		if err := together(len(some), func(i int) error { return h.confirm(ctx, some[i]) }); err != nil {
+			return false, err
+		}
+		for _, v := range some {
+			if v.shared && !h.list(v, unfinished) {
+				return false, nil
+			}
+		}
+	}
+	switch h.at.after, h.lone = horizon, (holders{}); {
+	case unfinished && !values[0].shared:
+		h.lone = *values[0]
+	case h.order.EndsValue(horizon):
+		h.decided = horizon
+	case !unfinished && len(values) > 0:
+		h.decided = schema.EndOfValue(values[len(values)-1].value)
+		h.at.after = h.decided
+	}
+	return horizon == nil, nil
+}
+
+// group sorts a reading's rows by value, with each record once.
+func (h *search) group(rows []scanRow) (values []*holders) {
+	if len(h.lone.rows) > 0 {
+		values = append(values, new(h.lone))
+	}
+	for _, row := range rows {
+		if value := h.order.ValueOf(row.key); len(values) == 0 || !bytes.Equal(values[len(values)-1].value, value) {
+			values = append(values, &holders{value: value, shared: bytes.HasPrefix(h.decided, value)})
+		}
+		v := values[len(values)-1]
+		if len(v.rows) == 0 || !bytes.Equal(h.order.RecordKey(v.rows[0]), h.order.RecordKey(row.key)) {
+			v.rows = append(v.rows, row.key)
+		}
+	}
+	return values
+}
+
+// confirm reads a value's records two at a time, and drops those that lack it, until two have it or one is left.
+func (h *search) confirm(ctx context.Context, v *holders) error {
+	for !v.shared && len(v.rows) >= 2 {
+		reply, err := h.TransactGet(ctx, &api.TransactGetRequest{Gets: []*api.GetRequest{
+			{Table: h.req.Table, Key: h.keyOf(v.rows[0])}, {Table: h.req.Table, Key: h.keyOf(v.rows[1])},
+		}})
+		if err != nil {
+			return err
+		}
+		v.shared = true
+		for i, result := range slices.Backward(reply.Results) {
+			if result.Error != nil && result.Error.Code != api.Error_NOT_FOUND {
+				return result.Error
+			}
+			row := v.rows[i]
+			now, _ := h.order.Current(result.Reply.GetRecord(), row, len(row)-len(h.order.RecordKey(row)))
+			if !bytes.HasPrefix(now.Key, v.value) {
+				v.rows, v.shared = slices.Delete(v.rows, i, i+1), false
+			}
+		}
 	}
 	return nil
 }
 
-func (v *sharedValues) full() bool { return v.keys <= 0 || v.bytes <= 0 }
+func (h *search) keyOf(row []byte) []byte { return keys.Document(h.table.Key, h.order.RecordKey(row)) }
 
-// take is given the key of each row in turn, and nil after the last. It leaves those of a full page to the next.
-func (v *sharedValues) take(next []byte) {
-	if v.full() {
-		return
+// list adds a value's keys to the page, and reports whether there was room for all.
+func (h *search) list(v *holders, unfinished bool) bool {
+	if h.filled() {
+		return false
 	}
-	if row := v.pending; row != nil {
-		if value := v.index.ValueOf(row); bytes.HasPrefix(v.decided, value) || bytes.HasPrefix(next, value) {
-			v.list(keys.Document(v.partition, value), keys.Document(v.key, v.index.RecordKey(row)))
+	found := &api.Duplicate{Match: h.order.Match(v.value)}
+	h.page.Duplicates = append(h.page.Duplicates, found)
+	for _, row := range v.rows {
+		if h.filled() {
+			return false
 		}
-		v.decided = row
+		key := h.keyOf(row)
+		found.Keys, h.decided = append(found.Keys, key), row
+		h.keysLeft, h.bytesLeft = h.keysLeft-1, h.bytesLeft-len(key)
 	}
-	v.pending = next
-}
-
-func (v *sharedValues) list(match, key []byte) {
-	if len(v.found) == 0 || !bytes.Equal(v.found[len(v.found)-1].Match, match) {
-		v.found = append(v.found, &api.Duplicate{Match: match})
-		v.bytes -= len(match)
+	if h.bytesLeft -= len(found.Match); !unfinished {
+		h.decided = schema.EndOfValue(v.value)
 	}
-	last := v.found[len(v.found)-1]
-	last.Keys = append(last.Keys, key)
-	v.keys, v.bytes = v.keys-1, v.bytes-len(key)
+	return true
 }

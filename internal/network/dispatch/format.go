@@ -13,7 +13,7 @@ import (
 
 // permit keeps a request from being sent while its shard's leader may be too old to understand all of it.
 func permit(view *topology.View, req *api.NativeRequest) *api.Error {
-	if !version.Behind(view.Format) {
+	if !version.Gated(view.Format) {
 		return nil
 	}
 	return cmp.Or(

@@ -106,6 +106,10 @@ func (d *Dispatcher) Query(ctx context.Context, req *api.QueryRequest) (*api.Que
 	if countsAllPages(req) {
 		return d.count(ctx, req)
 	}
+	return d.page(ctx, req)
+}
+
+func (d *Dispatcher) page(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
 	k := d.newCall()
 	k.request.Query = req
 	q := &query{owner: d, request: req}
@@ -133,7 +137,7 @@ func (q *query) locate(view *topology.View) (target, error) {
 	bucket := 0
 	q.valueID = schema.Hash(value) + uint64(index.Build)
 	// Before data format 4, a relay takes no query that has tokens.
-	if !index.Definition.Unique && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
+	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
 		bucket = d.relays.draw(q.valueID)
 	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
@@ -150,33 +154,6 @@ func (q *query) answered(reply *api.NativeReply, err error) (*api.QueryReply, er
 		q.owner.relays.note(q.valueID, reply.GetQuery().GetRelays())
 	}
 	return reply.GetQuery(), err
-}
-
-func countsAllPages(req *api.QueryRequest) bool { return req.Count && req.Limit == 0 }
-
-// count adds up pages for as long as it may.
-func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
-	b := d.newBudget(ctx)
-	defer b.release()
-	req = req.CloneVT()
-	req.Limit = schema.MaxLimit
-	total := &api.QueryReply{LagMs: new(uint32)}
-	for !total.StoppedEarly {
-		page, err := d.Query(b.context(), req)
-		if err != nil && !b.mayStopEarly() {
-			return nil, err
-		} else if err != nil {
-			total.StoppedEarly = true
-			break
-		}
-		total.Count, total.Cursor, total.LagMs = total.Count+page.Count, page.Cursor, greaterLag(total.LagMs, page.LagMs)
-		if page.Cursor == "" {
-			break
-		}
-		req = req.CloneVT() // A try that was withdrawn from a shard on this node may still hold the last request.
-		req.Cursor, b.advanced, total.StoppedEarly = page.Cursor, true, b.searchedEnough()
-	}
-	return total, nil
 }
 
 func partitionShard(table *api.Table, req *api.QueryRequest) (target, error) {

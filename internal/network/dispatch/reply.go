@@ -134,26 +134,3 @@ func findField(message []byte, wanted protowire.Number) (last []byte, count int)
 	last, _ = protowire.ConsumeBytes(last)
 	return last, count
 }
-
-// clipRecords keeps an append to one record from running into what follows it.
-func clipRecords(reply *api.NativeReply) {
-	switch {
-	case reply.Write != nil:
-		reply.Write.Record = slices.Clip(reply.Write.Record)
-	case reply.Get != nil:
-		reply.Get.Record = slices.Clip(reply.Get.Record)
-	}
-	for _, result := range reply.Transact.GetResults() {
-		result.Record, result.Old = slices.Clip(result.Record), slices.Clip(result.Old)
-	}
-	for _, result := range reply.TransactGet.GetResults() {
-		if result.Reply != nil {
-			result.Reply.Record = slices.Clip(result.Reply.Record)
-		}
-	}
-	for _, records := range [...][][]byte{reply.Query.GetRecords(), reply.Scan.GetRecords()} {
-		for i := range records {
-			records[i] = slices.Clip(records[i])
-		}
-	}
-}

@@ -12,17 +12,26 @@ import (
 //
 //	format (1) | table (4) | start (8) | after (any) | CRC-32 of all that, and of any index or segment (4)
 //
+// In the second format the identity of an index's rows (8) comes before after. The third has a census's cursor in place of after, behind that identity.
 // The cursor of a whole table is just as data format 3 has it, so nodes of both releases can go on from each other's.
 type scanCursor struct {
 	table api.TableID
 	// start is the first hash of the span that has been reached, and after is the last key examined there.
 	start uint64
 	after []byte
+	// rows identifies the definition of an index that has shards of its own, or is 0. It is encoded only if namesRows
+	// is set, since a node of data format 4 could not read it.
+	rows      uint64
+	namesRows bool
+	// inTable is the place that a census has reached, in place of after.
+	inTable []byte
 }
 
 const (
-	scanCursorFormat = 1
-	scanCursorHead   = 1 + 4 + 8
+	scanCursorFormat   = 1
+	indexCursorFormat  = 2
+	censusCursorFormat = 3
+	scanCursorHead     = 1 + 4 + 8
 )
 
 func scanChecksum(req *api.ScanRequest, body []byte) uint32 {
@@ -35,7 +44,16 @@ func scanChecksum(req *api.ScanRequest, body []byte) uint32 {
 
 func (at *scanCursor) encode(req *api.ScanRequest) []byte {
 	b := binary.BigEndian.AppendUint32([]byte{scanCursorFormat}, uint32(at.table))
-	b = append(binary.BigEndian.AppendUint64(b, at.start), at.after...)
+	switch b = binary.BigEndian.AppendUint64(b, at.start); {
+	case len(at.inTable) > 0:
+		b[0] = censusCursorFormat
+		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.inTable...)
+	case at.namesRows:
+		b[0] = indexCursorFormat
+		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
+	default:
+		b = append(b, at.after...)
+	}
 	return binary.BigEndian.AppendUint32(b, scanChecksum(req, b))
 }
 
@@ -44,11 +62,23 @@ func (at *scanCursor) parse(req *api.ScanRequest) error {
 	if len(b) == 0 {
 		return nil
 	}
-	if end < scanCursorHead || b[0] != scanCursorFormat || scanChecksum(req, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
+	head, ofTotal := scanCursorHead, req.Count && req.Limit == 0 && req.Index != "" && len(req.After) == 0
+	if b[0] != scanCursorFormat {
+		head += 8
+	}
+	known := b[0] == scanCursorFormat || b[0] == indexCursorFormat || b[0] == censusCursorFormat && ofTotal
+	if end < head || !known || scanChecksum(req, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
 		return api.Errorf(api.Error_INVALID, "the cursor is damaged, or belongs to a scan of another index or segment; "+
 			"pass it on just as a scan returned it")
 	}
 	at.table, at.start = api.TableID(binary.BigEndian.Uint32(b[1:])), binary.BigEndian.Uint64(b[5:])
-	at.after = b[scanCursorHead:end]
+	if b[0] != scanCursorFormat {
+		at.rows = binary.BigEndian.Uint64(b[scanCursorHead:])
+	}
+	if b[0] == censusCursorFormat {
+		at.inTable = b[head:end]
+	} else {
+		at.after = b[head:end]
+	}
 	return nil
 }

@@ -17,6 +17,8 @@ const (
 	spareRows = 4
 	// maxScanCalls bounds the calls that one scan has under way, and so the replies that it is not yet charged for.
 	maxScanCalls = 16
+	// Once the replies have this size, they lose the rows that cannot be in the page.
+	trimBytes = 3 * scanPageBytes
 )
 
 // scanPart is what one shard has of a span.
@@ -29,6 +31,8 @@ type scanPart struct {
 	// Once the shard has been asked, more rows may lie after end, unless that is empty.
 	end   []byte
 	asked bool
+	// stoppedEarly says that the last reply ended at a limit on work.
+	stoppedEarly bool
 }
 
 type scanRow struct {
@@ -41,13 +45,7 @@ func (s *scan) readMerged(ctx context.Context) (spanEnded bool, _ error) {
 	if err := s.refill(ctx); err != nil {
 		return false, err
 	}
-	// The rows are complete only up to the earliest end of a part that has more.
-	var horizon []byte
-	for _, p := range s.parts {
-		if len(p.end) > 0 && (horizon == nil || bytes.Compare(p.end, horizon) < 0) {
-			horizon = p.end
-		}
-	}
+	horizon := earliestEnd(s.parts)
 	for _, row := range takeThrough(s.parts, horizon) {
 		if s.full() {
 			return false, nil
@@ -56,6 +54,58 @@ func (s *scan) readMerged(ctx context.Context) (spanEnded bool, _ error) {
 	}
 	s.at.after = horizon
 	return horizon == nil, nil
+}
+
+// earliestEnd returns the key up to which the parts' rows are complete, or nil if no part has more.
+func earliestEnd(parts []*scanPart) (horizon []byte) {
+	for _, p := range parts {
+		if p.endsBefore(horizon) {
+			horizon = p.end
+		}
+	}
+	return horizon
+}
+
+// pageEnd returns the key of the unread row that would fill the page, or nil if they all fit.
+func (s *scan) pageEnd() []byte {
+	var rows []scanRow
+	for _, p := range s.parts {
+		rows = append(rows, p.unread...)
+	}
+	slices.SortFunc(rows, func(a, b scanRow) int { return bytes.Compare(a.key, b.key) })
+	size := 0
+	for i, row := range rows {
+		if size += len(row.record); i+1 >= min(s.rows, schema.MaxLimit) || size >= s.bytes {
+			return row.key
+		}
+	}
+	return nil
+}
+
+// trim drops the rows that cannot be in the page, once the replies take much memory. Each shard sends at least one row,
+// so hundreds of shards may send far more than a page holds. A row shares its memory with its reply, so the rest are copied.
+func (s *scan) trim() {
+	held := 0
+	for _, p := range s.parts {
+		held += p.replyBytes
+	}
+	if held <= trimBytes {
+		return
+	}
+	end := bytes.Clone(s.pageEnd())
+	for _, p := range s.parts {
+		var kept []scanRow
+		p.replyBytes, p.end = 0, bytes.Clone(p.end)
+		for _, row := range p.unread {
+			if end != nil && bytes.Compare(row.key, end) > 0 {
+				p.end = end
+				break
+			}
+			kept = append(kept, scanRow{bytes.Clone(row.key), bytes.Clone(row.record), row.version})
+			p.replyBytes += len(row.key) + len(row.record)
+		}
+		p.unread = kept
+	}
 }
 
 // takeThrough returns the unread rows up to a key, or all if that is nil, in order.
@@ -72,10 +122,6 @@ func takeThrough(parts []*scanPart, horizon []byte) (rows []scanRow) {
 
 func (s *scan) add(row scanRow) {
 	s.at.after = row.key
-	if s.shared != nil {
-		s.shared.take(row.key)
-		return
-	}
 	s.rows--
 	if s.req.Count {
 		s.page.Count++
@@ -94,34 +140,47 @@ func (s *scan) refill(ctx context.Context) error {
 		return len(p.unread) > 0 || p.asked && len(p.end) == 0
 	})
 	rows := min(s.rows, schema.MaxLimit)
-	rows, size := min(rows/len(empty)+spareRows, rows), max(s.bytes/len(empty), 1)
-	for parts := range slices.Chunk(empty, maxScanCalls) {
+	return s.askInTurns(ctx, empty, min(rows/len(empty)+spareRows, rows), max(s.bytes/len(empty), 1))
+}
+
+func (s *scan) askInTurns(ctx context.Context, all []*scanPart, rows, size int) error {
+	for parts := range slices.Chunk(all, maxScanCalls) {
 		if err := s.charge(ctx); err != nil {
 			return err
 		}
 		if err := s.askAll(ctx, parts, rows, size); err != nil {
 			return err
 		}
+		s.trim()
 	}
 	return nil
 }
 
-func (s *scan) askAll(ctx context.Context, parts []*scanPart, rows, size int) error {
-	replies, errs := make([]*api.ScanReply, len(parts)), make([]error, len(parts))
+// together makes so many calls side by side, and returns the first one's error.
+func together(n int, call func(i int) error) error {
+	errs := make([]error, n)
 	var calls sync.WaitGroup
-	for i, p := range parts {
+	for i := range n {
 		calls.Go(func() {
 			defer contain.Panic(contain.As(&errs[i]))
-			replies[i], errs[i] = s.ask(ctx, p, rows, size)
+			errs[i] = call(i)
 		})
 	}
 	calls.Wait()
-	if err := cmp.Or(errs...); err != nil {
+	return cmp.Or(errs...)
+}
+
+func (s *scan) askAll(ctx context.Context, parts []*scanPart, rows, size int) error {
+	replies := make([]*api.ScanReply, len(parts))
+	if err := together(len(parts), func(i int) (err error) {
+		replies[i], err = s.ask(ctx, parts[i], rows, size)
+		return err
+	}); err != nil {
 		return err
 	}
 	for i, reply := range replies {
 		p := parts[i]
-		p.asked, p.end, p.replyBytes = true, reply.GetCursor(), reply.SizeVT()
+		p.asked, p.end, p.replyBytes, p.stoppedEarly = true, reply.GetCursor(), reply.SizeVT(), reply.GetStoppedEarly()
 		p.unread = make([]scanRow, len(reply.GetKeys()))
 		for at := range p.unread {
 			p.unread[at] = scanRow{reply.Keys[at], itemAt(reply.Records, at), itemAt(reply.Versions, at)}

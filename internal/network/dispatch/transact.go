@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // Transact makes all of some writes, or none. Without a request id, it draws one.
@@ -49,6 +51,9 @@ func (d *Dispatcher) transact(
 		if refusal != nil {
 			return target{}, refusalOfRetry(view, req, refusal)
 		}
+		if !version.Lacks(view.Format, version.Format5) {
+			sent.MaxReplyBytes = req.MaxReplyBytes
+		}
 		if places = found; home < 0 {
 			var busy bool
 			home, busy = d.busy.home(places)
@@ -63,6 +68,7 @@ func (d *Dispatcher) transact(
 		}
 	}
 	if err != nil {
+		markCut(err)
 		return nil, err
 	}
 	reply := native.Transact
@@ -73,11 +79,22 @@ func (d *Dispatcher) transact(
 	return reply, nil
 }
 
+// markCut marks the refusals whose records a shard has left out. It keeps their versions, and an absent record has none.
+func markCut(err error) {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		for _, e := range refusal.WithOthers() {
+			if e.Version != 0 && len(e.Record) == 0 {
+				e.Cut = true
+			}
+		}
+	}
+}
+
 // refusalOfRetry keeps a retry from being told that nothing was written, if it is refused for a key that
 // an earlier table of the same name may have taken.
 func refusalOfRetry(view *topology.View, req *api.TransactRequest, refusal *api.Error) *api.Error {
 	if req.Retry && refusal.Item != nil && len(view.TableNamed(req.Writes[*refusal.Item].GetTable()).GetTakenIds()) > 0 {
-		return refusal.InDoubt()
+		return cmp.Or(schema.CheckTransaction(req), refusal.InDoubt())
 	}
 	return refusal
 }

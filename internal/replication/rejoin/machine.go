@@ -282,7 +282,7 @@ func (m *Machine) facts() Facts {
 		Node: m.nodeID, Group: m.log.Applied().Group, Last: m.log.Last(), Led: m.log.Led(), Copied: m.node.Copied(),
 		Plan: plan, PlanIsHearsay: plan.GetVersion() > view.Version, PlanMayBeOld: m.planMayBeOld(),
 		// An index is rebuilt from its table, and the catalog goes on from the nodes' copies.
-		Derived:        m.record.Kind != api.Shard_BASE || view.Table(plan.GetTable()).GetDropping(),
+		Derived:        m.record.Kind != api.Shard_BASE || topology.Discarded(view.Table(plan.GetTable())),
 		KnowsTieBreaks: m.viewHasOwnTieBreaks(),
 		Lost:           m.isLost, Down: m.seemsDown,
 	}

@@ -75,7 +75,10 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		if size.Bytes += uint32(bytes); part.Write != nil {
 			size.Gained += uint32(len(b.writes[i].claims))
 		}
-		if refusal := txn.CheckSize(size, b.step.Others); refusal != nil && outcome.GetResult().GetToken() == "" {
+		if outcome == nil && b.step.MaxReplyBytes != 0 {
+			size.ReplyBytes += txn.ReplyBytes(part, b.writes[i].returned, b.writes[i].returnedOld)
+		}
+		if refusal := txn.CheckSize(size, b.step); refusal != nil && outcome.GetResult().GetToken() == "" {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
@@ -85,7 +88,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	}
 	// The home is told only of what has been applied. A change that was merely proposed may never commit.
 	claims := slices.ContainsFunc(b.writes, func(w *write) bool { return len(w.claims) > 0 })
-	if follows && (len(outcomes) > 0 || claims) {
+	if follows && (len(outcomes) > 0 || claims || b.step.OnlyChecks) {
 		return false, nil
 	}
 	if err := b.charge(memory); err != nil {
@@ -117,11 +120,11 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		return outcome, len(w.returned) + len(w.returnedOld), true
 	}
 	// No other refusal may come before the look for a result, since Refuse may log one under this key.
-	if err := cmp.Or(b.untimely(w.request), b.reads.withheldAny(w.key)); err != nil {
+	if err := cmp.Or(b.untimely(w.request, b.step.StampedRetry), b.reads.withheldAny(w.key)); err != nil {
 		return &wire.TxnOutcome{Refusal: err}, 0, true
 	}
 	c := w.slot.parts.Reset()
-	c.Key, c.Request, c.Fingerprint = w.key, w.request, b.step.Fingerprint
+	c.Key, c.Request, c.Fingerprint, c.Digest = w.key, w.request, b.step.Fingerprint, b.step.Digest
 	c.PackResult = b.mayPack(w.request)
 	w.commit, w.follows = c, ahead.last
 	refusal := b.evaluate(w)
@@ -160,13 +163,12 @@ func (b *branch) readPart(key []byte) *wire.TxnOutcome {
 func (b *branch) repeatPart(w *write, result *wire.IdempotencyRecord) *wire.TxnOutcome {
 	var refusal *api.Error
 	switch {
-	case result.Fingerprint != b.step.Fingerprint:
+	case !isResultOf(result, b.step.Fingerprint, b.step.Digest) || !b.recallReturned(w, result):
 		const text = "the request id has been used for a different write to this record; give each transaction its own"
 		refusal = api.Errorf(api.Error_INVALID, text).Because(api.Error_ID_REUSED)
 	case result.Refusal != nil:
 		refusal = result.Refusal.CloneVT()
 	default:
-		b.recallReturned(w, result)
 		return &wire.TxnOutcome{Result: resultOfPart(w, result.Version, b.tokenOf(result))}
 	}
 	refusal.Logged = true
@@ -358,7 +360,7 @@ func (b *branch) Refuse(refusal *api.Error, done func(logged bool)) {
 	if b.whole.commit.Attempt == nil {
 		b.openAttempt(b.whole)
 	}
-	result := &wire.Commit{Request: b.writes[0].request, Fingerprint: b.step.Fingerprint, Refusal: refusal}
+	result := &wire.Commit{Request: b.writes[0].request, Fingerprint: b.step.Fingerprint, Digest: b.step.Digest, Refusal: refusal}
 	b.logAbort(done, result)
 }
 

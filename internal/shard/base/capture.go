@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -121,27 +123,32 @@ func (m *machine) countCaptured(row *wire.Row, existed bool) {
 	}
 }
 
-// inheritChanges has a child go on from the latest of its parents' times, and take the positions that any of them took.
+// inheritChanges has a child go on from the latest of its parents' times, and take the positions that they took.
 // It may hold rows that a parent has dropped since, which no reader can reach. Its definition then says whether it is
 // to go on capturing.
-func (m *machine) inheritChanges(finals []*wire.Final, timeline uint64) {
+func (m *machine) inheritChanges(step *api.ReshardStep, finals []*wire.Final, timeline uint64) {
 	s := &wire.Captured{On: true, Timeline: timeline, Bytes: m.state.Captured.GetBytes(), Version: m.state.Lsn}
-	for _, f := range finals {
-		parent := f.Captured.CloneVT()
+	apart := slices.ContainsFunc(finals, (*wire.Final).GetCapturedApart)
+	own := spanIn(step, step.Children, topology.Position(step.Children, m.id))
+	for i, f := range finals {
+		parent := cmp.Or(f.Captured.CloneVT(), &wire.Captured{})
 		s.TimeUs = max(s.TimeUs, parent.GetTimeUs())
 		s.FloorUs, s.SinceUs = max(s.FloorUs, parent.GetFloorUs()), max(s.SinceUs, parent.GetSinceUs())
 		s.Bare = s.Bare || !parent.GetOn() || parent.Bare
 		if parent.GetOn() {
-			s.Ended = append(append(s.Ended, parent.Ended...), endOfTimeline(parent))
+			parent.Ended = append(parent.Ended, endOfTimeline(parent))
 		}
+		if apart {
+			captured.Narrow(parent, captured.Overlap(own, spanIn(step, step.Parents, i)))
+			s.LowerFloors = append(s.LowerFloors, parent.LowerFloors...)
+			s.Trimmed = changefeed.Higher(s.Trimmed, captured.Trimmed(parent))
+		}
+		s.Ended = append(s.Ended, parent.Ended...)
 	}
 	if s.TimeUs == 0 {
 		return
 	}
-	slices.SortFunc(s.Ended, func(a, b *wire.EndedTimeline) int {
-		return cmp.Or(cmp.Compare(a.EndUs, b.EndUs), cmp.Compare(a.Id, b.Id))
-	})
-	s.Ended = slices.CompactFunc(s.Ended, (*wire.EndedTimeline).EqualVT)
+	captured.Tidy(s)
 	m.state.Captured = s
 	m.forgetEndedTimelines()
 }

@@ -15,11 +15,8 @@ import (
 // A child begins empty, and goes in rounds: it pulls from all its parents (parent.go), and logs their answers together with its
 // new progress. So a crash on either side costs one round. It has no definition, and takes no write, until it has every parent's last row.
 
-const (
-	pullTimeout = time.Second
-	// A round in which a pull has failed is followed by this pause.
-	pullRetry = 20 * time.Millisecond
-)
+// A round in which a pull has failed is followed by this pause.
+const pullRetry = 20 * time.Millisecond
 
 // child leads a shard that was still being filled when its term began, or may have been.
 type child struct {
@@ -32,10 +29,11 @@ type child struct {
 	busy bool // a round is under way, or the table's drop is being logged
 	// caughtUp says that in the last round every parent sent all that it had.
 	caughtUp bool
+	pulls    map[api.ShardID]*pulling
 }
 
 func newChild(m *machine, term shard.Term) *child {
-	c := &child{machine: m, term: term}
+	c := &child{machine: m, term: term, pulls: map[api.ShardID]*pulling{}}
 	c.Tick()
 	return c
 }
@@ -85,7 +83,8 @@ func (c *child) next() {
 	switch {
 	case c.table != nil, listed != nil && !listed.Child:
 		c.serve()
-	case table.GetDropping():
+	// After the cutover a backup can read the records only here, so it has the child finish.
+	case table.GetDropping() && (!table.KeptForBackups || step.GetCutover() == 0):
 		c.term.Propose(wire.Encode(&wire.BaseCommand{Define: table}), func(any) { c.next() })
 	// After the cutover little is left to copy, and nobody else can serve the records, so that may use the reserve.
 	case step == nil, step.Cutover == 0 && c.term.FullDisk() != nil:
@@ -130,7 +129,7 @@ func (c *child) round(step *api.ReshardStep, finish func()) {
 			continue
 		}
 		left++
-		c.term.Call(parent.Shard, &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}, pullTimeout, func(reply *wire.Reply) {
+		c.pull(from, func(reply *wire.Reply) {
 			if pulled := reply.GetPulled(); pulled != nil {
 				answers = append(answers, pulled)
 			} else {

@@ -37,6 +37,7 @@ func (d *definer) followCatalog() {
 	table = table.CloneVT()
 	// A build that has failed lists the records that it failed on, and no shard needs those in its log.
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(x *api.Index) bool { return !kept(x) })
+	table.Definitions = nil // Only backups need these.
 	l.propose(&wire.BaseCommand{Define: table, Resumption: l.firstEra(table)}, func(any) {
 		d.proposed, l.definedAt = false, l.state.Lsn
 		if l.fenced && !wasFenced {
@@ -119,7 +120,8 @@ func (d *definer) concerns(table *api.Table) bool {
 	fields := newer.Descriptor().Fields()
 	for i := range fields.Len() {
 		f := fields.Get(i)
-		if name := f.Name(); name != "ranges" && name != "steps" && name != "version" && name != "indexes" && !logged.Get(f).Equal(newer.Get(f)) {
+		if name := f.Name(); name != "ranges" && name != "steps" && name != "version" && name != "indexes" && name != "definitions" &&
+			!logged.Get(f).Equal(newer.Get(f)) {
 			return true
 		}
 	}

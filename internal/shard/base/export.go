@@ -19,8 +19,10 @@ type export struct {
 	table       *api.Table
 	first, last uint64 // the child's hashes
 	rows, bytes int
-	lsn         api.LSN
-	pulled      *wire.Pulled
+	// divides says that the pull may end inside a commit.
+	divides bool
+	lsn     api.LSN
+	pulled  *wire.Pulled
 }
 
 // read goes through the dirty log first, and leaves the rows from the cursor on to the scan, which will find them no older.
@@ -55,7 +57,8 @@ func (e *export) childsPartOf(key, value []byte) *wire.Row {
 	return nil
 }
 
-// readChanged stops after the commit that fills the pull, since a single one may have touched megabytes.
+// readChanged stops after the row that fills the pull. One transaction may have touched a hundred records, and each may
+// have grown to a megabyte since. A child shows nothing before it has all rows, so it may hold a part of a commit.
 func (e *export) readChanged(space kv.Reader) (commits int) {
 	to, size := e.pulled.To, 0
 	sent := map[string]bool{}
@@ -65,16 +68,22 @@ func (e *export) readChanged(space kv.Reader) (commits int) {
 				e.pulled.More = true
 				return commits
 			}
-			for keys := commit.keys; len(keys) > 0; {
+			for i, keys := uint32(0), commit.keys; len(keys) > 0; i++ {
 				key, n := protowire.ConsumeBytes(keys)
-				keys = keys[n:]
+				if keys = keys[n:]; i < to.FollowedKeys {
+					continue
+				}
+				if e.divides && size > e.bytes {
+					to.FollowedKeys, e.pulled.More = i, true
+					return commits
+				}
 				if (to.Scanned || bytes.Compare(key, to.Cursor) < 0) && !sent[string(key)] && e.wants(key) {
 					sent[string(key)] = true
 					row := rowForChild(key, space.Get(key), to)
 					e.pulled.Changed, size = append(e.pulled.Changed, row), size+row.SizeVT()
 				}
 			}
-			to.Followed = commit.lsn
+			to.Followed, to.FollowedKeys = commit.lsn, 0
 			commits++
 		}
 	}

@@ -89,7 +89,7 @@ func (m *machine) inheritIfFinal() {
 	m.timelines.Eras = []*wire.ShardEra{birthEra(first)}
 	m.enterTimeline(first.Timeline)
 	s.Lsn, s.Trimmed, s.Revealed, m.openedAt = first.Lsn, first.Lsn, first.Lsn, first.Lsn
-	m.inheritChanges(finals, first.Timeline)
+	m.inheritChanges(step, finals, first.Timeline)
 	m.define(oldest.CloneVT())
 	s.Lsn++ // No two eras may begin at one LSN, and another may be due.
 }

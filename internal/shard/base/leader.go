@@ -125,7 +125,7 @@ func (l *leader) Serve(req *shard.Request) {
 		return
 	case l.endsTransaction(req):
 		return
-	case l.table.Dropping, l.fencing && !outlastsFence(req):
+	case l.table.Dropping && !l.outlastsDrop(req), l.fencing && !outlastsFence(req):
 		req.Fail(l.gone())
 		return
 	case l.table.Restoring && isClients(req):
@@ -210,7 +210,7 @@ func (l *leader) Report(r *wire.Report) {
 	r.Base.DirtyLogFull = l.state.Dirty == nil && topology.ParentIn(l.table, l.id) != nil
 	if l.table.GetDropping() {
 		taken := l.takenIDs()
-		r.Base.TakenIds, r.Base.EarlyIds = taken.Spans, taken.EarlyIds
+		r.Base.TakenIds, r.Base.EarlyIds, r.Base.TakenCalls = taken.Spans, taken.EarlyIds, taken.TakenCalls
 	}
 	for _, s := range l.state.Scans {
 		unindexable := wire.Listed(s.Unindexable, len(l.table.GetRanges()))

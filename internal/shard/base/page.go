@@ -36,6 +36,9 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 	if err == nil && s.Span != nil && !r.ownsSpan(s.Span) {
 		err = api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", r.id)
 	}
+	if err == nil {
+		err = r.checkTokens(s.Tokens)
+	}
 	var pg page
 	if err == nil {
 		if s.Bulk && r.term.Spare() < sched.AllSpare {
@@ -47,7 +50,7 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 		req.Fail(shard.AsError(err))
 		return
 	}
-	reply := schema.AsScan(pg.QueryReply, pg.keys, pg.end)
+	reply := p.AsScan(pg.QueryReply, pg.keys, pg.end)
 	if byShard {
 		reply.Cursor = schema.ShardCursor(r.id, pg.end)
 	}

@@ -90,12 +90,13 @@ func (p *parent) answerPull(req *shard.Request) {
 			return
 		}
 		rows := l.options.PullRows * len(step.Children) // It passes over the other children's.
-		e := &export{table: l.table, first: step.Children[child].Start, last: step.Last, rows: rows, bytes: maxPullBytes, lsn: l.state.Lsn, pulled: &wire.Pulled{To: to}}
+		span := spanIn(step, step.Children, child)
+		e := &export{
+			table: l.table, first: span.First, last: span.Last, rows: rows, bytes: maxPullBytes,
+			divides: l.hasFormat5(), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
+		}
 		if doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings); doublings > 0 {
 			e.rows, e.bytes = e.rows<<doublings, min(e.bytes<<doublings, e.bytes<<maxPullDoublings/len(step.Parents))
-		}
-		if child+1 < len(step.Children) {
-			e.last = step.Children[child+1].Start - 1
 		}
 		if !req.Reserve(l.term.Rand(), pullCopies*e.bytes) {
 			return
@@ -114,12 +115,21 @@ func (p *parent) answerPull(req *shard.Request) {
 			if final && !e.pulled.More {
 				to.Final = &wire.Final{Table: l.table, Ancestors: l.bequest(step), Captured: l.state.Captured.CloneVT()}
 				to.Final.EraDue, to.Final.Eras = l.state.EraDue || l.state.Unreconciled, uint32(l.eraCount())
+				to.Final.CapturedApart = l.hasFormat5()
 			}
-			if req.Reserve(l.term.Rand(), pullCopies*e.pulled.SizeVT()) {
+			if req.Reserve(l.term.Rand(), min(pullCopies*e.pulled.SizeVT(), maxCharge)) {
 				req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: e.pulled}})
 			}
 		})
 	})
+}
+
+// spanIn returns the hashes of one of a step's parents, or of one of its children.
+func spanIn(step *api.ReshardStep, shards []*api.Range, i int) *api.HashSpan {
+	if i+1 < len(shards) {
+		return &api.HashSpan{First: shards[i].Start, Last: shards[i+1].Start - 1}
+	}
+	return &api.HashSpan{First: shards[i].Start, Last: step.Last}
 }
 
 func (m *machine) oldestEpoch() uint64 {

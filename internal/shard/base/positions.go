@@ -7,6 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/shard/base/captured"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -62,15 +64,22 @@ func (m *machine) timelineOfDefinition() uint64 {
 
 func (m *machine) forgetEndedTimelines() {
 	s := m.state.Captured
-	s.Ended = slices.DeleteFunc(s.Ended, func(t *wire.EndedTimeline) bool { return t.EndUs < s.FloorUs })
+	floorUs := captured.LowestFloor(s)
+	s.Ended = slices.DeleteFunc(s.Ended, func(t *wire.EndedTimeline) bool { return t.EndUs < floorUs })
 	s.Ended = s.Ended[max(len(s.Ended)-maxEndedTimelines, 0):]
+}
+
+// trimmed returns a rank after which the shard lacks none of a feed's changes.
+func (m *machine) trimmed() *api.ChangeRank {
+	s := m.state.Captured
+	return changefeed.Higher(captured.Trimmed(s), changefeed.LastRankAt(s.SinceUs))
 }
 
 // goesOnFrom reports whether a position is from this shard's own past, and the shard has kept changes for its kind of
 // reader ever since.
 func (m *machine) goesOnFrom(p *api.FeedPosition, backup bool) bool {
 	has := func(t *wire.EndedTimeline) bool {
-		return t.Id == p.Timeline && p.TimeUs <= t.EndUs && (backup || !t.Bare)
+		return t.Id == p.Timeline && max(p.TimeUs, p.SkippedUs) <= t.EndUs && (backup || !t.Bare)
 	}
-	return has(endOfTimeline(m.state.Captured)) || slices.ContainsFunc(m.state.Captured.Ended, has)
+	return has(endOfTimeline(m.state.Captured)) || captured.InPastOf(changefeed.Span(p), m.state.Captured.Ended, has)
 }

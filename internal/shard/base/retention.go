@@ -25,6 +25,7 @@ func (m *machine) advance(a *wire.Advance) {
 	if a.DropThroughUs != 0 {
 		m.space.DeleteRange(captured.KeyAt(a.DropFromUs), captured.KeyAt(a.DropThroughUs+1))
 		s.FloorUs, s.Bytes = max(s.FloorUs, a.DropThroughUs), s.Bytes-min(s.Bytes, a.DroppedBytes)
+		s.LowerFloors, s.Trimmed = a.LowerFloors, a.Trimmed
 		m.forgetEndedTimelines()
 	}
 }
@@ -53,8 +54,14 @@ func (r *retainer) tick(now time.Duration) {
 	interval := min(max(keep/8, minTendInterval), maxTendInterval)
 	// Changes outlive their time a little, so that a reader who starts at the oldest does not fall off before its
 	// second call.
-	throughUs := max(l.term.AgreedTime().Add(-keep-keep/8-2*interval).UnixMicro(), s.FloorUs)
-	d := &captured.Drop{ThroughUs: throughUs, LimitUs: l.horizon()}
+	throughUs := max(l.term.AgreedTime().Add(-keep-keep/8-2*interval).UnixMicro(), captured.LowestFloor(s))
+	d := &captured.Drop{ThroughUs: throughUs, LimitUs: l.horizon(), Table: l.table}
+	for _, f := range s.LowerFloors {
+		d.LowerFloors = append(d.LowerFloors, f.CloneVT())
+	}
+	if l.hasFormat5() {
+		d.Trimmed = captured.Trimmed(s)
+	}
 	if s.Bytes > retention.MaxShardBytes {
 		d.Excess = s.Bytes - retention.MaxShardBytes + min(retention.MaxShardBytes/8, captured.MaxDropBytes)
 	}

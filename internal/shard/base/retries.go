@@ -37,17 +37,21 @@ func (f *resultFinder) mayHaveExpired(request []byte) bool {
 	return idtime.Spans(f.state.Expired).Hold(millisOf(request))
 }
 
-// mayBeInherited reports whether a dropped table of this name may have decided another try.
-func (f *resultFinder) mayBeInherited(request []byte) bool {
+// mayBeInherited reports whether a dropped table of this name may have decided another try, or this one was meant for it.
+func (f *resultFinder) mayBeInherited(request []byte, retry bool, now time.Time) bool {
 	inherited := idtime.Spans(f.table.TakenIds)
 	if stamped(request) {
-		return inherited.HoldStampNear(millisOf(request), 0)
+		millis, spread := millisOf(request), schema.StampSpread(f.options.Retention)
+		// A first try that was signed after the drop has no other before it. A retry's may be a whole spread earlier.
+		repeated := retry && inherited.HoldStampNear(millis, spread) &&
+			idtime.MayHoldCall(f.table.TakenCalls, callOf(request), millis-spread.Milliseconds())
+		return repeated || inherited.HoldStampNear(millis, 0) || idtime.Predates(millis, f.table, now)
 	}
 	return inherited.Hold(millisOf(request)) || idtime.Early(f.table.EarlyIds).Hold(digestOf(request))
 }
 
 // untimely refuses a try that has no result, if another try of it may have had one, or if its id is far ahead.
-func (f *resultFinder) untimely(request []byte) *api.Error {
+func (f *resultFinder) untimely(request []byte, retry bool) *api.Error {
 	if len(request) == 0 {
 		return nil
 	}
@@ -57,7 +61,7 @@ func (f *resultFinder) untimely(request []byte) *api.Error {
 	switch {
 	case f.mayHaveExpired(request):
 		problem = "is too old to tell whether another try has taken effect: read the record to find out"
-	case f.mayBeInherited(request):
+	case f.mayBeInherited(request, retry, now):
 		problem = fmt.Sprintf("is too old for table %q, which may have been dropped and created again since: to write to the new one, use a new id", f.table.Name)
 	case idtime.Ahead(millis, now, schema.MaxClockLead+f.term.ClockDispute(), expired, inherited):
 		problem = fmt.Sprintf("is ahead of the cluster's, %s, by more than %v", now.UTC().Format(time.RFC3339), schema.MaxClockLead)
@@ -92,17 +96,39 @@ func (f *resultFinder) takenIDs() *wire.IdTimes {
 			break
 		}
 	}
-	f.taken = &wire.IdTimes{}
+	f.taken = &wire.IdTimes{TakenCalls: f.takenCalls(spans)}
 	f.taken.Spans, f.taken.EarlyIds = idtime.Bound(f.withOtherStamps(spans), early, most)
 	return f.taken
 }
 
+// takenCalls lists the stamped writes whose results are kept, unless they are too many. It takes the times of all decided ids.
+func (f *resultFinder) takenCalls(decided idtime.Spans) *api.TakenCalls {
+	var calls [][]byte
+	most := 2*idtime.MaxCalls/len(f.table.Ranges) + 8
+	for _, epoch := range f.state.Epochs {
+		// Their results are kept under no time, and so come first in an epoch.
+		f.space.Scan(idempotencyKey(nil, epoch.Number, nil), idempotencyKey(nil, epoch.Number+1, nil), false, func(key, _ []byte) bool {
+			request := key[1+epochBytes:]
+			if stamped(request) {
+				calls = append(calls, bytes.Clone(callOf(request)))
+			}
+			return millisOf(request) == 0 && len(calls) <= most
+		})
+	}
+	if len(calls) > most {
+		return nil
+	}
+	return idtime.ListCalls(calls, decided)
+}
+
+// callOf returns what all the tries of a stamped write have in common.
+func callOf(request []byte) []byte { return request[timeBytes:len(schema.RequestID{})] }
+
 // withOtherStamps widens the stamps that a dropped shard has decided, to cover all other tries of those writes that have
-// been sent by now. Later stamps stay free, or the next table could take no such write for minutes.
+// been sent by now. Later stamps stay free for first tries, or the next table could take no such write for minutes.
 func (f *resultFinder) withOtherStamps(spans idtime.Spans) idtime.Spans {
 	spread := schema.StampSpread(f.options.Retention).Milliseconds()
-	// SDKs sign in whole seconds, so the next table must wait until this one is over.
-	now := idtime.OfStamp(f.term.ClusterTime().Truncate(time.Second).UnixMilli() + 999)
+	now := idtime.OfStamp(idtime.LastStampBy(f.term.ClusterTime()))
 	wider := idtime.Union(spans)
 	for _, s := range spans {
 		if s.Last < 0 {
@@ -181,11 +207,11 @@ func (l *leader) repeat(w *write, request []byte) {
 	}
 	result := l.idempotencyRecord(request)
 	if result == nil { // It has expired since.
-		w.req.Fail(l.untimely(request))
+		w.req.Fail(l.untimely(request, w.Retry))
 		return
 	}
-	if result.Fingerprint == schema.Fingerprint(w.WriteRequest) {
-		l.recallReturned(w, result)
+	digest := schema.DigestOf(w.WriteRequest)
+	if isResultOf(result, schema.Fingerprint(w.WriteRequest), digest[:]) && l.recallReturned(w, result) {
 		l.answer(w, result)
 		return
 	}
@@ -194,12 +220,20 @@ func (l *leader) repeat(w *write, request []byte) {
 	w.req.Fail(reused)
 }
 
+// isResultOf reports whether a result is that of a write. Anybody can make two fingerprints collide, and two keys' hashes,
+// so the digest decides. It is missing only from what was stored or sent before data format 5.
+func isResultOf(result *wire.IdempotencyRecord, fingerprint uint64, digest []byte) bool {
+	return result.Fingerprint == fingerprint && (len(result.Digest) == 0 || len(digest) == 0 || bytes.Equal(result.Digest, digest))
+}
+
 // recallReturned gives a write the records that the answer to its earlier try had.
-func (l *leader) recallReturned(w *write, result *wire.IdempotencyRecord) {
+// It reports whether they are versions of the write's own record.
+func (l *leader) recallReturned(w *write, result *wire.IdempotencyRecord) bool {
 	if result.ReturnedRecord {
 		w.returned = l.recall(w.key, result.Version)
 	}
 	if result.ReturnedOld != 0 {
 		w.returnedOld = l.recall(w.key, result.ReturnedOld)
 	}
+	return (!result.ReturnedRecord || w.returned != nil) && (result.ReturnedOld == 0 || w.returnedOld != nil)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/base/patch"
-	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -53,19 +52,23 @@ func (m *machine) keepUndo(c *wire.Commit) {
 }
 
 // recall returns a record as it was at a version whose result is still kept, and had the record in its answer.
+// It returns nil if the record had no such version.
 func (l *leader) recall(key []byte, version api.LSN) []byte {
 	var (
 		patches []patch.Patch
 		doc     []byte
+		foreign bool
 	)
 	for _, epoch := range l.state.Epochs {
-		if len(doc) > 0 {
+		if len(doc) > 0 || foreign {
 			break
 		}
 		l.space.Scan(undoKey(nil, epoch.Number, key, version), undoKey(nil, epoch.Number, key, math.MaxUint64), false, func(_, value []byte) bool {
 			var undo wire.Undo
 			wire.MustReread(&undo, bytes.Clone(value))
-			invariant.Check(len(patches) > 0 || undo.Version == version, "the version of a result that is kept has an undo record, unless it is the latest")
+			if foreign = len(patches) == 0 && undo.Version != version; foreign {
+				return false
+			}
 			patches, doc = append(patches, undo.Patch), undo.Record
 			return len(doc) == 0
 		})
@@ -73,6 +76,9 @@ func (l *leader) recall(key []byte, version api.LSN) []byte {
 	if len(doc) == 0 {
 		var latest wire.Stored
 		l.readRows(&latest, key)
+		if foreign || len(patches) == 0 && latest.Version != version {
+			return nil
+		}
 		doc = bytes.Clone(latest.Record)
 	}
 	var spare []byte

@@ -17,6 +17,8 @@ import (
 //
 // A snapshot is the records that have not changed since it began, and the others come as changes. So it needs no view
 // of the past, and can take as long as changes are kept. A reader never gets a key's versions twice, or out of order.
+// If such a change were lost, its record would come neither way. So the position also names the last change that the
+// snapshot has relied on, until the reader has got that.
 
 const (
 	// The tail of changes in memory is dropped if nobody has read for so long.
@@ -76,7 +78,8 @@ func (ws *watchers) watchNow(req *shard.Request, ask *api.ShardChangesRequest) {
 		// A snapshot needs a time and a version that divide the changes alike. The answer reads nothing aside.
 		l.txns.WhenQuiet(req, func() { ws.watchNow(req, ask) })
 	case from.TimeUs == 0:
-		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: ask.Start != api.ChangesRequest_NOW})
+		more := ask.Start != api.ChangesRequest_NOW
+		ws.replyWithChanges(req, &api.ShardChangesReply{To: ws.startOf(ask), More: more, Trimmed: l.trimmed()})
 	case from.Snapshot != nil:
 		l.term.Background(func(finish func()) { ws.readChanges(req, finish) })
 	case ask.Backup && ask.UntilUs > s.TimeUs:
@@ -107,7 +110,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 	ask := req.GetChanges()
 	from, absent := ask.From, changefeed.Absent(l.table, ask.Backup)
 	switch view := l.term.View(); {
-	case l.closed():
+	case l.fencing, l.table.Dropping && !l.outlastsDrop(req):
 		return l.gone()
 	case from == nil || from.First > from.Last || from.TimeUs < 0 || !l.ownsSpan(changefeed.Span(from)):
 		return api.Errorf(api.Error_INVALID, "the span does not belong to shard %d", l.id)
@@ -116,9 +119,11 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 	case absent != nil && (view.Version < req.CatalogVersion ||
 		view.Table(l.table.Id).GetVersion() > max(l.table.Version, l.definer.putOff.version)):
 		return api.Errorf(api.Error_UNAVAILABLE, "shard %d has yet to log the latest definition of its table", l.id)
-	case absent != nil, from.TimeUs == 0:
+	case from.TimeUs == 0:
 		return absent
-	case from.TimeUs < l.state.Captured.FloorUs:
+	case absent != nil:
+		return api.Errorf(api.Error_CURSOR_EXPIRED, "this cursor's feed has been switched off: %s", absent.Message)
+	case from.TimeUs < captured.FloorOf(l.state.Captured, changefeed.Span(from)):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "table %q no longer has all the changes after this cursor; begin again with a snapshot, and keep changes for longer or read them sooner", l.table.Name)
 	case !l.goesOnFrom(from, ask.Backup):
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "since this cursor, the feed of table %q has been switched off, or "+
@@ -135,8 +140,12 @@ func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
 	case api.ChangesRequest_SNAPSHOT:
 		start.Snapshot = &api.SnapshotPosition{Version: s.Version}
 	case api.ChangesRequest_OLDEST:
-		keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
-		start.TimeUs = min(max(s.FloorUs, s.SinceUs, l.term.AgreedTime().Add(-keep).UnixMicro()), start.TimeUs)
+		oldestUs := max(captured.FloorOf(s, changefeed.Span(start)), s.SinceUs)
+		if !ask.Backup { // A feed does not begin with the changes that are about to go.
+			keep := time.Duration(l.table.Changes.GetKeepS()) * time.Second
+			oldestUs = max(oldestUs, l.term.AgreedTime().Add(-keep).UnixMicro())
+		}
+		start.TimeUs = min(oldestUs, start.TimeUs)
 	default:
 	}
 	return start
@@ -184,8 +193,9 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 		finish()
 		if err := cmp.Or(ws.check(req), ws.withheldChanges(reply.Changes)); err != nil {
 			req.Fail(err)
-		} else if req.Reserve(l.term.Rand(), reply.SizeVT()) {
+		} else if req.Reserve(l.term.Rand(), min(reply.SizeVT(), maxCharge)) {
 			reply.To.Timeline = timeline
+			ws.noteSkipped(ask.From, reply.To)
 			ws.replyWithChanges(req, reply)
 		}
 	}
@@ -198,6 +208,19 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 		l.term.ReadAside(read, done)
 	default:
 		finish()
+	}
+}
+
+// noteSkipped is called once an answer has been read. Any change since a snapshot began may have taken a record out of
+// it, and a delete does so without a trace.
+func (ws *watchers) noteSkipped(from, to *api.FeedPosition) {
+	l := ws.leader
+	s := l.state.Captured
+	if from.Snapshot != nil && s.Version > from.Snapshot.Version && l.hasFormat5() {
+		to.SkippedUs, to.Timeline = s.TimeUs, s.Timeline
+	}
+	if to.SkippedUs <= to.TimeUs {
+		to.SkippedUs = 0
 	}
 }
 

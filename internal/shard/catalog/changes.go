@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -12,13 +10,13 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// The catalog only says whether a table's changes are kept. Whether a reader has missed any is for the base shards to tell
-// (base/capture.go), so a hold that lapses too soon can cost a backup its place, but never give it a gap.
-
-// maxHolds bounds the backups that read one table at a time, those that have died included.
-const maxHolds = 16
-
 func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutcome) *api.Error {
+	if c.GetBackup() != 0 {
+		return l.setHold(e, c, subject)
+	}
+	if c.GetTableId() != 0 || c.GetNewTables() {
+		return api.Errorf(api.Error_INVALID, "table_id and new_tables are only for a backup's hold")
+	}
 	t, refusal := l.ahead.ServingTable(c.GetTable())
 	if refusal != nil {
 		return &api.Error{Code: api.Error_NOT_FOUND, Reason: api.Error_NO_TABLE, Message: refusal.Message}
@@ -27,35 +25,10 @@ func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutco
 		return shard.AsError(err)
 	}
 	subject.Table = t.Id
-	if c.Backup == 0 {
-		if !c.Retention.EqualVT(t.Changes) {
-			e.table(t.Id).Changes = c.Retention
-		}
-		return nil
-	}
-	holds := slices.DeleteFunc(slices.Clone(t.Backups), func(h *api.BackupHold) bool { return h.Backup == c.Backup })
-	if c.Retention != nil {
-		until := l.term.ClusterTime().Add(time.Duration(c.Retention.KeepS) * time.Second)
-		holds = append(holds, &api.BackupHold{Backup: c.Backup, Retention: c.Retention, UntilMs: until.UnixMilli()})
-	}
-	if len(holds) > maxHolds {
-		return api.Errorf(api.Error_INVALID, "%d backups of table %q are running or were interrupted, which is the limit; finish one, or wait for its hold to lapse", maxHolds, t.Name)
-	}
-	if !slices.EqualFunc(holds, t.Backups, (*api.BackupHold).EqualVT) {
-		e.table(t.Id).Backups = holds
+	if !c.Retention.EqualVT(t.Changes) {
+		e.table(t.Id).Changes = c.Retention
 	}
 	return nil
-}
-
-// tendHolds lets the holds of backups that have died lapse.
-func (l *leader) tendHolds(t *api.Table) {
-	lapsed := func(h *api.BackupHold) bool { return h.UntilMs < l.term.AgreedTime().UnixMilli() }
-	if slices.ContainsFunc(t.Backups, lapsed) {
-		l.change(func(e *edit) {
-			next := e.table(t.Id)
-			next.Backups = slices.DeleteFunc(next.Backups, lapsed)
-		})
-	}
 }
 
 func (l *leader) finishRestore(e *edit, c *api.FinishRestore, subject *wire.AlterOutcome) *api.Error {

@@ -124,6 +124,7 @@ func (c census) dropProblems(view *topology.View) (all []string) {
 // nameInUse refuses for now a change that names a table or an index which is
 // being dropped. What that change means is known only once the drop has ended.
 // Nor may anyone but its restore give a table an index before it serves, since that marks the table as loaded.
+// The end of a restore sets the table's expiry and its least number of shards, and would undo a change of those.
 func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	var table, index string
 	switch c := req.GetChange().(type) {
@@ -131,10 +132,12 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 		table = c.CreateTable.GetName()
 	case *api.AlterRequest_CreateIndex:
 		table, index = c.CreateIndex.GetName().GetTable(), c.CreateIndex.GetName().GetIndex()
+	case *api.AlterRequest_SetExpiry:
+		return whileRestoring(l.ahead.TableNamed(c.SetExpiry.GetTable()))
 	case *api.AlterRequest_Reshard:
 		table, index = c.Reshard.GetTable(), c.Reshard.GetIndex()
 		if t := l.ahead.TableNamed(table); !t.GetDropping() && !topology.Dropping(topology.IndexNamed(t, index)) {
-			return nil
+			return whileRestoring(t)
 		}
 	default:
 		return nil
@@ -144,7 +147,7 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	case t.GetDropping():
 		return notYet("the %s", l.roll.heard.pendingTableDrop(l.ahead, t))
 	case t.GetRestoring() && req.GetCreateIndex() != nil && req.GetCreateIndex().RestoredFrom != t.Origin.From:
-		return notYet("%s", topology.BeingRestored(t).Message)
+		return whileRestoring(t)
 	// The next table inherits from a drop that has been applied.
 	case t == nil && l.machine.view.TableNamed(table) != nil:
 		return notYet("the %s", pendingDrop(fmt.Sprintf("table %q", table), nil))
@@ -157,6 +160,13 @@ func (l *leader) nameInUse(req *api.AlterRequest) *api.Error {
 	return nil
 }
 
+func whileRestoring(t *api.Table) *api.Error {
+	if !t.GetRestoring() {
+		return nil
+	}
+	return notYet("%s", topology.BeingRestored(t).Message)
+}
+
 // unfinishedDrop returns nil once the table or the build that a drop named has left the catalog.
 func (l *leader) unfinishedDrop(subject *wire.AlterOutcome) *api.Error {
 	view := l.machine.view
@@ -164,27 +174,35 @@ func (l *leader) unfinishedDrop(subject *wire.AlterOutcome) *api.Error {
 	switch x := topology.Build(t, subject.Build); {
 	case x != nil:
 		return underWay("the %s", l.roll.heard.pendingIndexDrop(view, t, x))
-	case t != nil && subject.Build == 0:
+	case t != nil && !topology.Dropped(t) && subject.Build == 0:
 		return underWay("the %s", l.roll.heard.pendingTableDrop(view, t))
 	}
 	return nil
 }
 
-// tendDroppedTable removes a table once all of its shards are fenced.
+// tendDroppedTable ends a drop once all of the table's shards are fenced. The table then goes, unless backups have yet
+// to read it. In that case it loses its name and its indexes now, and the rest when their holds have ended.
 func (l *leader) tendDroppedTable(e *edit, t *api.Table) {
-	if len(l.roll.heard.tableDropAwaits(l.ahead, t)) > 0 {
+	if !topology.Dropped(t) {
+		if len(l.roll.heard.tableDropAwaits(l.ahead, t)) > 0 {
+			return
+		}
+		l.term.Log().Info("table dropped", "table", t.Name)
+		e.dropped = l.dropped(t)
+		for _, x := range t.Indexes {
+			e.removeShards(x.Ranges)
+			delete(l.samples, x.Build)
+		}
+		next := e.table(t.Id)
+		next.DroppedUs, next.Indexes = l.term.ClusterTime().UnixMicro(), nil
+	}
+	if t.KeptForBackups {
 		return
 	}
-	l.term.Log().Info("table dropped", "table", t.Name)
-	e.dropped = l.dropped(t)
 	e.tables[t.Id] = nil
 	e.removeShards(t.Ranges)
 	for _, step := range t.Steps {
 		e.removeShards(slices.Concat(step.Parents, step.Children))
-	}
-	for _, x := range t.Indexes {
-		e.removeShards(x.Ranges)
-		delete(l.samples, x.Build)
 	}
 }
 

@@ -155,6 +155,8 @@ func (l *leader) untimely(req *api.AlterRequest) *api.Error {
 	switch usable := idtime.Usable(now, forgotten); {
 	case forgotten.Hold(millis):
 		return idtime.Refusal(millis, usable, "is too old to tell whether its change was made: look to find out")
+	case req.Stamped && req.GetCreateTable() == nil && idtime.Predates(millis, l.ahead.TableNamed(auth.Altered(req)), now):
+		return idtime.Refusal(millis, now.UnixMilli(), "is from before the table was dropped and created again")
 	case idtime.Ahead(millis, now, maxAlterLead+l.term.ClockDispute(), forgotten):
 		return idtime.Refusal(millis, usable, "is ahead of the cluster's by more than a minute")
 	}

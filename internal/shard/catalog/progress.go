@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -20,7 +22,6 @@ const (
 	maxNoted = 64
 	// Any that has been silent for so long is forgotten.
 	forgetNotedAfter = 7 * 24 * time.Hour
-	maxNotedName     = 1 << 10
 )
 
 func progressRow(p *api.Progress) []byte {
@@ -30,19 +31,29 @@ func progressRow(p *api.Progress) []byte {
 func compareProgress(a, b *api.Progress) int { return bytes.Compare(progressRow(a), progressRow(b)) }
 
 func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
-	if told.GetName() == "" || len(told.Name) > maxNotedName || told.Table != "" && l.ahead.TableNamed(told.Table).GetChanges() == nil {
-		r.Fail(api.Errorf(api.Error_INVALID, "progress needs a name of at most %d bytes, and a table that has a change feed or none", maxNotedName))
+	if l.noting == nil {
+		l.noted, l.noting = l.machine.progress, map[string]int{}
+	}
+	switch err := schema.CheckProgress(told); {
+	case err != nil:
+		r.Fail(shard.AsError(err))
+		return
+	case told.Table != "" && l.ahead.TableNamed(told.Table).GetChanges() == nil:
+		r.Fail(api.Errorf(api.Error_INVALID, "progress needs a table that has a change feed, or none"))
+		return
+	case l.noting[told.Table] >= maxNoted:
+		r.Fail(api.Errorf(api.Error_OVERLOADED, "too many notes of progress are being logged for this table"))
 		return
 	}
 	now := l.term.ClusterTime()
-	p := &api.Progress{Table: told.Table, Name: told.Name, ThroughMs: told.ThroughMs, HeardMs: now.UnixMilli()}
+	p := &api.Progress{Table: strings.Clone(told.Table), Name: strings.Clone(told.Name), ThroughMs: told.ThroughMs, HeardMs: now.UnixMilli()}
 	if p.Table != "" {
 		p.LagMs = min(told.LagMs, uint64(max(p.HeardMs, 0)))
 		p.ThroughMs = p.HeardMs - int64(p.LagMs)
 	}
 	change := &wire.CatalogChange{Progress: p}
 	var fellows []*api.Progress
-	for _, old := range l.machine.progress {
+	for _, old := range l.noted {
 		switch silent := now.Sub(time.UnixMilli(old.HeardMs)); {
 		case old.Table == p.Table && old.Name == p.Name:
 			if p.Table != "" && silent.Abs() < changefeed.NoteInterval/2 { // It reads through several nodes, and each has said so.
@@ -58,18 +69,32 @@ func (l *leader) noteProgress(r *shard.Request, told *api.Progress) {
 	}
 	slices.SortStableFunc(fellows, func(a, b *api.Progress) int { return cmp.Compare(b.HeardMs, a.HeardMs) })
 	change.Forgotten = append(change.Forgotten, fellows[min(len(fellows), maxNoted-1):]...)
-	l.propose(change, func() { answer(r, &wire.CatalogReply{}) })
+	l.noted = withProgress(l.noted, change)
+	l.noting[p.Table]++
+	l.propose(change, func() {
+		if l.noting[p.Table]--; l.noting[p.Table] == 0 {
+			delete(l.noting, p.Table)
+		}
+		answer(r, &wire.CatalogReply{})
+	})
 }
 
-func (m *machine) keepProgress(change *wire.CatalogChange) {
-	all := slices.Clone(m.progress)
-	for _, p := range append(change.Forgotten, change.Progress) {
+// withProgress returns the notes that a change leaves.
+func withProgress(notes []*api.Progress, change *wire.CatalogChange) []*api.Progress {
+	all := slices.Clone(notes)
+	for _, p := range append(slices.Clip(change.Forgotten), change.Progress) {
 		if at, found := slices.BinarySearchFunc(all, p, compareProgress); found {
 			all = slices.Delete(all, at, at+1)
-			m.space.Delete(progressRow(p))
 		}
 	}
 	at, _ := slices.BinarySearchFunc(all, change.Progress, compareProgress)
-	m.progress = slices.Insert(all, at, change.Progress)
+	return slices.Insert(all, at, change.Progress)
+}
+
+func (m *machine) keepProgress(change *wire.CatalogChange) {
+	for _, p := range change.Forgotten {
+		m.space.Delete(progressRow(p))
+	}
+	m.progress = withProgress(m.progress, change)
 	m.space.Set(progressRow(change.Progress), wire.Encode(change.Progress))
 }

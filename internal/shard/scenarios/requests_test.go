@@ -43,11 +43,14 @@ func (s *scenario) createAgain(key string) {
 	s.Publish(s.table)
 	s.Run(tick)
 	taken, early := s.table.TakenIds, s.table.EarlyIds
+	calls := idtime.OrUnlisted(s.table.TakenCalls, taken)
 	for _, r := range s.table.Ranges {
 		report := s.Shard(r.Shard).Report().Base
 		taken, early = idtime.Bound(idtime.Union(taken, report.TakenIds), append(early, report.EarlyIds...), idtime.MaxEarly)
+		calls = idtime.JoinCalls(calls, idtime.OrUnlisted(report.TakenCalls, report.TakenIds))
 	}
 	s.table = &api.Table{Id: s.table.Id + 1, Name: "t", Key: []string{key}, Ranges: s.ranges(0), TakenIds: taken, EarlyIds: early}
+	s.table.NameFreedMs, s.table.TakenCalls = idtime.LastStampBy(s.Wall()), calls
 	s.Publish(s.table)
 	s.Run(tick)
 }

@@ -90,6 +90,9 @@ func (s *Stage) Publish(table *api.Table) {
 	table = table.CloneVT()
 	table.Version = s.view.Version + 1
 	delta := &api.Delta{Cluster: 1, Since: s.view.Version, Version: table.Version, Tables: []*api.Table{table}}
+	if dropped := s.view.TableNamed(table.Name); dropped.GetDropping() && dropped.Id != table.Id {
+		delta.RemovedTables = []api.TableID{dropped.Id}
+	}
 	list := func(kind api.Shard_Kind, build api.BuildID, ranges []*api.Range) {
 		for _, r := range ranges {
 			delta.Shards = append(delta.Shards, &api.Shard{Id: r.Shard, Kind: kind, Table: table.Id, Build: build, Members: []*api.Member{{}}})

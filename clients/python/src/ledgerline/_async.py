@@ -5,26 +5,28 @@ from __future__ import annotations
 import asyncio
 import functools
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sequence
 from typing import Any, Concatenate, ParamSpec, cast
 
-from . import _http
+from . import _http, _streams
 from ._calls import ClientCalls
-from ._errors import Error, OutcomeUnknown, Unavailable
+from ._errors import Error, NotCurrent, OutcomeUnknown, Unavailable
 from ._results import Changes, Row, Written
 from ._session import Tokens
 from ._source import IndexCalls, SourceCalls
 from ._steps import Exchange, Pause, Response, Steps, T
 from ._table import TableCalls
 from ._transactions import transact, transact_get
+from ._transport import time_spent
 from ._writes import Fields, Write
 
 P = ParamSpec("P")
 
-_Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
-
 # Further calls wait for their turn, so that a gather of thousands does not take as many of a node's connections.
 _MAX_CONNECTIONS = 128
+# A call ends in one of these only when its time is up.
+_TIMED_OUT = Unavailable, OutcomeUnknown, NotCurrent
 
 
 class AsyncClient(ClientCalls):
@@ -47,8 +49,9 @@ class AsyncClient(ClientCalls):
         super().__init__(addresses, timeout, tls is not None, api_key, cluster)
         self._tls = tls
         # A connection has one user at a time, and is idle only once its last reply has been read whole.
-        self._idle: dict[str, list[_Connection]] = {}
+        self._idle: dict[str, list[_streams.Connection]] = {}
         self._turns = asyncio.Semaphore(_MAX_CONNECTIONS)
+        self._timed_out_at = float("-inf")
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -85,9 +88,23 @@ class AsyncClient(ClientCalls):
         return await self._run(transact_get(self, keys))
 
     async def _run(self, steps: Steps[T]) -> T:
-        """A call's time starts with its first step, and so once it has its turn."""
+        """The wait for a turn counts against a call's time only if a call ahead of it has run out of its own.
+
+        So a gather of any size is served by a healthy cluster, and no line builds up in an outage.
+        """
+        arrived = time.monotonic()
         async with self._turns:
-            return await self._take(steps)
+            time_spent.set(time.monotonic() - arrived if self._timed_out_at >= arrived else 0.0)
+            try:
+                result = await self._take(steps)
+            except _TIMED_OUT:
+                self._timed_out_at = time.monotonic()
+                raise
+            finally:
+                time_spent.set(0.0)
+            if isinstance(result, list) and any(isinstance(item, _TIMED_OUT) for item in result):
+                self._timed_out_at = time.monotonic()
+            return result
 
     async def _take(self, steps: Steps[T]) -> T:
         try:
@@ -110,8 +127,8 @@ class AsyncClient(ClientCalls):
         reader, writer = idle.pop() if idle else await self._connect(step)
         try:
             writer.write(_http.request(step))
-            response, reusable = await asyncio.wait_for(_response(reader), step.seconds)
-        except (OSError, EOFError, ValueError, asyncio.TimeoutError) as cause:
+            response, reusable = await _streams.response(reader, writer, step)
+        except (OSError, EOFError, ValueError) as cause:
             writer.transport.abort()
             _close(idle)  # The node has probably closed those too, and to try each would use up the call's time.
             raise OutcomeUnknown(f"no usable reply from {step.address}: {cause!r}") from cause
@@ -124,27 +141,18 @@ class AsyncClient(ClientCalls):
             writer.transport.abort()
         return response
 
-    async def _connect(self, step: Exchange) -> _Connection:
+    async def _connect(self, step: Exchange) -> _streams.Connection:
         host, port = _http.host_and_port(step.address, self._tls is not None)
         try:
-            opening = asyncio.open_connection(host, port, ssl=self._tls)
-            return await asyncio.wait_for(opening, step.seconds)
-        except (OSError, asyncio.TimeoutError) as cause:
+            return await _streams.connect(host, port, self._tls, step.seconds)
+        except OSError as cause:
             raise Unavailable(f"cannot reach {step.address}: {cause!r}") from cause
 
 
-def _close(connections: list[_Connection]) -> None:
+def _close(connections: list[_streams.Connection]) -> None:
     while connections:
         _, writer = connections.pop()
         writer.transport.abort()
-
-
-async def _response(reader: asyncio.StreamReader) -> tuple[Response, bool]:
-    """Also says whether the connection can be used again."""
-    parser = _http.ReplyParser()
-    while (response := parser.feed(await reader.read(_http.READ_BYTES))) is None:
-        pass
-    return response, parser.reusable
 
 
 def _awaited(

@@ -30,6 +30,8 @@ class _Pending:
     retry: bool
     result: Written | Error | None = None
     draws: int = 1
+    made: bool = False
+    """A reply has said so, but its records were cut."""
 
 
 class BatchCalls(SourceCalls):
@@ -83,18 +85,24 @@ class BatchCalls(SourceCalls):
     def _settle(self, batch: list[_Pending]) -> Steps[list[Written | Error]]:
         """Sends a batch, and then again whichever of its writes may yet succeed."""
         yield from self._client._learn_time()
-        left, clock = batch, Backoff(self._client.timeout)
+        left, most, clock = batch, _BATCH, Backoff(self._client.timeout)
         while left:
             for p in left:
                 p.id = p.id or self._client._new_id()
             # A new id does not go as a retry, for which a wrong clock would leave it in doubt.
             sent, held = [p for p in left if p.retry == left[0].retry], [p for p in left if p.retry != left[0].retry]
+            sent, held = sent[:most], held + sent[most:]
             texts = [_json.Encoded(f'{{"{p.write.op}":{p.text},"request_id":{_json.encode(p.id)}}}}}') for p in sent]
             body: dict[str, object] = {"writes": texts, "retry": sent[0].retry}
             replies = yield from self._batch("batch_write", body, len(sent), clock)
             again = [p for p, reply in zip(sent, replies) if self._take(p, reply, bool(body["retry"]))]
             left = held + again
-            if again:
+            cut = sum(not isinstance(reply, Error) and "cut" in reply for reply in replies)
+            if len(again) < len(sent) and (cut or most < _BATCH):
+                # A reply holds only so many large records, and the rest are no worse off.
+                # The node reads all that it is asked for, so the next request has not many more than have fitted.
+                most, clock = min(2 * (len(sent) - cut), _BATCH), Backoff(self._client.timeout)
+            elif again:
                 yield clock.pause(max(p.result.retry_after if isinstance(p.result, Error) else 0 for p in again))
             if clock.left() <= 0:
                 break
@@ -106,13 +114,16 @@ class BatchCalls(SourceCalls):
         if not isinstance(reply, Error) and "error" in reply:
             p.result, p.retry = from_reply(reply["error"]), was_retry
             return True  # The record that failed its condition did not fit, and would pass for absent.
+        if not isinstance(reply, Error) and "cut" in reply:  # A retry brings the records that did not fit.
+            unfetched = Unavailable("it was made, but there was no time to fetch its records")
+            p.result, p.retry, p.made = in_doubt(unfetched, p.id), True, True
+            return True
         if not isinstance(reply, Error):
-            p.result, p.retry = written_of(reply), True
-            return "cut" in reply  # A retry brings the records that did not fit.
-        if isinstance(p.result, Written):
-            return isinstance(reply, OutcomeUnknown)
+            p.result = written_of(reply)
+            return False
         if (
-            isinstance(reply, OutcomeUnknown)
+            p.made
+            or isinstance(reply, OutcomeUnknown)
             or was_retry
             and isinstance(reply, (Unauthenticated, Forbidden, Unavailable, Overloaded))
         ):

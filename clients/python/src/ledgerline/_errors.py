@@ -63,6 +63,8 @@ class ConditionFailed(Error):
     record: dict[str, Any] | None = None
     """With return_on_failure: the record that failed, if there was one."""
     version: int | None = None
+    cut: bool = False
+    """The record existed, but is left out for its size."""
 
 
 class CursorExpired(Error):
@@ -117,6 +119,7 @@ def from_reply(detail: dict[str, Any]) -> Error:
     error = _BY_REASON.get(detail.get("reason", ""), _BY_CODE[detail["code"]])(detail["message"])
     if isinstance(error, ConditionFailed):
         error.record, error.version = detail.get("record"), detail.get("version")
+        error.cut = error.record is None and error.version is not None
     if isinstance(error, Duplicate):
         error.index = detail.get("index")
     error.retry_after = detail.get("retry_after_ms", 0) / 1000

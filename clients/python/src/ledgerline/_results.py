@@ -15,6 +15,8 @@ class Written:
     """The new record, after an update."""
     old: dict[str, Any] | None = None
     """The record as it was, if that was asked for and there was one."""
+    cut: bool = False
+    """Both records are left out, so None means nothing. Only a node of version 0.1.0 does that, in a transaction."""
 
 
 @dataclass(frozen=True)

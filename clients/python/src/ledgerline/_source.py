@@ -36,7 +36,8 @@ class SourceCalls:
     def _wait_until_resharded(self, timeout: float = float("inf")) -> Steps[None]:
         """Raises TimeoutError if the time is up. The resharding goes on."""
         deadline = time.monotonic() + timeout
-        while (yield from self._status()).get("resharding"):
+        # A node that cannot reach the catalog may not have heard that a resharding has begun.
+        while (status := (yield from self._status())).get("resharding") or status.get("unconfirmed"):
             if time.monotonic() >= deadline:
                 raise TimeoutError("it is still being resharded")
             yield POLL
@@ -114,6 +115,9 @@ class SourceCalls:
 
     def _count(self, /, match: Fields | None = None, **options: Any) -> Steps[int]:
         """Counts the rows in all pages of a query, or without a match of a scan. It takes their options."""
+        # Pages of a given size would not add up, since rows move between them.
+        for size in ("limit", "page_size"):
+            options.pop(size, None)
         total, options["count"] = 0, True
         while True:
             page = yield from self._any_page(match, options)

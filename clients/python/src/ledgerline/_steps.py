@@ -4,6 +4,7 @@ Each call is written once, as a generator that yields what it needs done and doe
 The blocking client does those steps with sockets and time.sleep, and the other with asyncio.
 """
 
+import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -24,6 +25,15 @@ class Exchange:
     headers: Mapping[str, str]
     payload: bytes | None
     seconds: float
+    """How long the node may neither take nor send a byte. A slow link is no reason to try another node."""
+    deadline: float
+    """When the call's time is up, by time.monotonic."""
+
+    def patience(self) -> float:
+        """Returns how long to wait for the next bytes, or raises TimeoutError."""
+        if (left := self.deadline - time.monotonic()) <= 0:
+            raise TimeoutError("timed out")
+        return min(self.seconds, left)
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any
 from urllib.parse import quote
 
@@ -35,7 +36,19 @@ def transact(
         return reply
 
     reply = yield from (send(request_id) if request_id else client._draw(send))
-    return [written_of(result) if result else None for result in reply["results"]]
+    results = [written_of(result) if result else None for result in reply["results"]]
+    if reply.get("cut"):
+        _mark_cut(results, [write for _, write in parts])
+    return results
+
+
+def _mark_cut(results: list[Written | None], writes: list[Write]) -> None:
+    """Marks the results that asked for a record, and follow the last that has one."""
+    for i, result in reversed(list(enumerate(results))):
+        if result and (result.record or result.old):
+            break
+        if result and (writes[i].return_old or writes[i].op == "update"):
+            results[i] = replace(result, cut=True)
 
 
 def transact_get(client: ClientCalls, keys: Iterable[tuple[str, Fields]]) -> Steps[list[Row | None]]:

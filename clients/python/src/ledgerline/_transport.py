@@ -4,10 +4,21 @@ import random
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from contextvars import ContextVar
 from typing import Any
 
 from . import _json
-from ._errors import Error, Forbidden, NotCurrent, OutcomeUnknown, Unauthenticated, Unavailable, from_reply
+from ._errors import (
+    Error,
+    Forbidden,
+    Invalid,
+    NotCurrent,
+    NotFound,
+    OutcomeUnknown,
+    Unauthenticated,
+    Unavailable,
+    from_reply,
+)
 from ._steps import Exchange, Pause, Response, Steps
 
 # All tries of a write fall well within the ten minutes for which a shard can always answer them.
@@ -19,9 +30,15 @@ _SHARE_OF_THE_NODE = 0.8
 _CLUSTER_HEADER = "Ledgerline-Cluster"
 _TIME_HEADER = "Ledgerline-Time"
 _MAX_TIME_TRIES = 3
+_OUT_OF_REACH = Unavailable.code, OutcomeUnknown.code
+# A node refuses a call that it lacks as not_found, and only these words tell that from a missing record.
+_UNKNOWN_PATH = "no such path"
 
 # It has no state, so forked workers do not pause in step, and an application's seed is left alone.
 _random = random.SystemRandom()
+
+# The seconds that a call has used up before its first step. Its first clock takes them over.
+time_spent: ContextVar[float] = ContextVar("time_spent", default=0.0)
 
 
 class Backoff:
@@ -30,6 +47,9 @@ class Backoff:
     def __init__(self, timeout: float) -> None:
         self.timeout = min(timeout, _MAX_SECONDS)
         self._deadline = time.monotonic() + self.timeout
+        if spent := time_spent.get():
+            self._deadline -= spent
+            time_spent.set(0.0)
         self._pause = 0.005
 
     def left(self) -> float:
@@ -56,12 +76,12 @@ class Transport:
         setback: Error = Unavailable("no time to try")
         while (left := clock.left()) > 0:
             node = self._node
+            seconds = min(left, clock.timeout * _SHARE_OF_ONE_TRY)
             try:
-                return (
-                    yield from self._try(
-                        self._addresses[node], method, path, body, min(left, clock.timeout * _SHARE_OF_ONE_TRY)
-                    )
-                )
+                reply = yield from self._try(self._addresses[node], method, path, body, seconds, left)
+                if any(r.get("error", {}).get("code") in _OUT_OF_REACH for r in reply.get("results", ())):
+                    self._node = (node + 1) % len(self._addresses)  # It answers a batch though it may be cut off.
+                return reply
             except OutcomeUnknown as error:
                 setback = error
                 if writes:
@@ -87,25 +107,33 @@ class Transport:
         for _ in self._addresses[:_MAX_TIME_TRIES]:
             node = self._node
             with suppress(Unavailable, OutcomeUnknown, ValueError):
-                response: Response = yield self._exchange(self._addresses[node], "GET", "/healthz", None, seconds)
+                response: Response = yield self._exchange(
+                    self._addresses[node], "GET", "/healthz", None, seconds, seconds
+                )
                 return int(response.header(_TIME_HEADER.lower()) or "") * 1_000_000
             self._node = (node + 1) % len(self._addresses)
         return None
 
-    def _exchange(self, address: str, method: str, url: str, payload: bytes | None, seconds: float) -> Exchange:
+    def _exchange(
+        self, address: str, method: str, url: str, payload: bytes | None, seconds: float, left: float
+    ) -> Exchange:
         headers = {**self._headers, _CLUSTER_HEADER: self.cluster} if self.cluster else self._headers
-        return Exchange(address, method, url, headers, payload, seconds)
+        return Exchange(address, method, url, headers, payload, seconds, time.monotonic() + left)
 
-    def _try(self, address: str, method: str, path: str, body: Mapping[str, object], seconds: float) -> Steps[Any]:
+    def _try(
+        self, address: str, method: str, path: str, body: Mapping[str, object], seconds: float, left: float
+    ) -> Steps[Any]:
         url = f"/v1/{path}?timeout_ms={int(seconds * _SHARE_OF_THE_NODE * 1000) + 1}"
         response: Response = yield self._exchange(
-            address, method, url, _json.encode(body).encode() if body else None, seconds
+            address, method, url, _json.encode(body).encode() if body else None, seconds, left
         )
         try:
             reply = _json.decode(response.body)
             refusal = None if response.status == 200 else from_reply(reply["error"])
         except (ValueError, KeyError, TypeError) as cause:
             raise OutcomeUnknown(f"no usable reply from {address}: {cause!r}") from cause
+        if isinstance(refusal, NotFound) and str(refusal).startswith(_UNKNOWN_PATH):
+            raise Invalid(f"the node at {address} does not know this call, and may need an upgrade: {refusal}")
         if refusal:
             raise refusal
         # A cluster without tables may be a mistake, and give way. A batch is answered though its table is missing.

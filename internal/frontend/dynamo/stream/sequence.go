@@ -2,12 +2,11 @@ package stream
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"strconv"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
 )
 
 const tieDigits = 20
@@ -18,10 +17,9 @@ type Sequence struct {
 	Tie    uint64
 }
 
-func sequenceOf(c *api.Change) Sequence {
-	digest := sha256.Sum256(c.Key)
-	return Sequence{c.TimeUs, binary.BigEndian.Uint64(digest[:])}
-}
+func sequenceOf(c *api.Change) Sequence { return sequenceOfRank(changefeed.RankOf(c)) }
+
+func sequenceOfRank(r *api.ChangeRank) Sequence { return Sequence{r.GetTimeUs(), r.GetTie()} }
 
 // String returns a decimal number that has between 21 and 40 digits, as SDKs require.
 func (s Sequence) String() string { return fmt.Sprintf("%d%0*d", s.TimeUs, tieDigits, s.Tie) }

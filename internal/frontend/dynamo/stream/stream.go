@@ -7,22 +7,11 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/changefeed"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
-	"github.com/ledgerline/ledgerline/record"
-)
-
-const (
-	pageBytes = 1 << 20
-	// One read takes at most maxRounds pages of the feed. Each has room for at least minRows changes, so that a reader
-	// with a small limit still hears from many shards at once.
-	maxRounds, minRows = 4, 100
 )
 
 // Feed is a table's change feed.
@@ -80,16 +69,27 @@ func (s Shard) now(ctx context.Context) (changefeed.Cursor, error) {
 	return changefeed.ParseCursor(reply.Cursor)
 }
 
-// floor returns the time after which every shard still has all its changes.
-func (s Shard) floor(ctx context.Context) (int64, error) {
-	// A cut at the first microsecond moves nothing, so its cursor stays where the feed begins.
-	text, err := s.Feed.Cut(ctx, s.request(api.ChangesRequest_OLDEST), 1)
+// oldest returns the time after which every shard has all its changes and keeps them for a while, and the sequence
+// number after which none has deleted any.
+func (s Shard) oldest(ctx context.Context) (timeUs int64, trimmed Sequence, _ error) {
+	req := s.request(api.ChangesRequest_OLDEST)
+	req.UntilUs = 1 // So the cursor stays where the feed begins.
+	reply, err := s.Feed.Changes(ctx, req)
 	if err != nil {
-		return 0, err
+		return 0, trimmed, err
 	}
-	cursor, err := changefeed.ParseCursor(text)
+	cursor, err := changefeed.ParseCursor(reply.Cursor)
 	_, latest := times(cursor)
-	return latest, err
+	return latest, sequenceOfRank(reply.Trimmed), err
+}
+
+// floors returns the earliest position that each shard takes.
+func (s Shard) floors(ctx context.Context) (changefeed.Cursor, error) {
+	text, err := s.Feed.Cut(ctx, s.request(api.ChangesRequest_OLDEST), 1) // A cut at this time moves nothing.
+	if err != nil {
+		return changefeed.Cursor{}, err
+	}
+	return changefeed.ParseCursor(text)
 }
 
 func (s Shard) cut(ctx context.Context, cursor string, untilUs int64) error {
@@ -99,7 +99,7 @@ func (s Shard) cut(ctx context.Context, cursor string, untilUs int64) error {
 
 // Oldest returns the earliest place from which no change is missing.
 func (s Shard) Oldest(ctx context.Context) (Place, error) {
-	floor, err := s.floor(ctx)
+	floor, _, err := s.oldest(ctx)
 	if err != nil {
 		return Place{}, err
 	}
@@ -121,12 +121,18 @@ func (s Shard) Latest(ctx context.Context) (Place, error) {
 }
 
 // Resume returns the place just after a record that has been read, or with inclusive the place just before it.
+// The record must be in the stream, or be the last that was trimmed. Any other is from a history that has been lost,
+// or from another table, and its reader has changes that the table lacks.
 func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, error) {
-	floor, err := s.floor(ctx)
+	cursor, err := s.floors(ctx)
 	if err != nil {
 		return Place{}, err
 	}
-	if at.TimeUs <= floor {
+	_, trimmed, err := s.oldest(ctx) // This comes second, so that it covers all that lies below those floors.
+	if err != nil {
+		return Place{}, err
+	}
+	if order := at.compare(trimmed); order < 0 || order == 0 && inclusive {
 		return Place{}, api.Errorf(api.Error_CURSOR_EXPIRED, "The sequence number %v has been trimmed", at)
 	}
 	now, err := s.now(ctx)
@@ -136,11 +142,30 @@ func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, 
 	if earliest, _ := times(now); at.TimeUs > earliest {
 		return Place{}, api.Errorf(api.Error_INVALID, "Invalid SequenceNumber: the shard has not reached %v", at)
 	}
-	place, err := s.placeAfter(ctx, now, at.TimeUs-1)
-	if place.After = at; inclusive {
-		place.After = at.previous()
+	for _, p := range now.Positions {
+		p.TimeUs = max(at.TimeUs-1, positionAt(cursor, p.First).TimeUs)
 	}
-	return place, err
+	place := Place{now.String(), at.previous()}
+	if at != trimmed {
+		if err := s.expect(ctx, place, at); err != nil {
+			return Place{}, err
+		}
+	}
+	if !inclusive {
+		place.After = at
+	}
+	return place, nil
+}
+
+// expect refuses a sequence number unless it is that of the next record.
+func (s Shard) expect(ctx context.Context, from Place, at Sequence) error {
+	records, _, err := s.read(ctx, from, 1, at.TimeUs)
+	if err == nil && (len(records) == 0 || records[0].Sequence != at) {
+		const text = "The stream has no record with the sequence number %v. " +
+			"If the table has been restored or has lost changes, rebuild what you keep from the stream"
+		return api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
+	}
+	return err
 }
 
 // placeAfter returns the place after a time, given a cursor of the present, which supplies the shards' timelines.
@@ -158,75 +183,3 @@ func (s Shard) placeAfter(ctx context.Context, now changefeed.Cursor, timeUs int
 	}
 	return Place{now.String(), Sequence{timeUs, math.MaxUint64}}, nil
 }
-
-// Read returns the next records, up to a limit and about a megabyte, and the place after them.
-// The place knows its segment, so the shard need not name one.
-func (s Shard) Read(ctx context.Context, from Place, limit int) ([]Record, Place, error) {
-	pg := page{place: from, rows: limit, bytes: pageBytes}
-	for round := range maxRounds {
-		ask := &api.ChangesRequest{Table: s.Table.Name, Cursor: pg.place.Cursor, Limit: uint32(max(pg.rows, minRows))}
-		reply, err := s.Feed.Changes(ctx, ask)
-		if err != nil {
-			return nil, from, err
-		}
-		heldUs, err := pg.take(s.Table, reply)
-		if err != nil {
-			return nil, from, err
-		}
-		if pg.full() || heldUs == 0 && !reply.More || round > 0 && len(pg.records) > 0 {
-			break
-		}
-		if heldUs != 0 {
-			if err := s.cut(ctx, reply.Cursor, heldUs); err != nil {
-				return nil, from, err
-			}
-		}
-	}
-	return pg.records, pg.place, nil
-}
-
-// page is a page in the making. Its rows and bytes are what it still has room for.
-type page struct {
-	records     []Record
-	place       Place
-	rows, bytes int
-}
-
-func (pg *page) full() bool { return pg.rows <= 0 || pg.bytes <= 0 }
-
-// take adds the changes that fit and that every shard has passed. It holds the others back, by leaving the cursor
-// before them, and returns the time of the latest of those, or 0.
-func (pg *page) take(table *api.Table, reply *api.ChangesReply) (heldUs int64, _ error) {
-	cursor, err := changefeed.ParseCursor(reply.Cursor)
-	if err != nil {
-		return 0, err
-	}
-	records := make([]Record, len(reply.Changes))
-	for i, c := range reply.Changes {
-		records[i] = Record{c, sequenceOf(c)}
-	}
-	slices.SortFunc(records, func(a, b Record) int { return a.Sequence.compare(b.Sequence) })
-	through, _ := times(cursor)
-	for _, r := range records {
-		switch {
-		case r.Sequence.compare(pg.place.After) <= 0 || r.changesNothing():
-		case r.TimeUs <= through && !pg.full():
-			pg.records, pg.place.After = append(pg.records, r), r.Sequence
-			pg.rows, pg.bytes = pg.rows-1, pg.bytes-r.SizeVT()
-		default:
-			key, err := schema.Key(table, r.Key)
-			if err != nil {
-				return 0, err
-			}
-			at, _ := slices.BinarySearchFunc(cursor.Positions, schema.RecordHash(table, key),
-				func(p *api.FeedPosition, hash uint64) int { return cmp.Compare(p.Last, hash) })
-			p := cursor.Positions[at]
-			p.TimeUs, heldUs = min(p.TimeUs, r.TimeUs-1), r.TimeUs
-		}
-	}
-	pg.place.Cursor = cursor.String()
-	return heldUs, nil
-}
-
-// changesNothing reports whether the write left its item as it was. DynamoDB's streams have no record of such a write.
-func (r Record) changesNothing() bool { return record.Equal(record.Map(r.Old), record.Map(r.Record)) }

@@ -29,6 +29,7 @@ type Reader struct {
 	// rows and bytes are what the answer still has room for.
 	rows, bytes             int
 	examined, examinedBytes int
+	unit                    unit
 	reply                   *api.ShardChangesReply
 }
 
@@ -58,17 +59,31 @@ func (r *Reader) goesOn(size int) bool {
 	return !r.reply.More
 }
 
-// fits is asked before a wanted row is added.
-func (r *Reader) fits(c *api.Change) bool {
-	if size := len(c.Key) + len(c.Record) + len(c.Old); size > r.bytes {
-		r.reply.More, r.reply.NextBytes = true, uint32(size)
-	}
-	return !r.reply.More
+func sizeOf(c *api.Change) int { return len(c.Key) + len(c.Record) + len(c.Old) }
+
+// unit is what an answer has whole or not at all: the changes of one commit time, or one record of a snapshot.
+type unit struct {
+	// changes lacks some if bytes is more than the answer has room for.
+	changes []*api.Change
+	bytes   int
 }
 
-func (r *Reader) add(c *api.Change) {
-	r.rows, r.bytes = r.rows-1, r.bytes-len(c.Key)-len(c.Record)-len(c.Old)
-	r.reply.Changes = append(r.reply.Changes, c)
+func (r *Reader) gather(c *api.Change) {
+	if r.unit.bytes += sizeOf(c); r.unit.bytes <= r.bytes {
+		r.unit.changes = append(r.unit.changes, c)
+	}
+}
+
+// addUnit reports whether what has been gathered fits. If not, the answer ends, and says how much room it needs.
+func (r *Reader) addUnit() bool {
+	u := r.unit
+	if r.unit = (unit{changes: u.changes[:0]}); u.bytes > r.bytes {
+		r.reply.More, r.reply.NextBytes = true, uint32(u.bytes)
+		return false
+	}
+	r.rows, r.bytes = r.rows-len(u.changes), r.bytes-u.bytes
+	r.reply.Changes = append(r.reply.Changes, u.changes...)
+	return true
 }
 
 // ReadTail reports whether a tail had the changes. If not, it has read nothing.
@@ -89,27 +104,22 @@ func (r *Reader) ReadChanges(space kv.Reader) {
 	})
 }
 
-// readChangesBy never ends between two rows of one time, which a merged shard may have from different parents.
+// readChangesBy never ends between two rows of one time. Those are of a transaction, or of a merged shard's parents.
 func (r *Reader) readChangesBy(scan func(from, before []byte, visit func(key, value []byte) bool)) {
-	to := r.reply.To
+	to, unitUs := r.reply.To, int64(0)
 	scan(KeyAt(to.TimeUs+1), KeyAt(r.throughUs+1), func(key, value []byte) bool {
-		at := timeOfRow(key)
-		tied := at == to.TimeUs
-		to.TimeUs = max(to.TimeUs, at-1) // If the answer ends here, the reader's lag is the age of this row.
-		if !tied && !r.goesOn(len(value)) {
-			return false
+		if at := timeOfRow(key); at == unitUs {
+			r.examined, r.examinedBytes = r.examined+1, r.examinedBytes+len(value)
+		} else if r.addUnit() {
+			unitUs, to.TimeUs = at, at-1 // If the answer ends here, the reader's lag is the age of this row.
+			r.goesOn(len(value))
 		}
-		if r.wants(hashOfRow(key)) {
-			c := r.decode(key, value)
-			if !tied && !r.fits(c) {
-				return false
-			}
-			r.add(c)
+		if !r.reply.More && r.wants(hashOfRow(key)) {
+			r.gather(r.decode(key, value))
 		}
-		to.TimeUs = at
-		return true
+		return !r.reply.More
 	})
-	if !r.reply.More {
+	if !r.reply.More && r.addUnit() {
 		to.TimeUs = r.throughUs
 	}
 }
@@ -146,9 +156,8 @@ func (r *Reader) ReadSnapshot(space kv.Reader) {
 			if !r.bare {
 				c.Key = keys.Document(r.table.Key, key)
 			}
-			if r.fits(c) {
-				r.add(c)
-			}
+			r.gather(c)
+			r.addUnit()
 		}
 		if r.reply.More {
 			r.reply.To.Snapshot = &api.SnapshotPosition{Key: bytes.Clone(key), Version: at.Version}

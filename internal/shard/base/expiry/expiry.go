@@ -50,6 +50,7 @@ type Shard interface {
 	// TakesWrites is false while the table is being restored or dropped, and once the records belong to children.
 	TakesWrites() bool
 	// DeleteExpired deletes a record on the condition that the time in its field is still no later than now.
+	// It fails with RECORD_BUSY rather than wait long for an undecided transaction.
 	DeleteExpired(field string, key []byte, now int64, done func(*wire.Reply))
 }
 
@@ -219,7 +220,10 @@ func (x *Expirer) fireTimers(e *schedule, now int64, done func(pause time.Durati
 			}
 			left++
 			x.shard.DeleteExpired(e.field, t.key, now, func(reply *wire.Reply) {
-				if code := reply.Error.GetCode(); reply.Error != nil && code != api.Error_NOT_FOUND {
+				if code := reply.Error.GetCode(); reply.Error.GetReason() == api.Error_RECORD_BUSY {
+					// Only this record has to wait, so its timer goes behind all that are due.
+					x.setTimer(e, timer{x.term.AgreedTime().Add(expiryRetry).Unix(), t.key})
+				} else if reply.Error != nil && code != api.Error_NOT_FOUND {
 					x.setTimer(e, t)
 					if code != api.Error_CONDITION_FAILED {
 						pause = expiryRetry

@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -35,6 +36,9 @@ type attempt struct {
 	// The last of the sites is the home's.
 	sites       []*site
 	fingerprint uint64
+	digest      []byte
+	// onlyChecks says that the attempt is served as a transactional get is. It logs nothing, since its caller may only read.
+	onlyChecks bool
 	// giveUpAt is 0 unless a round is under way.
 	giveUpAt time.Duration
 	over     bool
@@ -62,8 +66,13 @@ func (t *transaction) begin(sites []*site) {
 	if t.writes != nil {
 		a.fingerprint = schema.TransactionFingerprint(t.writes)
 	}
+	if t.writes != nil && !version.Lacks(h.term.View().Format, version.Format5) {
+		digest := schema.TransactionDigest(t.writes)
+		a.digest = digest[:]
+		a.onlyChecks = !slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
+	}
 	switch {
-	case t.gets != nil && t.inRounds:
+	case t.gets != nil && t.inRounds, a.onlyChecks:
 		a.evaluateInOrder(a.confirm)
 	case t.gets != nil:
 		a.round(a.others(), wire.TxnStep_EVALUATED, func() { a.round(a.own(), wire.TxnStep_EVALUATED, a.confirm) })
@@ -206,6 +215,9 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.Others, step.Job = a.sizeBeside(s), a.job
 		step.InOrder = a.inRounds || len(a.sites) <= 2 && a.sites[0].shard >= a.home.shard
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
+		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
+		step.Digest, step.OnlyChecks = a.digest, a.onlyChecks
+		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
 	}
 	if s.shard != a.home.shard {
@@ -334,6 +346,10 @@ func (a *attempt) conclude() {
 		// A part that is refused was evaluated before the other try committed.
 		a.abort()
 		a.succeed(outcomes)
+	case a.onlyChecks && rankOf(refusal) == ofRecords:
+		a.abort()
+		refusal.Logged = true // No try of it can have written anything.
+		a.fail(refusal)
 	case refusal.Logged || !a.writes.Retry || rankOf(refusal) != ofRecords:
 		a.abort()
 		a.fail(refusal)
@@ -347,7 +363,7 @@ func (a *attempt) logRefusal(refusal *api.Error) {
 	a.finish()
 	b := a.home.local.branches[idOf(a.id)]
 	b.resolving = true
-	b.work.Refuse(refusal, func(logged bool) {
+	b.work.Refuse(asLogged(refusal), func(logged bool) {
 		b.end(nil, nil)
 		if refusal.Logged = logged; logged {
 			a.req.Fail(refusal)
@@ -412,6 +428,14 @@ func (a *attempt) confirm() {
 		}
 	}, func(s *site, _ *wire.TxnVote) { s.begun = false }, func() {
 		a.finish()
-		a.answerGets(a.outcomes())
+		if !a.onlyChecks {
+			a.answerGets(a.outcomes())
+			return
+		}
+		var passed []*wire.TxnOutcome
+		for i := range a.writes.Writes {
+			passed = append(passed, &wire.TxnOutcome{Item: uint32(i), Result: &api.WriteReply{}})
+		}
+		a.succeed(passed)
 	})
 }

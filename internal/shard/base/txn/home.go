@@ -183,12 +183,6 @@ func (t *transaction) succeed(outcomes []*wire.TxnOutcome) {
 		return
 	}
 	reply := &api.TransactReply{Results: results, Contended: t.contended}
-	// The transaction has committed, so it is too late to refuse it for the size of its answer.
-	for i, size := 0, 0; i < len(results); i++ {
-		if size += len(results[i].Record) + len(results[i].Old); size > schema.MaxTransactionBytes {
-			results[i], reply.Cut = &api.WriteReply{Version: results[i].Version, Token: results[i].Token}, true
-		}
-	}
 	t.req.Reply(&wire.Reply{Result: &wire.Reply_Transact{Transact: reply}})
 }
 
@@ -217,18 +211,13 @@ func (t *transaction) answerGets(outcomes []*wire.TxnOutcome) {
 // It returns nil if none is refused.
 func refusalOf(outcomes []*wire.TxnOutcome) *api.Error {
 	var refusals []*api.Error
-	size := 0
 	for _, o := range outcomes {
 		switch {
 		case o.Refusal == nil:
 		case o.Refusal.Item != nil: // An earlier try has logged it as it is.
 			return o.Refusal
 		default:
-			refusal := o.Refusal.OfPart(int(o.Item))
-			if size += len(refusal.Record); size > maxRefusedBytes {
-				refusal.Record = nil
-			}
-			refusals = append(refusals, refusal)
+			refusals = append(refusals, o.Refusal.OfPart(int(o.Item)))
 		}
 	}
 	if len(refusals) == 0 {
@@ -242,8 +231,19 @@ func refusalOf(outcomes []*wire.TxnOutcome) *api.Error {
 	return first
 }
 
-// maxRefusedBytes bounds the records that come back with a refusal, since that may be logged.
-const maxRefusedBytes = 1 << 20
+// maxLoggedBytes bounds the records of a refusal that is logged, which every replica keeps for minutes.
+const maxLoggedBytes = 1 << 20
+
+// asLogged returns what later tries get of a refusal. A record that is left out leaves its version, by which callers can tell.
+func asLogged(refusal *api.Error) *api.Error {
+	logged, size := refusal.CloneVT(), 0
+	for _, e := range logged.WithOthers() {
+		if size += len(e.Record); size > maxLoggedBytes {
+			e.Record = nil
+		}
+	}
+	return logged
+}
 
 // A transaction with several refusals gets one of the first of these kinds.
 const (

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxBytes bounds the records and index entries at all shards together. It has room for the largest request, with
-	// two indexes that include all of it.
+	// two indexes that include all of it. The records that a transaction returns count too, so this bounds its answer.
 	maxBytes = 12 << 20
 	// maxGained bounds the unique values that a transaction gains. It is a quarter of the claims that an index shard
 	// holds, so the transaction fits even if they all go to one shard, beside other writes.
@@ -23,16 +23,24 @@ const (
 )
 
 // CheckSize returns the refusal of the part with which a branch has reached some size, or nil if it may go on.
-func CheckSize(own, others *wire.TxnSize) *api.Error {
-	switch {
+func CheckSize(own *wire.TxnSize, step *wire.TxnStep) *api.Error {
+	switch others := step.Others; {
 	case own.Bytes > schema.MaxTransactionBytes:
 		return tooLarge("records and index entries at one shard pass %d MiB", schema.MaxTransactionBytes>>20)
 	case own.Bytes+others.GetBytes() > maxBytes:
 		return tooLarge("records and index entries pass %d MiB", maxBytes>>20)
 	case own.Gained+others.GetGained() > maxGained:
 		return tooLarge("new unique values pass %d", maxGained)
+	case own.ReplyBytes+others.GetReplyBytes() > step.MaxReplyBytes:
+		return tooLarge("reply could pass the %d bytes that its caller takes (max_reply_bytes)", int(step.MaxReplyBytes))
 	}
 	return nil
+}
+
+// ReplyBytes returns the most that a part which returns some records adds to its transaction's reply.
+func ReplyBytes(part *wire.TxnPart, record, old []byte) uint32 {
+	const besides = 256 // Its version, its token, its share of its table's token, and the framing.
+	return uint32(len(record) + len(old) + len(part.Write.Table) + besides)
 }
 
 func tooLarge(what string, limit int) *api.Error {
@@ -53,11 +61,13 @@ func (a *attempt) sizeBeside(s *site) *wire.TxnSize {
 		if parts += len(other.parts); other != s && other.begun {
 			size.Bytes += other.vote.GetSize().GetBytes()
 			size.Gained += other.vote.GetSize().GetGained()
+			size.ReplyBytes += other.vote.GetSize().GetReplyBytes()
 		}
 	}
 	if !a.inRounds {
 		theirs := parts - len(s.parts)
 		size.Bytes, size.Gained = uint32(maxBytes*theirs/parts), uint32(maxGained*theirs/parts)
+		size.ReplyBytes = uint32(uint64(a.writes.GetMaxReplyBytes()) * uint64(theirs) / uint64(parts))
 	}
 	return size
 }

@@ -70,7 +70,7 @@ func (in *Ingester) makeVisible(b *batch) {
 	}
 	in.endMarks(s, &b.feed)
 	s.queued--
-	in.listener.Visible(s.position, b.feed.Mutations)
+	in.listener.Visible(b.feed.Mutations)
 	in.advance(s, b.feed.Through, b.fetched) // Those whom this wakes may have the batch recycled.
 	if s.fence != nil {
 		in.cutOverIfReady(s.fence)

@@ -190,7 +190,7 @@ func (s *Server) replyIfAccepted(req *shard.Request, p plan, doc []byte, version
 	if accepted, err := p.Accepts(doc); err != nil {
 		req.Fail(shard.AsError(err))
 		return
-	} else if !accepted || p.Empty() {
+	} else if !accepted || !p.Reaches(doc) {
 		doc, version = nil, 0
 	}
 	s.replyWithOwner(req, p, doc, version)

@@ -29,7 +29,11 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}
-	demand, err := token.DemandOf(q.Tokens, catalog, s.Table)
+	return withTokens(s, catalog, checked, q.Tokens)
+}
+
+func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, tokens []string) (plan, *api.Error) {
+	demand, err := token.DemandOf(tokens, catalog, s.Table)
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}

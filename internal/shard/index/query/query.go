@@ -9,6 +9,8 @@
 //	plan.go      checking a query and its tokens
 //	lookup.go    lookups by a unique value
 //	scan.go      one bucket's rows, and checking them on read
+//	reading.go   taking a page's entries at one moment
+//	total.go     counting a range of any length
 //	whole.go     this shard's part in a scan of the whole index
 //	large.go     reading pages of large records one at a time, with rests
 //	unleased.go  pages that take turns while leases are missing
@@ -97,8 +99,8 @@ type Server struct {
 	// checks counts the reads that are under way for rows that are marked or have no lease. It leaves out those
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
-	// watching holds the scans that have tokens and are waiting for checks. See NoteVisible.
-	watching  []*scan
+	// totals holds the scans that are counting. See NoteVisible.
+	totals    []*scan
 	spareRows []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
@@ -125,8 +127,8 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	switch {
 	case err != nil:
 		req.Fail(err)
-	case p.laterTable: // The barrier shows that this is not a leader which has merely missed its table's drop.
-		s.term.Barrier(req, func() { req.Fail(cmp.Or(s.state.Refusal(s.env.View()), token.LostTable(s.state.Table.Name))) })
+	case p.laterTable:
+		s.refuseLaterTable(req)
 	case req.GetQuery() != nil && s.relayable(p):
 		s.relay(req, q, p)
 	case req.GetBucket() != nil:
@@ -138,6 +140,11 @@ func (s *Server) Serve(req *shard.Request, q *api.QueryRequest) {
 	default:
 		s.serveValue(req, q, p)
 	}
+}
+
+// refuseLaterTable passes a barrier, which shows that this is not a leader which has merely missed its table's drop.
+func (s *Server) refuseLaterTable(req *shard.Request) {
+	s.term.Barrier(req, func() { req.Fail(cmp.Or(s.state.Refusal(s.env.View()), token.LostTable(s.state.Table.Name))) })
 }
 
 // redirect has a value's own shard answer a client's query. A Go client of data format 3 does not normalize text,
@@ -157,7 +164,7 @@ func (s *Server) Tick() {
 		queue.waiting = slices.DeleteFunc(queue.waiting, func(l largeScan) bool { return l.req.Answered() })
 	}
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
-	s.dropEndedScans()
+	s.dropEndedTotals()
 }
 
 // refuse answers a query to a shard that does not serve. If a wait here runs out the query is unavailable, since the index may be ready.
@@ -212,7 +219,8 @@ func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
 	s.hotspots.NoteReads(p.Value, max(int(req.GetRelay().GetQueries()), 1))
 	width := s.entries.Width(p.Value)
 	strained := s.entries.Expensive() || len(s.unleased.waiting) > 0 || s.checks >= manyChecks
-	if !strained && (width == 1 || len(p.positions) > 0) {
+	// A total needs all of its own time, which a shared page may not have.
+	if p.Total || !strained && (width == 1 || len(p.positions) > 0) {
 		s.servePage(req, q, p)
 		return
 	}

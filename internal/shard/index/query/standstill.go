@@ -86,7 +86,7 @@ func (v *storedEntries) Await(req *shard.Request, positions []token.Position, re
 	read()
 }
 
-// Confirm refuses a page if the shard has gone on meanwhile, since nobody has told its scan what moved (see NoteVisible).
+// Confirm refuses a page if the shard has gone on meanwhile, since nobody has told a total what moved (see NoteVisible).
 func (v *storedEntries) Confirm(req *shard.Request, reply func()) {
 	if v.Changes() != v.changes {
 		req.Fail(cannotDecide(v.ID))

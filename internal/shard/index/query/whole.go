@@ -2,7 +2,6 @@ package query
 
 import (
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -23,15 +22,22 @@ func (s *Server) ServeScan(req *shard.Request, scan *api.ScanRequest) {
 		}
 		return
 	}
-	p := plan{Plan: checked, pageBytes: checked.MaxBytes, roundBytes: MaxPageBytes}
-	s.entries.Await(req, nil, func() {
+	p, refusal := withTokens(s.state, s.env.View(), checked, scan.Tokens)
+	if refusal != nil {
+		req.Fail(refusal)
+		return
+	} else if p.laterTable {
+		s.refuseLaterTable(req)
+		return
+	}
+	s.entries.Await(req, p.positions, func() {
 		s.scanBucket(req, p, func(pg page) {
 			keys := make([][]byte, len(pg.rows))
 			for i, row := range pg.rows {
 				keys[i] = row.Key
 			}
 			rows := &s.answerOf(pg, p.Plan).QueryReply
-			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: schema.AsScan(rows, keys, pg.end)}}
+			reply := &wire.Reply{Result: &wire.Reply_Scan{Scan: p.AsScan(rows, keys, pg.end)}}
 			s.recycle(pg)
 			s.entries.Confirm(req, func() { req.Reply(reply) })
 		})

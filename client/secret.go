@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
+)
+
+// NewSecret draws the secret for an API key, which is then created with its SHA-256 hash.
+func (c *Client) NewSecret(ctx context.Context) (string, error) {
+	if version.Lacks(c.view().Format, version.Format5) { // Some nodes may lack the call.
+		return auth.NewSecret(), nil
+	}
+	reply, err := askFor(ctx, c, api.AdminClient.NewSecret, &api.NewSecretRequest{})
+	return reply.GetSecret(), err
+}

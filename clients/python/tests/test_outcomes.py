@@ -1,0 +1,152 @@
+"""What both clients tell their callers, against scripted nodes that cut, stall and refuse."""
+
+import asyncio
+import http.server
+import json
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+from unittest import mock
+
+import ledgerline
+from ledgerline import Delete, Put
+
+Script = Callable[[Any], Any]
+"""Takes a request's body, and returns the reply's. After None the node stays silent."""
+
+WRITTEN = {"version": 1, "token": ""}
+UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader"}}
+KEY = {"id": 1}
+
+
+class Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 1024
+
+
+class BlockingTest(unittest.TestCase):
+    def node(self, script: Script, seconds_per_byte: float = 0) -> str:
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+            disable_nagle_algorithm = True
+
+            def handle(self) -> None:
+                with suppress(OSError):
+                    super().handle()
+
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
+                reply = {} if self.path == "/healthz" else script(body)
+                if reply is None:
+                    return
+                text = json.dumps(reply).encode()
+                self.send_response_only(404 if "error" in reply else 200)
+                self.send_header("Ledgerline-Time", str(time.time_ns() // 10**6))
+                self.send_header("Content-Length", str(len(text)))
+                self.end_headers()
+                step = 1 if seconds_per_byte else len(text)
+                for at in range(0, len(text), step):
+                    time.sleep(seconds_per_byte)
+                    self.wfile.write(text[at : at + step])
+
+            do_GET = do_POST
+
+        server = Server(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_port}"
+
+    def call(self, addresses: str | list[str], use: Callable[[Any], Any], timeout: float = 30) -> Any:
+        with ledgerline.Client(addresses, timeout=timeout) as db:
+            return use(db)
+
+    def test_write_all_fetches_old_records_for_as_long_as_some_come(self) -> None:
+        def one_at_a_time(body: Any) -> Any:
+            time.sleep(0.05)
+            return {"results": [{**WRITTEN, "old": KEY}] + [{**WRITTEN, "cut": True}] * (len(body["writes"]) - 1)}
+
+        writes = [Delete({"id": i}, return_old=True) for i in range(50)]
+        results = self.call(self.node(one_at_a_time), lambda db: db.table("t").write_all(writes), timeout=2)
+        self.assertEqual([result.old for result in results], [KEY] * 50)
+
+    def test_an_old_record_that_cannot_be_fetched_does_not_pass_for_absent(self) -> None:
+        node = self.node(lambda body: {"results": [UNAVAILABLE if body["retry"] else {**WRITTEN, "cut": True}]})
+        (result,) = self.call(node, lambda db: db.table("t").write_all([Delete(KEY, return_old=True)]), timeout=1)
+        self.assertIsInstance(result, ledgerline.OutcomeUnknown)
+        self.assertTrue(result.request_id)
+
+    def test_what_an_older_node_cuts_from_a_transaction_is_marked(self) -> None:
+        reply = {"results": [WRITTEN, {**WRITTEN, "old": KEY}, WRITTEN, WRITTEN], "tokens": {}, "cut": True}
+        parts = [("t", Put({"id": i}, return_old=i != 2)) for i in range(4)]
+        results = self.call(self.node(lambda _: reply), lambda db: db.transact(parts))
+        self.assertEqual([result.cut for result in results], [False, False, False, True])
+
+    def test_a_call_that_a_node_lacks_denies_no_record(self) -> None:
+        node = self.node(lambda _: {"error": {"code": "not_found", "message": "no such path: see docs/api.md"}})
+        (result,) = self.call(node, lambda db: db.table("t").get_all([KEY]))
+        self.assertIsInstance(result, ledgerline.Invalid)
+        self.assertRaises(ledgerline.Invalid, self.call, node, lambda db: db.transact_get([("t", KEY)]))
+
+    def test_a_table_that_is_unconfirmed_is_not_taken_for_resharded(self) -> None:
+        node = self.node(lambda _: {"unconfirmed": True})
+        self.assertRaises(TimeoutError, self.call, node, lambda db: db.table("t").wait_until_resharded(0))
+
+    def test_batches_move_on_from_a_node_that_is_cut_off(self) -> None:
+        nodes = [self.node(lambda _: {"results": [UNAVAILABLE]})]
+        nodes.append(self.node(lambda _: {"results": [{**WRITTEN, "record": KEY}]}))
+        with mock.patch("ledgerline._transport._random.randrange", return_value=0):
+            results = self.call(nodes, lambda db: db.table("t").get_all([KEY]), timeout=5)
+            results += self.call(nodes, lambda db: db.table("t").write_all([Put(KEY)]), timeout=5)
+        self.assertEqual([type(result) for result in results], [ledgerline.Row, ledgerline.Written])
+
+    def test_a_slow_reply_may_take_all_of_the_timeout_and_no_more(self) -> None:
+        node = self.node(lambda _: {"record": KEY, "version": 1}, seconds_per_byte=0.06)
+        self.assertEqual(self.call(node, lambda db: db.table("t").get(KEY), timeout=6).record, KEY)
+        self.assertRaises(ledgerline.Unavailable, self.call, node, lambda db: db.table("t").get(KEY), 1)
+
+
+class AsyncTest(BlockingTest):
+    def call(self, addresses: str | list[str], use: Callable[[Any], Any], timeout: float = 30) -> Any:
+        async def run() -> Any:
+            async with ledgerline.AsyncClient(addresses, timeout=timeout) as db:
+                return await use(db)
+
+        return asyncio.run(run())
+
+    def test_a_call_ends_whenever_it_is_cancelled(self) -> None:
+        async def survivors(db: ledgerline.AsyncClient) -> list[int]:
+            survived = []
+            for turns in list(range(30)) * 3:
+                await db.table("t").put(KEY)
+                if turns % 3 == 0:
+                    await db.close()  # The next call must connect.
+                put = asyncio.create_task(db.table("t").put(KEY))
+                for _ in range(turns):
+                    threading.Event().wait(0.001)  # The node answers between two turns of the loop.
+                    await asyncio.sleep(0)
+                pending = put.cancel()
+                await asyncio.wait([put])
+                if pending and not put.cancelled():
+                    survived.append(turns)
+            return survived
+
+        self.assertEqual(self.call(self.node(lambda _: WRITTEN), survivors), [])
+
+    @mock.patch("ledgerline._async._MAX_CONNECTIONS", 1)
+    def test_the_wait_for_a_turn_counts_only_behind_calls_that_time_out(self) -> None:
+        async def puts(db: ledgerline.AsyncClient) -> list[type]:
+            calls = [db.table("t").put(KEY) for _ in range(29)]
+            calls.append(db.table("t").put(KEY, request_id=ledgerline.new_request_id(), retry=True))
+            return [type(result) for result in await asyncio.gather(*calls, return_exceptions=True)]
+
+        def slowly(_: Any) -> Any:
+            time.sleep(0.08)
+            return WRITTEN
+
+        self.assertEqual(self.call(self.node(slowly), puts, timeout=2), [ledgerline.Written] * 30)
+        began = time.monotonic()
+        self.assertEqual(self.call(self.node(lambda _: None), puts, timeout=1)[-1], ledgerline.OutcomeUnknown)
+        self.assertLess(time.monotonic() - began, 15)  # One after another, they would take 30 s.

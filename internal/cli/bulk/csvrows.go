@@ -1,0 +1,159 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// csvRows reads the rows that are not empty.
+type csvRows struct {
+	input  bounded
+	parser *csv.Reader
+	// unparsed is what the parser has been given, beyond the rows that it has returned.
+	unparsed bytes.Buffer
+	// lines takes the parser's place if quotes are ordinary characters, and counted is how many it has given.
+	lines   *bufio.Reader
+	counted int64
+	header  []string
+}
+
+// row is the cells of one or more lines.
+type row struct {
+	cells []string
+	// text is as the input has it, and line is where it begins.
+	text string
+	line int64
+}
+
+func openRows(open func() (io.Reader, error), table *api.Table, quoted bool) (*csvRows, row, error) {
+	input, err := open()
+	if err != nil {
+		return nil, row{}, err
+	}
+	text := asText(input)
+	r := &csvRows{input: bounded{input: text}}
+	r.parser = csv.NewReader(io.TeeReader(&r.input, &r.unparsed))
+	r.parser.Comma, r.parser.TrimLeadingSpace = separatorOf(text)
+	if r.parser.FieldsPerRecord = -1; !quoted {
+		r.lines = bufio.NewReader(&r.input)
+	}
+	header, err := r.next()
+	if err == nil && header.cells[0] == "sep=" { // Excel's way to name the separator.
+		header, err = r.next()
+	}
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the input is empty: its first row must name the fields")
+	} else if err == nil {
+		err = r.setHeader(header, table)
+	}
+	return r, header, err
+}
+
+func (r *csvRows) setHeader(header row, table *api.Table) error {
+	for _, name := range header.cells {
+		if name = strings.TrimSpace(name); strings.Contains(strings.ReplaceAll(name, "\r\n", ""), "\r") {
+			return errors.New("the lines end in CR alone: save the file with LF or CRLF")
+		} else if name != "" && slices.Contains(r.header, name) {
+			return fmt.Errorf("line %d names the field %q twice", header.line, name)
+		}
+		r.header = append(r.header, name)
+	}
+	for _, name := range table.Key {
+		if !slices.Contains(r.header, name) {
+			return fmt.Errorf("no column is the key's field %q: the first row must name the fields, and line %d has %.40q",
+				name, header.line, r.header[:min(len(r.header), 20)])
+		}
+	}
+	return nil
+}
+
+// separatorOf returns the comma, semicolon or tab that the first line has most of, outside of quotes.
+// It also reports whether a space follows each, which then belongs to no value.
+func separatorOf(text *bufio.Reader) (separator rune, spaced bool) {
+	start, _ := text.Peek(text.Size()) // Whoever reads on meets the error again.
+	first, _, _ := bytes.Cut(bytes.TrimLeft(start, " \r\n"), []byte("\n"))
+	counts, quoted := map[rune]int{}, false
+	for _, b := range first {
+		if quoted = quoted != (b == '"'); !quoted {
+			counts[rune(b)]++
+		}
+	}
+	separator = slices.MaxFunc([]rune(",;\t"), func(a, b rune) int { return counts[a] - counts[b] })
+	return separator, separator != '\t' && bytes.Count(first, []byte{byte(separator), ' '}) >= max(counts[separator], 1)
+}
+
+func (r *csvRows) next() (next row, err error) {
+	for !slices.ContainsFunc(next.cells, filled) {
+		if r.input.renew(); r.lines != nil {
+			next, err = r.readUnquoted()
+		} else {
+			next, err = r.readQuoted()
+		}
+		if err != nil {
+			return row{}, err
+		}
+	}
+	if !utf8.ValidString(next.text) {
+		return row{}, fmt.Errorf("line %d is no UTF-8 text: save the file as CSV UTF-8", next.line)
+	}
+	return next, nil
+}
+
+func (r *csvRows) readUnquoted() (row, error) {
+	text, err := r.lines.ReadString('\n')
+	if r.counted++; errors.Is(err, errTooLong) {
+		return row{}, fmt.Errorf("line %d: %w", r.counted, err)
+	} else if err != nil && (text == "" || !errors.Is(err, io.EOF)) {
+		return row{}, err
+	}
+	cells := strings.Split(strings.TrimRight(text, "\r\n"), string(r.parser.Comma))
+	for i := 0; i < len(cells) && r.parser.TrimLeadingSpace; i++ {
+		cells[i] = strings.TrimLeft(cells[i], " ")
+	}
+	return row{cells, text, r.counted}, nil
+}
+
+func (r *csvRows) readQuoted() (row, error) {
+	from := r.parser.InputOffset()
+	cells, err := r.parser.Read()
+	switch {
+	case errors.Is(err, errTooLong):
+		return row{}, fmt.Errorf("a row near byte %d may lack a closing quote: %w; %s", from, err, ordinaryQuotesAdvice)
+	case errors.Is(err, csv.ErrQuote), errors.Is(err, csv.ErrBareQuote):
+		return row{}, fmt.Errorf("%w; %s", err, ordinaryQuotesAdvice)
+	case err != nil:
+		return row{}, err
+	}
+	line, _ := r.parser.FieldPos(0)
+	text := strings.TrimLeft(string(r.unparsed.Next(int(r.parser.InputOffset()-from))), "\r\n")
+	restoreLineEnds(cells, text)
+	return row{cells, text, int64(line)}, nil
+}
+
+// restoreLineEnds puts back the CR that the parser drops before each LF, also within a cell.
+func restoreLineEnds(cells []string, text string) {
+	for i, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			continue
+		}
+		lines := strings.Split(cell, "\n")
+		for j := range lines[1:] {
+			var original string
+			if original, text, _ = strings.Cut(text, "\n"); strings.HasSuffix(original, "\r") {
+				lines[j] += "\r"
+			}
+		}
+		cells[i] = strings.Join(lines, "\n")
+	}
+}
+
+func filled(cell string) bool { return strings.TrimSpace(cell) != "" }

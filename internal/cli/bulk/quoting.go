@@ -1,0 +1,66 @@
+package bulk
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Spreadsheets put quotes round a cell, but databases write tabs between cells and take a quote for an ordinary character.
+// Read in the wrong way, a cell loses its own quotes, or swallows all the rows up to the next one. So an input that can be
+// read in both ways is refused until the user says which is meant.
+
+const ordinaryQuotesAdvice = "if quotes are ordinary characters there, as in a database's dump, add --quotes=false"
+
+// quoting gathers what the rows of an input show of that.
+type quoting struct {
+	separator rune
+	columns   int
+	// proven says that some row makes sense only as a quoted one.
+	proven bool
+	// These are the first rows that also make sense without quoting: of one line, and of several.
+	oneLine, manyLines int64
+}
+
+func newQuoting(separator rune, header row) quoting {
+	return quoting{separator: separator, columns: len(header.cells), proven: strings.Contains(header.text, `"`)}
+}
+
+func (q *quoting) see(r row) {
+	if !strings.Contains(r.text, `"`) {
+		return
+	}
+	lines, fitting := 0, 0
+	for line := range strings.Lines(r.text) {
+		if filled(line) {
+			lines++
+		}
+		if strings.Count(line, string(q.separator)) == q.columns-1 {
+			fitting++
+		}
+	}
+	switch {
+	case 2*fitting <= lines:
+		q.proven = true
+	case lines > 1:
+		q.manyLines = cmp.Or(q.manyLines, r.line)
+	case slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(cell, `"`) }): // It was doubled.
+		q.proven = true
+	default:
+		q.oneLine = cmp.Or(q.oneLine, r.line)
+	}
+}
+
+// settle refuses an input that has two readings. Between commas, quotes round a cell are too usual to be doubted.
+// Text seldom has tabs, so lines that each have the right number of those are doubted whatever the other rows show.
+func (q *quoting) settle() error {
+	const text = "the quotes on line %d can be read in two ways: add --quotes if they enclose a cell; " + ordinaryQuotesAdvice
+	switch tabs := q.separator == '\t'; {
+	case q.manyLines != 0 && (tabs || !q.proven):
+		return fmt.Errorf(text, q.manyLines)
+	case q.oneLine != 0 && tabs && !q.proven:
+		return fmt.Errorf(text, q.oneLine)
+	}
+	return nil
+}

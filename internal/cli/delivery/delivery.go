@@ -1,0 +1,94 @@
+// Package delivery gives pages of lines to whoever reads a command's output, and tells when each is safe with them.
+// Only then may a cursor that passes the page be saved.
+//
+//   - A file has a page once that has been synced.
+//   - A command that is run for the page has it once it has succeeded.
+//   - The reader of a pipe or a socket says nothing, and may read far ahead of its work. But it reads again only when it
+//     has run out of whole lines. So a page's last newline is held back until all else has been read, and to read that
+//     shows that the reader has dealt with every line but the last. That one is safe when the reader next reads, or has
+//     stayed for a while.
+package delivery
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+)
+
+// Outlet is where pages go.
+type Outlet interface {
+	// Deliver passes on a page, which is empty or ends with a newline. It calls safe once this page and all before it
+	// are safe, which may be during a later call. A later page's function may be called in its place.
+	Deliver(ctx context.Context, page []byte, safe func() error) error
+	// Finish is called after the last page, unless the work has failed or been interrupted.
+	Finish(ctx context.Context) error
+}
+
+// To returns the outlet that suits a writer.
+func To(w io.Writer) (Outlet, error) {
+	file, isFile := w.(*os.File)
+	if !isFile {
+		return Plain{w}, nil
+	}
+	switch info, err := file.Stat(); {
+	case err != nil:
+		return nil, err
+	case info.Mode().IsRegular():
+		return synced{file}, endLastLine(file, info.Size())
+	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
+		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second}
+		_, err := p.unread()
+		return p, err
+	}
+	return Plain{w}, nil
+}
+
+// Plain takes a page for safe once it is written, as it is at a terminal.
+type Plain struct{ io.Writer }
+
+// Deliver implements Outlet.
+func (p Plain) Deliver(_ context.Context, page []byte, safe func() error) error {
+	if _, err := p.Write(page); err != nil {
+		return err
+	}
+	return safe()
+}
+
+// Finish implements Outlet.
+func (Plain) Finish(context.Context) error { return nil }
+
+type syncer interface {
+	io.Writer
+	Sync() error
+}
+
+type synced struct{ file syncer }
+
+func (s synced) Deliver(ctx context.Context, page []byte, safe func() error) error {
+	if len(page) == 0 {
+		return safe()
+	}
+	return Plain{s.file}.Deliver(ctx, page, func() error {
+		if err := s.file.Sync(); err != nil {
+			return err
+		}
+		return safe()
+	})
+}
+
+func (synced) Finish(context.Context) error { return nil }
+
+// endLastLine keeps a line that a crash has cut short from spoiling the next one. A file that may not be read stays as it is.
+func endLastLine(file *os.File, size int64) error {
+	last := []byte{'\n'}
+	if readable, err := os.Open(file.Name()); err == nil {
+		_, _ = readable.ReadAt(last, size-1)
+		_ = readable.Close()
+	}
+	if last[0] == '\n' {
+		return nil
+	}
+	_, err := file.WriteString("\n")
+	return err
+}

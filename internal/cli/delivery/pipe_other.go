@@ -1,0 +1,9 @@
+//go:build !linux
+
+package delivery
+
+import "errors"
+
+func (*pipe) unread() (int, error) {
+	return 0, errors.New("this system cannot tell how far a pipe has been read; write to a file, or use --exec")
+}

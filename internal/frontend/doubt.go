@@ -1,0 +1,56 @@
+package frontend
+
+import (
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/network/certs"
+)
+
+// A node in doubt (certs.Doubt) accepts only a rescue certificate. If every node was restored, all revocations since
+// the backups are gone from the cluster, and only the operator's directory of certificates still has them.
+
+// keysUnconfirmed reports whether the node can judge no credentials at present.
+func (s *Server) keysUnconfirmed(b *Backend) bool {
+	return s.TLS != nil && (s.inDoubt.Load() || b.KeysMayBeOld != nil && b.KeysMayBeOld())
+}
+
+func (s *Server) errKeysUnconfirmed() *api.Error {
+	if s.inDoubt.Load() {
+		return api.Errorf(api.Error_UNAVAILABLE, "this node's directory is new, or was restored or moved, so it may not know what has been revoked. "+
+			"It accepts no API key and no admin's certificate until it hears from a node that does; ask another node. "+
+			"If all were restored, run `ledgerline status --check` with a --certs that has ca.key")
+	}
+	return api.Errorf(api.Error_UNAVAILABLE, "this node has rebooted, was long absent, "+
+		"or is drained and out of touch. It accepts no API key until the catalog, or a node that has stayed up, "+
+		"has said which are valid; ask another node. Nor does it accept an admin's certificate, "+
+		"but the commands status, give-up and certs revoke work if their --certs has ca.key")
+}
+
+// endDoubt is called once the node has the revocations of somebody who knows them all.
+func (s *Server) endDoubt() error {
+	if !s.inDoubt.Load() {
+		return nil
+	}
+	if err := s.Certs.Save(s.Dir); err != nil {
+		return err
+	}
+	if err := certs.EndDoubt(s.Dir); err != nil {
+		return err
+	}
+	s.inDoubt.Store(false)
+	return nil
+}
+
+// Doubt puts a node that has certificates in doubt. It must come before Attach.
+func (s *Server) Doubt() error {
+	if s.Certs == nil {
+		return nil
+	}
+	s.inDoubt.Store(true)
+	return certs.Doubt(s.Dir)
+}
+
+// ownRevocations returns what this node tells a peer. Until it has a cluster, it cannot tell whether it is in doubt.
+func (s *Server) ownRevocations() *api.RevocationLists {
+	inDoubt := s.backend.Load() == nil || s.inDoubt.Load() // This is read first, so the lists have all that ended the doubt.
+	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists()}
+}

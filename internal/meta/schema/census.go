@@ -1,0 +1,76 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// A census counts an index's rows by reading its table. It takes longer than to read the index, but a record never moves in its
+// table's order, so the pages of a census add up exactly however long it takes. As text, a query's place in one is base64 of:
+//
+//	format (1 byte) | length (2) | Lo | length (2) | Hi | the cursor in the table | checksum (4)
+//
+// It has the range because the first call may have narrowed that, by `after` or by a page's cursor.
+const censusFormat = 2
+
+// CensusPaths returns the paths of a record that RowsOf needs.
+func (p *Plan) CensusPaths() []string {
+	def := p.index.def
+	paths := slices.Concat(p.index.recordKey, def.Partition, def.Sort)
+	for _, term := range p.index.where {
+		paths = append(paths, p.index.names[term.at])
+	}
+	return slices.Compact(slices.Sorted(slices.Values(paths)))
+}
+
+// RowsOf returns how many entries a record has in the plan's range and span. It does not apply the filter.
+func (p *Plan) RowsOf(doc record.Doc) (rows uint64) {
+	key, _ := appendFields(nil, p.index.recordKey, doc, exactText) // A stored record has its key.
+	entries, _ := p.index.Entries(doc, key)                        // An unindexable one has no entry.
+	for _, e := range entries {
+		if bytes.Compare(e.Key, p.Lo) >= 0 && bytes.Compare(e.Key, p.Hi) < 0 && p.Spans(e.Key) {
+			rows++
+		}
+	}
+	return rows
+}
+
+// Reaches reports whether the owner of a unique value lies beyond the place at which the page begins.
+func (p *Plan) Reaches(owner record.Doc) bool { return p.start.key == nil || p.RowsOf(owner) > 0 }
+
+// IsCensusCursor tells the cursor of a census from that of a page.
+func IsCensusCursor(text string) bool {
+	b, _ := cursorEncoding.DecodeString(text)
+	return len(b) > 0 && b[0] == censusFormat
+}
+
+// CensusCursor returns the cursor that goes on with the query's census from a cursor of the table, or begins it if that is empty.
+func (p *Plan) CensusCursor(inTable []byte) string {
+	b := []byte{censusFormat}
+	for _, edge := range [][]byte{p.Lo, p.Hi} {
+		b = append(binary.BigEndian.AppendUint16(b, uint16(len(edge))), edge...)
+	}
+	b = append(b, inTable...)
+	return cursorEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, p.checksum(b)))
+}
+
+// ResumeCensus gives the plan the range of a census, and returns the cursor in the table.
+func (p *Plan) ResumeCensus(text string) (inTable []byte, _ error) {
+	b, err := cursorEncoding.DecodeString(text)
+	end := len(b) - checksumSize
+	if err != nil || end < 1 || binary.BigEndian.Uint32(b[end:]) != p.checksum(b[:end]) {
+		return nil, damagedCursor()
+	}
+	b = b[1:end]
+	for _, edge := range []*[]byte{&p.Lo, &p.Hi} {
+		if len(b) < 2 || len(b) < 2+int(binary.BigEndian.Uint16(b)) {
+			return nil, damagedCursor()
+		}
+		next := 2 + int(binary.BigEndian.Uint16(b))
+		*edge, b = b[2:next], b[next:]
+	}
+	return b, nil
+}

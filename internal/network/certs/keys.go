@@ -1,0 +1,34 @@
+package certs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// RevokedKeysDir has a file for each API key that was revoked with a directory of certificates.
+// Several operators' records can so be joined by copying.
+const RevokedKeysDir = "revoked-keys"
+
+// NoteRevokedKey records the revocation of an API key.
+func NoteRevokedKey(dir string, cluster uint64, key *api.APIKey) error {
+	return replace(revokedKeyFile(dir, cluster, key), nil, 0o644)
+}
+
+// KeyIsRevoked reports whether a directory has that record. A later key of the same name has another id.
+func KeyIsRevoked(dir string, cluster uint64, key *api.APIKey) (bool, error) {
+	_, err := os.Stat(revokedKeyFile(dir, cluster, key))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func revokedKeyFile(dir string, cluster uint64, key *api.APIKey) string {
+	return filepath.Join(dir, RevokedKeysDir, fmt.Sprintf("%s-%d-%.100s", api.ClusterName(cluster), key.Id, url.PathEscape(key.Name)))
+}

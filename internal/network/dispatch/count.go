@@ -1,0 +1,183 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+// A count without a limit has each record that matches all along exactly once, also over several calls. The pages of
+// an index cannot be added up for that, since a row may move from one into another. So an index is counted in one reply of
+// its shard, or else by a census of its table (schema/census.go). journal/indexes/one-reading.md has the alternatives.
+
+func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit == 0 || req.Total) }
+
+// countPage counts the rows in one page of a table, and returns the cursor of the next.
+type countPage func(ctx context.Context, cursor []byte) (rows uint64, next []byte, _ error)
+
+// addUp counts pages for as long as it may. The cursor that it returns is empty if it has counted the last.
+func addUp(b *budget, cursor []byte, count countPage) (total uint64, _ []byte, _ error) {
+	for {
+		rows, next, err := count(b.context(), cursor)
+		if err != nil && b.mayStopEarly() {
+			return total, cursor, nil
+		} else if err != nil {
+			return 0, nil, err
+		}
+		total, cursor, b.advanced = total+rows, next, true
+		if len(cursor) == 0 || b.searchedEnough() {
+			return total, cursor, nil
+		}
+	}
+}
+
+func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.QueryReply, error) {
+	b := d.newBudget(ctx)
+	defer b.release()
+	req = req.CloneVT()
+	req.Limit, req.Total, req.MaxBytes = schema.MaxLimit, false, 0
+	if req.Index == "" {
+		return d.countPartition(b, req)
+	}
+	if schema.IsCensusCursor(req.Cursor) {
+		return d.census(b, req)
+	}
+	if _, _, err := d.indexOf(b.context(), req); err != nil { // A new client has yet to learn the format.
+		return nil, err
+	}
+	req.Total = !version.Lacks(d.View().Format, version.Format5)
+	page, err := d.page(b.context(), req)
+	if err != nil {
+		return nil, err
+	} else if page.Cursor != "" || page.StoppedEarly {
+		return d.census(b, req)
+	}
+	return &api.QueryReply{Count: page.Count, LagMs: page.LagMs}, nil
+}
+
+func (d *Dispatcher) countPartition(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
+	total, cursor, err := addUp(b, []byte(req.Cursor), func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+		asked := req.CloneVT() // A try that was withdrawn from a shard on this node may still hold the last request.
+		asked.Cursor = string(cursor)
+		page, err := d.page(ctx, asked)
+		return page.GetCount(), []byte(page.GetCursor()), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, LagMs: new(uint32)}, nil
+}
+
+// indexOf returns the index that a query names.
+func (d *Dispatcher) indexOf(ctx context.Context, req *api.QueryRequest) (x *schema.Index, local bool, _ error) {
+	if err := d.resolve(ctx, d.Deadline(ctx, time.Now()), func(view *topology.View) (err error) {
+		_, x, err = d.readyIndex(view, req.Table, req.Index)
+		if local = errors.Is(err, errAtBase); local {
+			table := view.TableNamed(req.Table)
+			x, err = schema.NewIndex(table, topology.LocalIndexNamed(table, req.Index).Definition), nil
+		}
+		return err
+	}); err != nil {
+		return nil, false, WithCause(ctx, err)
+	}
+	return x, local, nil
+}
+
+// census begins the census for a query of an index, or goes on with it. That of a local index reads only one partition.
+func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
+	x, local, err := d.indexOf(b.context(), req)
+	if err != nil {
+		return nil, err
+	}
+	query, resumed := req.CloneVT(), schema.IsCensusCursor(req.Cursor)
+	if resumed {
+		query.Cursor = ""
+	}
+	var cursor []byte
+	p, err := x.Plan(query)
+	if err == nil && resumed {
+		cursor, err = p.ResumeCensus(req.Cursor)
+	}
+	if err != nil {
+		return nil, err
+	}
+	count := d.censusOfTable(p, &api.ScanRequest{Table: req.Table, Filter: req.Where()})
+	if local {
+		count = d.censusOfPartition(p, req)
+	}
+	b.advanced = !resumed // To have come to the census is a step.
+	ended := false
+	total, cursor, err := addUp(b, cursor, func(ctx context.Context, cursor []byte) (rows uint64, next []byte, err error) {
+		rows, next, err = count(ctx, cursor)
+		ended = err == nil && len(next) == 0
+		return rows, next, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.QueryReply{Count: total, StoppedEarly: !ended, LagMs: new(uint32)}
+	if !ended {
+		reply.Cursor = p.CensusCursor(cursor)
+	}
+	return reply, nil
+}
+
+func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) countPage {
+	return func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+		page, err := d.page(ctx, &api.QueryRequest{
+			Table: req.Table, Match: req.Match, Filter: req.Filter, Tokens: req.Tokens,
+			Project: p.CensusPaths(), Limit: schema.MaxLimit, Cursor: string(cursor),
+		})
+		return rowsOfAll(p, page.GetRecords()), []byte(page.GetCursor()), err
+	}
+}
+
+func (d *Dispatcher) censusOfTable(p *schema.Plan, table *api.ScanRequest) countPage {
+	charged := 0 // Each page takes the memory of the last.
+	return func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
+		asked := table.CloneVT()
+		asked.Project, asked.Limit, asked.Cursor = p.CensusPaths(), schema.MaxLimit, cursor
+		s, err := d.newScan(asked)
+		if err != nil {
+			return 0, nil, err
+		}
+		s.charged = charged
+		page, err := s.read(ctx)
+		charged = s.charged
+		return rowsOfAll(p, page.GetRecords()), page.GetCursor(), err
+	}
+}
+
+func rowsOfAll(p *schema.Plan, records [][]byte) (rows uint64) {
+	for _, doc := range records {
+		rows += p.RowsOf(doc)
+	}
+	return rows
+}
+
+// census counts all of an index, or of one segment. No one shard could, since a record may move from one value to another.
+func (s *scan) census(b *budget) (*api.ScanReply, error) {
+	if err := s.divide(b.context()); err != nil {
+		return nil, err
+	}
+	p, err := s.order.ScanPlan(&api.ScanRequest{Span: s.segment, Count: true, Project: s.req.Project, Filter: s.req.Filter})
+	if err != nil {
+		return nil, err
+	}
+	table := &api.ScanRequest{Table: s.req.Table, Filter: s.req.Filter, Tokens: s.req.Tokens, Bulk: s.req.Bulk}
+	if s.order.Local() {
+		table.Segment, table.Segments = s.req.Segment, s.req.Segments
+	}
+	if s.page.Count, s.at.inTable, err = addUp(b, s.at.inTable, s.censusOfTable(p, table)); err != nil {
+		return nil, err
+	}
+	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
+		s.page.Cursor = s.at.encode(s.req)
+	}
+	return s.page, nil
+}

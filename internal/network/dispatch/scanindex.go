@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+)
+
+// A row of an index moves when its sort fields change. It stays on its shard, so one reply of that shard has it once,
+// but two replies in a row may have it twice or not at all. Hence a page of an index takes one reply of each shard.
+// A shard whose reply proves too short is asked again from the beginning of the page, and that reply replaces its first.
+
+// askStep is how many times as much a shard is then asked for.
+const askStep = 4
+
+// readIndex adds all the rows that the page gets of the span.
+func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {
+	rows, horizon, err := s.readAtOnce(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A record that has changed its value may be in the replies of two shards.
+	listed := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		if s.full() {
+			return false, nil
+		}
+		if id := string(s.order.ScanRowID(row.key)); !listed[id] {
+			listed[id] = true
+			s.add(row)
+		}
+	}
+	s.at.after, s.page.StoppedEarly = horizon, horizon != nil && !s.full()
+	return horizon == nil, nil
+}
+
+// readAtOnce returns the span's next rows, and the key up to which they are complete, or nil if they are the last.
+func (s *scan) readAtOnce(ctx context.Context) (_ []scanRow, horizon []byte, _ error) {
+	mostRows := min(s.rows, schema.MaxLimit)
+	rows, size := min(mostRows/len(s.parts)+spareRows, mostRows), max(s.bytes/len(s.parts), 1)
+	for short := s.parts; len(short) > 0; rows, size = min(askStep*rows, mostRows), min(askStep*size, s.bytes) {
+		for _, p := range short {
+			*p = scanPart{span: p.span, shard: p.shard, end: s.at.after}
+		}
+		if err := s.askInTurns(ctx, short, rows, size); err != nil {
+			return nil, nil, err
+		}
+		if rows == mostRows && size == s.bytes {
+			break
+		}
+		// A shard that has stopped early would do so again, and the page can go no further than that.
+		end := s.pageEnd()
+		for _, p := range s.parts {
+			if p.stoppedEarly && p.endsBefore(end) {
+				end = p.end
+			}
+		}
+		short = slices.DeleteFunc(slices.Clone(s.parts), func(p *scanPart) bool { return !p.endsBefore(end) })
+	}
+	horizon = earliestEnd(s.parts)
+	return takeThrough(s.parts, horizon), horizon, nil
+}
+
+// endsBefore reports whether the part may have further rows up to a key. A nil key is the end of the span.
+func (p *scanPart) endsBefore(key []byte) bool {
+	return len(p.end) > 0 && (key == nil || bytes.Compare(p.end, key) < 0)
+}

@@ -1,0 +1,6 @@
+package base
+
+import "github.com/ledgerline/ledgerline/internal/meta/version"
+
+// hasFormat5 reports whether the leader may log and send what only data format 5 has.
+func (l *leader) hasFormat5() bool { return !version.Lacks(l.term.View().Format, version.Format5) }

@@ -1,0 +1,67 @@
+package base
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A slow link may need many seconds for a pull of one large row, so a pull that has run out of time gets twice as much
+// for its next try. But a round must not wait so long for a parent that is down, since the other parents' last rows
+// would wait too. It goes on without such a pull, and a later round takes the answer.
+
+const (
+	roundPatience                  = time.Second
+	minPullTimeout, maxPullTimeout = roundPatience, 32 * time.Second
+)
+
+// pulling is how a child's pulls from one parent fare.
+type pulling struct {
+	timeout time.Duration
+	// last is the latest pull, until a round has taken its answer.
+	last *openPull
+}
+
+type openPull struct {
+	from  *wire.Copy
+	reply *wire.Reply
+	// wake, unless nil, ends a round's wait.
+	wake func()
+}
+
+// pull calls done within roundPatience. The reply is nil if none has come by then.
+func (c *child) pull(from *wire.Copy, done func(*wire.Reply)) {
+	p := cmp.Or(c.pulls[from.Parent], &pulling{timeout: minPullTimeout})
+	c.pulls[from.Parent] = p
+	if p.last == nil || !p.last.from.EqualVT(from) { // The child may have begun again.
+		p.last = c.sendPull(p, from)
+	}
+	call := p.last
+	wake := sync.OnceFunc(func() {
+		if call.reply != nil {
+			p.last = nil
+		}
+		done(call.reply)
+	})
+	if call.wake = wake; call.reply != nil {
+		wake()
+	} else if p.timeout > roundPatience {
+		c.term.After(roundPatience, wake)
+	}
+}
+
+func (c *child) sendPull(p *pulling, from *wire.Copy) *openPull {
+	call, began := &openPull{from: from}, c.term.Now()
+	req := &wire.Request{Op: &wire.Request_Pull{Pull: &wire.Pull{From: from, Wait: c.caughtUp}}}
+	c.term.Call(from.Parent, req, p.timeout, func(reply *wire.Reply) {
+		if took := c.term.Now() - began; p.last == call && (reply.Error == nil || took >= p.timeout/2) {
+			p.timeout = min(max(2*took, minPullTimeout), maxPullTimeout)
+		}
+		if call.reply = reply; call.wake != nil {
+			call.wake()
+		}
+	})
+	return call
+}

@@ -1,0 +1,102 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/shard/index/state"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A total counts a range that may be too long for one reading. It reads one stretch after another, and lets the lane do
+// other work in between. Meanwhile it is told of every entry that is removed, as one is whenever a row moves.
+// If it had yet to read that entry, it checks the record instead. Either way it has then met the record,
+// and passes over it wherever it turns up. So it holds only the records that leave their places while it runs.
+
+// total is what a scan needs besides in order to count.
+type total struct {
+	lo, hi []byte // what is left of the range
+	count  uint64
+	// removed has the entries that were removed from there since the last reading.
+	removed []candidate
+}
+
+func (sc *scan) beginTotal() {
+	sc.total = &total{lo: sc.plan.Lo, hi: sc.plan.Hi}
+	sc.server.totals = append(sc.server.totals, sc)
+	sc.readStretch()
+}
+
+func (sc *scan) readStretch() {
+	t := sc.total
+	if sc.checked = 0; sc.req.Answered() || !sc.read(t.lo, t.hi, schema.MaxLimit, sc.plan.roundBytes) {
+		return
+	}
+	switch {
+	case sc.readTo == nil:
+		t.lo = t.hi
+	case sc.plan.Descending:
+		t.hi = sc.readTo
+	default:
+		t.lo = append(slices.Clip(sc.readTo), 0)
+	}
+	sc.pending, t.removed = append(sc.pending, t.removed...), nil
+	sc.round()
+}
+
+// countOn follows a round. The last quarter of the time is left for the answer that there was too little.
+func (sc *scan) countOn() {
+	t, env := sc.total, sc.server.env
+	t.count, sc.found = t.count+uint64(len(sc.found)), sc.found[:0]
+	switch {
+	case len(sc.pending) == 0 && sc.readTo == nil:
+		sc.total = nil
+		sc.done(page{count: t.count, lag: sc.lag})
+	case env.Now() > (sc.halfTime+sc.req.Deadline)/2 || sc.req.Abandoned():
+		sc.total = nil
+		sc.done(page{stoppedEarly: true, lag: sc.lag})
+	case len(sc.pending) > 0:
+		sc.round()
+	default:
+		env.After(0, func() { env.Share(sc.req, sc.readStretch) })
+	}
+}
+
+// NoteVisible must be called as the Entries begin to reflect some mutations.
+func (s *Server) NoteVisible(mutations []*wire.Mutation) {
+	if len(s.totals) == 0 {
+		return
+	}
+	s.dropEndedTotals()
+	for _, sc := range s.totals {
+		for _, change := range mutations {
+			if change.Op == wire.Mutation_DELETE && state.Within(change.Key, sc.plan.Lo, sc.plan.Hi) {
+				sc.noteRemoved(state.Entry{Key: change.Key, RecordAt: int(change.RecordAt)})
+			}
+		}
+		sc.req.Reserve(s.env.Rand(), sc.metBytes+sizeOfCandidates(sc.total.removed))
+	}
+}
+
+func (sc *scan) noteRemoved(e state.Entry) {
+	if t := sc.total; !sc.hasMet(e) && state.Within(e.Key, t.lo, t.hi) {
+		t.removed = append(t.removed, candidateOf(e))
+	}
+	sc.meet(e)
+}
+
+func (s *Server) dropEndedTotals() {
+	s.totals = slices.DeleteFunc(s.totals, func(sc *scan) bool { return sc.total == nil || sc.req.Answered() })
+}
+
+// sum adds up the parts of a spread value's total. An entry stays in its bucket for as long as its value does.
+func sum(parts []page) (all page) {
+	for _, part := range parts {
+		all.count, all.lag = all.count+part.count, max(all.lag, part.lag)
+		all.stoppedEarly = all.stoppedEarly || part.stoppedEarly
+	}
+	if all.stoppedEarly {
+		all.count = 0
+	}
+	return all
+}

@@ -1,0 +1,87 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/shard/index/query"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// queryAmidMoves gives some of the orders other places whenever the query waits for its checks.
+func (x build) queryAmidMoves(q *api.QueryRequest, ids []string, rng *rand.Rand) *call {
+	checks := x.Hold(sent(check))
+	for page := x.query(q); ; {
+		x.Run(time.Millisecond)
+		if page.reply != nil {
+			checks.Release()
+			return page
+		}
+		for range 10 {
+			x.open(ids[rng.IntN(len(ids))], rng.IntN(len(ids))).succeeds()
+		}
+		steps := checks.Steal()
+		checks = x.Hold(sent(check))
+		for _, step := range steps {
+			step.Take()
+		}
+	}
+}
+
+func TestOneReplyHasEachOrderThatAlwaysMatchedOnce(t *testing.T) {
+	isOpen := []*api.Condition{{Field: "open", Value: record.Bool(true)}}
+	for seed, c := range []struct{ rows, width int }{{5, 1}, {200, 1}, {900, 1}, {900, 4}, {2500, 1}, {5000, 4}} {
+		t.Run(fmt.Sprint(c.rows, " rows in ", c.width), func(t *testing.T) {
+			s, rng := begin(t), rand.New(rand.NewPCG(uint64(seed), 0))
+			orders := s.ready(fourShards())
+			if c.width > 1 {
+				orders.spread(4).succeeds()
+				s.Run(time.Second)
+			}
+			var ids []string
+			for i := range c.rows {
+				ids = append(ids, fmt.Sprintf("%04d", i))
+				s.open(ids[i], i).succeeds()
+			}
+			s.Run(time.Second)
+			for _, q := range []*api.QueryRequest{{Full: true}, {Filter: isOpen, Descending: true}, {}} {
+				if q.Limit = 1000; c.rows < 1000 {
+					got := slices.Sorted(slices.Values(orders.queryAmidMoves(q.CloneVT(), ids, rng).ids()))
+					s.expect(slices.Equal(got, ids), "the page has %d of %d rows", len(got), len(ids))
+				}
+				q.Count, q.Total = true, true
+				got := orders.queryAmidMoves(q, ids, rng).succeeds().reply.GetQuery()
+				s.expect(int(got.Count) == c.rows && got.Cursor == "", "the total is %v, of %d rows", got, c.rows)
+			}
+		})
+	}
+}
+
+func TestATotalThatHasNoTimeSaysSo(t *testing.T) {
+	s := begin(t)
+	s.openWithDisputes(300, func(int) int { return 0 }, 1)
+	orders := s.ready(openOrders())
+	checks := s.Hold(sent(check))
+	total := orders.query(&api.QueryRequest{Filter: disputed, Count: true, Total: true})
+	s.Run(timeout * 7 / 8)
+	checks.Release()
+	got := total.succeeds().reply.GetQuery()
+	s.expect(got.StoppedEarly && got.Count == 0 && got.Cursor == "", "the total is %v", got)
+}
+
+func TestALargeRowAfterSmallOnesIsCheckedInTheMemoryOfAFewPages(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	for i := range 100 {
+		s.put(fmt.Sprint(i), `"merchant":1,"open":true,"at":%d,"note":%q`, i, strings.Repeat("x", 390_000*(i/99))).succeeds()
+	}
+	s.Run(time.Second)
+	orders.shard().Memory = quota.NewPool(2 * query.MaxPageBytes)
+	s.expect(len(orders.query(&api.QueryRequest{Full: true}).ids()) == 100, "the page is short")
+}

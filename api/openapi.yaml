@@ -611,7 +611,7 @@ components:
           description: One for each write, in their order. That of a check is empty.
           items: {anyOf: [{$ref: "#/components/schemas/Written"}, {type: object, maxProperties: 0}]}
         tokens: {type: object, description: One for each table that was written., additionalProperties: {type: string}}
-        cut: {type: boolean, description: Some records are left out since those before them have passed 6 MiB.}
+        cut: {type: boolean, description: A node of version 0.1.0 has left out the records beyond the first 6 MiB.}
     Row:
       type: object
       required: [record]
@@ -774,6 +774,7 @@ components:
             version: *integer
             index: {type: string, description: "With `duplicate`: the unique index."}
             item: {type: integer, description: "The part of a transaction that caused it, counted from 0."}
+            cut: {type: boolean, description: The record existed but is left out for its size.}
             others: {type: array, items: {type: object}, description: The refusals of further parts that were found.}
             retry_after_ms: *integer
             cluster_time_ms: *integer

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/base64"
 	stdjson "encoding/json"
 	"errors"
 	"reflect"
@@ -23,15 +24,12 @@ var goValues = json.JoinOptions(
 	json.MatchCaseInsensitiveNames(false), // See names.go.
 	json.WithMarshalers(json.JoinMarshalers(
 		json.MarshalFunc(marshalBytes),
-		json.MarshalFunc(func(n stdjson.Number) ([]byte, error) { return []byte(n), nil }),
+		json.MarshalToFunc(func(to *jsontext.Encoder, n stdjson.Number) error { return jsonv1.Number(n).MarshalJSONTo(to) }),
 		json.MarshalFunc(marshalTime),
 	)),
 	json.WithUnmarshalers(json.JoinUnmarshalers(
-		unmarshalWith(func(v Value) ([]byte, bool) { return v.Bytes() }),
-		unmarshalWith(func(v Value) (stdjson.Number, bool) {
-			text, ok := v.Number()
-			return stdjson.Number(text), ok
-		}),
+		unmarshalWith(bytesIn),
+		unmarshalWith(numberIn),
 		unmarshalWith(func(v Value) (any, bool) { return v.Any(), true }),
 	)),
 )
@@ -48,6 +46,24 @@ func marshalTime(t time.Time) ([]byte, error) {
 		return nil, errors.New("a time must be in the years 0 to 9999")
 	}
 	return t.AppendFormat(nil, sortableTime), nil
+}
+
+// bytesIn takes base64 text too, which is what encoding/json makes of bytes inside a MarshalJSON method.
+func bytesIn(v Value) ([]byte, bool) {
+	if text, ok := v.Text(); ok {
+		b, err := base64.StdEncoding.DecodeString(text)
+		return b, err == nil
+	}
+	return v.Bytes()
+}
+
+// numberIn takes text that spells a number too, which is what the tag ",string" makes of one.
+func numberIn(v Value) (stdjson.Number, bool) {
+	if v.Kind() == KindText {
+		v, _ = ValueFromJSON(v.Raw()) // After an error that is no number.
+	}
+	text, ok := v.Number()
+	return stdjson.Number(text), ok
 }
 
 func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
@@ -68,6 +84,8 @@ func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
 // Marshal converts a struct or a map by the rules and tags of encoding/json,
 // except that a []byte other than nil becomes bytes, and a time.Time becomes RFC 3339
 // text in UTC with nine decimals, which sorts in time order. A Doc is returned as it is.
+//
+// A type with a MarshalJSON method is stored as that spells it. A struct that embeds a time.Time has such a method.
 func Marshal(from any) (Doc, error) {
 	if doc, ok := from.(Doc); ok {
 		return doc, nil

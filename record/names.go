@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"reflect"
 	"slices"
@@ -82,7 +83,9 @@ func appendFor(dst []byte, v Value, t reflect.Type) (_ []byte, err error) {
 		if n, whole := v.Int(); whole {
 			v = Int(n)
 		}
-	case t == nil || !isMap && v.Kind() != KindList || unmarshalsItself(t):
+	case t == nil || !isMap && v.Kind() != KindList:
+	case unmarshalsItself(t):
+		v = withBase64(v, t)
 	case isMap && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map):
 		return appendFieldsFor(dst, doc, t)
 	case !isMap && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):
@@ -99,6 +102,33 @@ func appendFor(dst []byte, v Value, t reflect.Type) (_ []byte, err error) {
 		return append(dst, ']'), nil
 	}
 	return v.AppendJSON(dst), nil
+}
+
+// withBase64 returns a value with text in place of the bytes that some []byte within a Go type is to take.
+// An UnmarshalJSON method usually hands its JSON to encoding/json, which knows no other spelling.
+func withBase64(v Value, t reflect.Type) Value {
+	switch t = pointee(t); {
+	case v.Kind() == KindBytes && t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8 && !unmarshalsItself(t):
+		return Text(base64.StdEncoding.EncodeToString(v.Raw()))
+	case v.Kind() == KindList && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):
+		var items []Value
+		for item := range v.Items() {
+			items = append(items, withBase64(item, t.Elem()))
+		}
+		return List(items...)
+	case v.Kind() == KindMap && (t.Kind() == reflect.Struct || t.Kind() == reflect.Map):
+		var respelled Doc
+		for name, inner := range Doc(v.Raw()).All() {
+			if t.Kind() == reflect.Map {
+				inner = withBase64(inner, t.Elem())
+			} else if field, _ := fieldFor(name, v.Raw(), fieldsOf(t)); field != nil {
+				inner = withBase64(inner, field.of)
+			}
+			respelled = respelled.With(string(name), inner)
+		}
+		return Map(respelled)
+	}
+	return v
 }
 
 func unmarshalsItself(t reflect.Type) bool {

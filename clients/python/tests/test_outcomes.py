@@ -44,6 +44,7 @@ class BlockingTest(unittest.TestCase):
                 text = json.dumps(reply).encode()
                 self.send_response_only(404 if "error" in reply else 200)
                 self.send_header("Ledgerline-Time", str(time.time_ns() // 10**6))
+                self.send_header("Ledgerline-Cluster", "first")
                 self.send_header("Content-Length", str(len(text)))
                 self.end_headers()
                 step = 1 if seconds_per_byte else len(text)
@@ -101,6 +102,35 @@ class BlockingTest(unittest.TestCase):
             results = self.call(nodes, lambda db: db.table("t").get_all([KEY]), timeout=5)
             results += self.call(nodes, lambda db: db.table("t").write_all([Put(KEY)]), timeout=5)
         self.assertEqual([type(result) for result in results], [ledgerline.Row, ledgerline.Written])
+
+    def test_a_condition_from_an_iterator_guards_every_write_that_it_is_given_to(self) -> None:
+        sent = []
+
+        def note(body: Any) -> Any:
+            sent.append(body["writes"][0]["delete"]["condition"])
+            return {"results": [WRITTEN], "tokens": {}}
+
+        terms: Any = iter([("a", "exists")])
+        node, write = self.node(note), Delete(KEY, condition=[{"and": terms}])
+        self.call(node, lambda db: db.transact([("t", write)]))
+        self.call(node, lambda db: db.table("t").write_all([write]))
+        self.assertEqual(sent, [[{"and": [{"field": "a", "op": "exists"}]}]] * 2)
+        self.assertRaises(ledgerline.Invalid, self.call, node, lambda db: db.table("t").delete(KEY, condition=terms))
+
+    def test_any_answer_of_a_table_binds_the_client_to_its_cluster(self) -> None:
+        absent = {"code": "not_found", "message": "none"}
+        clients = []
+
+        def read(db: Any) -> Any:
+            clients.append(db)
+            return db.transact_get([("t", KEY)])
+
+        replies = [{"results": [{"error": absent}]}, {"error": absent}, {"error": {**absent, "reason": "no_table"}}]
+        node = self.node(lambda _: replies.pop(0))
+        while replies:
+            with suppress(ledgerline.NotFound):
+                self.call(node, read)
+        self.assertEqual([db.cluster for db in clients], ["first", "first", None])
 
     def test_a_slow_reply_may_take_all_of_the_timeout_and_no_more(self) -> None:
         node = self.node(lambda _: {"record": KEY, "version": 1}, seconds_per_byte=0.06)

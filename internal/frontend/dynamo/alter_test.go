@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -47,6 +48,7 @@ func (f *contested) Alter(_ context.Context, req *api.AlterRequest) (*api.AlterR
 func (f *contested) try(t *testing.T, attempt int, operation, members string) (reply string) {
 	r, w := newCall(t.Context(), operation), httptest.NewRecorder()
 	r.Header.Set(invocationHeader, uuid.UUID{1}.String())
+	r.Header.Set("X-Amz-Date", time.Now().UTC().Format("20060102T150405Z"))
 	r.Header.Set("Amz-Sdk-Request", fmt.Sprint("attempt=", attempt))
 	Serve(t.Context(), f, nil, w, r, []byte(`{"TableName":"orders"`+members+`}`), func() {})
 	return w.Body.String()
@@ -113,5 +115,37 @@ func TestNoFeedIsSwitchedOnUnderAnotherCallersStream(t *testing.T) {
 	reply := f.try(t, 1, "UpdateTable", `,"StreamSpecification":{"StreamEnabled":true,"StreamViewType":"KEYS_ONLY"}`)
 	if len(f.made) != 1 || !strings.Contains(reply, "ResourceInUseException") {
 		t.Errorf("it made %v, and got %.200s", f.made, reply)
+	}
+}
+
+// unindexing refuses every transaction, as a shard does with an item that fits no index.
+type unindexing struct{ *fake }
+
+func (unindexing) Transact(context.Context, *api.TransactRequest) (*api.TransactReply, error) {
+	return nil, api.Errorf(api.Error_INVALID, "it cannot be indexed").OfPart(0)
+}
+
+func TestOnlyAShardRefusesARepeatedWriteForAnIndex(t *testing.T) {
+	const item = `,"Item":{"pk":{"S":"a"},"sk":{"N":"1"},"tag":{"NULL":true}}`
+	const transaction = `,"ClientRequestToken":"t","TransactItems":[{"Put":{"TableName":"orders"` + item + `}}]`
+	const mismatch = "Type mismatch for Index Key"
+	f := newContested(t, nil)
+	f.table.LocalIndexes = nil
+	for operation, members := range map[string]string{
+		"PutItem":            item,
+		"BatchWriteItem":     `,"RequestItems":{"orders":[{"PutRequest":{` + item[1:] + `}}]}`,
+		"ExecuteStatement":   `,"Statement":"INSERT INTO orders VALUE {'pk': 'a', 'sk': 1, 'tag': NULL}"`,
+		"TransactWriteItems": transaction,
+	} {
+		for attempt, refused := range map[int]bool{1: members != transaction, 2: false} {
+			if reply := f.try(t, attempt, operation, members); strings.Contains(reply, "__type") != refused {
+				t.Errorf("try %d of %s got %s", attempt, operation, reply)
+			}
+		}
+	}
+	w := httptest.NewRecorder()
+	Serve(t.Context(), unindexing{f.fake}, nil, w, newCall(t.Context(), "TransactWriteItems"), []byte("{"+transaction[1:]+"}"), func() {})
+	if !strings.Contains(w.Body.String(), mismatch) {
+		t.Errorf("a new transaction got %s", w.Body)
 	}
 }

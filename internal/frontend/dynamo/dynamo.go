@@ -112,12 +112,12 @@ var operations = map[string]operation{
 	"Query":          {decoded((*call).query), dataTimeout, false},
 	"Scan":           {decoded((*call).scan), dataTimeout, false},
 
-	"TransactWriteItems": {decoded((*call).transactWriteItems), dataTimeout, true},
+	"TransactWriteItems": {reworded((*call).transactWriteItems), dataTimeout, true},
 	"TransactGetItems":   {decoded((*call).transactGetItems), dataTimeout, false},
 
 	"ExecuteStatement":      {decoded((*call).executeStatement), dataTimeout, true},
 	"BatchExecuteStatement": {decoded((*call).batchExecuteStatement), dataTimeout, true},
-	"ExecuteTransaction":    {decoded((*call).executeTransaction), dataTimeout, true},
+	"ExecuteTransaction":    {reworded((*call).executeTransaction), dataTimeout, true},
 
 	streamsPrefix + "ListStreams":      {decoded((*call).listStreams), dataTimeout, false},
 	streamsPrefix + "DescribeStream":   {decoded((*call).describeStream), dataTimeout, false},
@@ -172,6 +172,8 @@ type call struct {
 	writes  bool
 	// requestID is for the call's writes, if it has any.
 	requestID []byte
+	// repeats says that an earlier try may have been made. excused says that a check has been waived for that (retries.go).
+	repeats, excused bool
 	// subject is the table that the call changes, as it was read. changed says that one of its changes has been made.
 	subject *api.Table
 	changed bool
@@ -205,6 +207,7 @@ func Serve(
 	var err error
 	if op.writes {
 		c.requestID, err = stamp(r, backend.ClusterTime(), backend.RequestRetention())
+		c.repeats = c.requestID != nil && IsRetry(r)
 	}
 	if err == nil {
 		err = op.serve(c)

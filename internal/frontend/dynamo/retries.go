@@ -52,6 +52,7 @@ func stampAs(invocation [16]byte, r *http.Request, now time.Time, retention time
 
 // stampByToken has a ClientRequestToken stand for the call, so that the application's own retries are known too.
 func (c *call) stampByToken(token string) (err error) {
+	c.repeats = !c.excused
 	digest, now := sha256.Sum256([]byte(token)), c.backend.ClusterTime()
 	c.requestID = schema.StampRequestID(now, [16]byte(digest[:])).Bytes()
 	if _, unsigned := sigv4.SignedAt(c.request); unsigned == nil {
@@ -66,6 +67,34 @@ func (c *call) identify(w *api.WriteRequest) *api.WriteRequest {
 		w.RequestId, w.Stamped, w.Retry = c.requestID, true, IsRetry(c.request)
 	}
 	return w
+}
+
+// checkWrite applies a check to a table. A write that may have been made already is not refused for a global index, since
+// that may have been added since. The shard looks for the earlier result, and makes the same check if there is none.
+func (c *call) checkWrite(t table, check func(table) error) error {
+	err := check(t)
+	if err == nil || !c.repeats || len(t.Indexes) == 0 {
+		return err
+	}
+	bare := t.CloneVT()
+	if bare.Indexes = nil; check(table{bare}) != nil {
+		return err
+	}
+	c.excused = true
+	return nil
+}
+
+// reworded makes an operation of a transaction. If a shard cancels that after a check was waived, the check is made after
+// all, so that the refusal is in DynamoDB's words. SDKs give every transaction a token, so this is no rare case.
+func reworded[Request any](serve func(*call, *Request) error) func(*call) error {
+	return func(c *call) error {
+		err := decoded(serve)(c)
+		if err == nil || !c.excused || translate(err).reasons == nil {
+			return err
+		}
+		c.repeats = false
+		return decoded(serve)(c)
+	}
 }
 
 // untimely reports whether a try was refused for the time of its signing.

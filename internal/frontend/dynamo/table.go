@@ -27,7 +27,7 @@ func (c *call) withTable(name string, check func(table) error) (table, error) {
 		case t == nil:
 			return table{}, notFound("")
 		}
-		return table{t}, check(table{t})
+		return table{t}, c.checkWrite(table{t}, check)
 	}
 	t, err := try(false)
 	if err == nil || asError(err).GetCode() == api.Error_FORBIDDEN {

@@ -41,6 +41,7 @@ var errSilent = errors.New("it does not answer")
 // half until it says anything. A node that is merely slow with some requests
 // answers the ping, and is left in peace. So is one whose answers this process
 // has been too busy to read: asking other replicas too would make it busier yet.
+// Nor is a node silent while a part of an answer comes in, or the requests ahead of the ping are getting through to it.
 // False alarms make both halves longer for a while: see router.Patience.
 type link struct {
 	owner *Dispatcher
@@ -85,6 +86,33 @@ type connection struct {
 	queue *outbox.Queue
 	// It is served by this lane, of so many that the node has.
 	lane, lanes int
+	// These are under the link's lock. The first two are counts of the connection's bytes, as they were last noted.
+	// The ping has arrived once pingEnd bytes have been delivered.
+	received, delivered, pingEnd int64
+}
+
+// notePing follows the queuing of a ping. It does nothing for nil.
+func (c *connection) notePing() {
+	if c != nil {
+		_, c.delivered = c.conn.Sent()
+		c.pingEnd = 0
+	}
+}
+
+// advanced reports whether bytes have come since the last look, or have gone ahead of a ping that is still on its way.
+// Those behind a ping do not count, since the kernel of a frozen node takes them too. It is false for nil.
+func (c *connection) advanced(pinged bool) bool {
+	if c == nil {
+		return false
+	}
+	received, delivered := c.received, c.delivered
+	if c.received = c.conn.Received(); pinged {
+		// The ping's place is noted at the first look after it, since it may have been queued before the connection was open.
+		queued := int64(c.queue.Bytes())
+		written, now := c.conn.Sent()
+		c.delivered, c.pingEnd = now, cmp.Or(c.pingEnd, written+queued)
+	}
+	return c.received > received || c.delivered > delivered && c.delivered < c.pingEnd
 }
 
 func (d *Dispatcher) link(node api.NodeID) *link {
@@ -181,11 +209,15 @@ func (l *link) check() (suspected bool) {
 		return false
 	case quiet < half:
 		next = l.quietSince + half
+	case l.open.Load().advanced(l.pinged):
+		l.quietSince = now
+		l.suspect.Store(false)
 	case l.behind.Load():
 	case !l.pinged:
 		// The ping gets its half even if it was this process that stood still.
 		l.pinged, l.quietSince = true, now-half
 		l.enqueue(&api.NativeRequest{})
+		l.open.Load().notePing()
 		if l.main != nil {
 			l.main.askAfterNode()
 		}
@@ -241,7 +273,7 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	}
 	if err == nil {
 		conn.EndWhenRevoked(ctx, hangUp)
-		l.open.Store(&connection{conn, l.queue, api.LaneOf(hello.Shard, lanes), lanes})
+		l.open.Store(&connection{conn: conn, queue: l.queue, lane: api.LaneOf(hello.Shard, lanes), lanes: lanes, received: conn.Received()})
 		pump.Go(func() { hangUp(conn.Pump(ctx, l.queue)) })
 		err = read(ctx)
 	}
@@ -283,6 +315,9 @@ func (l *link) receive(replies *replyReader) error {
 			l.owner.patience.FalseAlarm(now)
 		}
 		l.quietSince, l.pinged, l.unheard = now, false, false
+		if open := l.open.Load(); open != nil {
+			open.received = open.conn.Received()
+		}
 		if l.suspect.Load() {
 			l.suspect.Store(false)
 		}

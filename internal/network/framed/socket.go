@@ -2,6 +2,7 @@ package framed
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/ledgerline/ledgerline/internal/network/poller"
 	"github.com/ledgerline/ledgerline/internal/sys/warm"
@@ -13,11 +14,23 @@ type socket struct {
 	*poller.Conn
 	mu   sync.Mutex
 	kept []byte
+	// written counts all that Write was given, and received what Read has returned.
+	written  int64
+	received atomic.Int64
+}
+
+func (s *socket) Read(into []byte) (int, error) {
+	n, err := s.Conn.Read(into)
+	if n > 0 {
+		s.received.Add(int64(n))
+	}
+	return n, err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.written += int64(len(data))
 	taken := 0
 	if len(s.kept) == 0 {
 		taken, _ = s.TryWrite(data) // After an error all is kept, and flush meets that error again.
@@ -66,3 +79,15 @@ func (c *Conn) ListParts(list *warm.List) {
 
 // Segments returns the kernel's counts for the connection.
 func (c *Conn) Segments() poller.Segments { return c.socket.Segments() }
+
+// Received returns how many bytes have been read, be they only a part of a message. Any goroutine may call it.
+func (c *Conn) Received() int64 { return c.socket.received.Load() }
+
+// Sent returns how many bytes have been written, and how many of those the other machine has acknowledged.
+// Where the kernel does not tell, all that it has taken count as that.
+func (c *Conn) Sent() (written, delivered int64) {
+	s := c.socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.written, s.written - int64(len(s.kept)+s.Unacknowledged())
+}

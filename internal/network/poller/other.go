@@ -103,6 +103,9 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 // HasUnread knows nothing here.
 func (*Conn) HasUnread() bool { return false }
 
+// Unacknowledged knows nothing here.
+func (*Conn) Unacknowledged() int { return 0 }
+
 // AwaitRoom returns when TryWrite is worth another try.
 func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 

@@ -67,9 +67,13 @@ func (q *quiet) tryWrite(data []byte) (int, error) {
 }
 
 // HasUnread reports whether the kernel has bytes for Read. It knows that only of a bare socket, or one that is served.
-func (c *Conn) HasUnread() bool {
-	var bytes int
-	ask := func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) }
+func (c *Conn) HasUnread() bool { return c.queued(unix.SIOCINQ) > 0 }
+
+// Unacknowledged returns how many bytes the kernel has taken and not yet delivered, as far as HasUnread would know.
+func (c *Conn) Unacknowledged() int { return c.queued(unix.SIOCOUTQ) }
+
+func (c *Conn) queued(queue uint) (bytes int) {
+	ask := func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), queue) }
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.fd >= 0 && !c.closed {
@@ -77,5 +81,5 @@ func (c *Conn) HasUnread() bool {
 	} else if c.quiet != nil {
 		_ = c.quiet.raw.Control(ask)
 	}
-	return bytes > 0
+	return bytes
 }

@@ -9,6 +9,8 @@ from typing import Any
 
 from . import _json
 from ._errors import (
+    ConditionFailed,
+    Duplicate,
     Error,
     Forbidden,
     Invalid,
@@ -134,16 +136,19 @@ class Transport:
             raise OutcomeUnknown(f"no usable reply from {address}: {cause!r}") from cause
         if isinstance(refusal, NotFound) and str(refusal).startswith(_UNKNOWN_PATH):
             raise Invalid(f"the node at {address} does not know this call, and may need an upgrade: {refusal}")
+        if not self.cluster and _is_from_a_table(path, reply):  # A cluster without tables may be a mistake.
+            self.cluster = response.header(_CLUSTER_HEADER.lower())
         if refusal:
             raise refusal
-        # A cluster without tables may be a mistake, and give way. A batch is answered though its table is missing.
-        if (
-            not self.cluster
-            and path.startswith("tables/")
-            and any("error" not in result for result in reply.get("results", [{}]))
-        ):
-            self.cluster = response.header(_CLUSTER_HEADER.lower())
         return reply
+
+
+def _is_from_a_table(path: str, reply: Any) -> bool:
+    """A batch is answered though its table is missing, so that takes a result, or an error that is about a record."""
+    errors = [result.get("error") for result in reply.get("results", [reply])]
+    return path.startswith(("tables/", "transact")) and any(
+        not error or type(from_reply(error)) in (NotFound, ConditionFailed, Duplicate) for error in errors
+    )
 
 
 def in_doubt(setback: Error, request_id: str | None) -> OutcomeUnknown:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import enum
 import os
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from typing import Any, ClassVar, Literal
 
@@ -51,6 +51,9 @@ class Write:
     # See journal/features/late-tries.md.
     retry: bool = False
 
+    def __post_init__(self) -> None:
+        self.condition = _unrolled(self.condition)
+
     def body(self) -> dict[str, object]:
         """Leaves out the request id, and whether it is a retry."""
         if self.retry and not self.request_id:
@@ -64,6 +67,7 @@ class Write:
         for name in "request_id", "retry":
             body.pop(name, None)
         if self.condition is not None:
+            self.condition = _unrolled(self.condition)  # It may have been assigned since.
             body["condition"] = spell(self.condition)
         return body
 
@@ -107,6 +111,18 @@ class Check(Write):
 
     op = "check"
     key: Fields
+
+
+def _unrolled(condition: Any) -> Any:
+    """Returns a write's condition with lists in place of its iterators, so that it is the same each time it is sent."""
+    if isinstance(condition, Mapping):
+        return {name: _unrolled(v) if name in ("and", "or", "not") else v for name, v in condition.items()}
+    if isinstance(condition, Iterator) and not (condition := list(condition)):
+        # It may have been used up by an earlier write, and no terms would always hold.
+        raise Invalid("the condition is an iterator that is empty or has been used up: give a list")
+    if isinstance(condition, list | tuple) and condition and not isinstance(condition[0], str):
+        return [_unrolled(term) for term in condition]
+    return condition
 
 
 def spell(condition: Any) -> object:

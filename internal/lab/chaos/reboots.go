@@ -50,7 +50,7 @@ func (n *nemesis) cloneAndWake() (string, func()) {
 }
 
 // dieDuringOutage has one of a shard's machines off until it is demoted, and then takes the power from a second for the
-// rest of the round. The first returns, and the shard can go on only by a tie-break.
+// rest of the round. The first returns, and the shard must wait for the second.
 func (n *nemesis) dieDuringOutage() (string, func()) {
 	shard, nodes := n.shard(api.Shard_BASE, api.Shard_INDEX)
 	if !n.damaged.IsZero() || len(nodes) != 3 {

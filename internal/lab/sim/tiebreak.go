@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/replication/membership"
-	"github.com/ledgerline/ledgerline/internal/replication/rejoin"
 )
 
 // tieAim has voters demoted soon, on enough machines for the catalog to outlast two that share a shard.
 func tieAim() *aim {
-	forget, lose := (*workload).forgetTieBreak, (*workload).loseDuringOutage
+	forget, lose := (*workload).forgetTie, (*workload).loseDuringOutage
 	return &aim{machines: maxMachines, losses: []func(*workload){forget, forget, lose}, absentAfter: time.Second / 2}
 }
 
@@ -42,9 +40,9 @@ func (w *world) loseDuringOutage() {
 	w.inject(outageLasts, w.loseSuspect)
 }
 
-// forgetTieBreak has the suspect go on with a demoted voter while the third is paused. Then the suspect's disk goes
+// forgetTie leaves the suspect alone with a demoted voter while the third is paused. Then the suspect's disk goes
 // back to before that, and it meets only the third, which knows of nothing. That often strikes just at the promotion.
-func (w *world) forgetTieBreak() {
+func (w *world) forgetTie() {
 	const together = 3 * time.Second
 	m := w.suspect
 	returner, third := w.tiedWithSuspect()
@@ -67,23 +65,5 @@ func (w *world) forgetTieBreak() {
 			}
 		}
 		w.during(together, forget)
-	})
-}
-
-// tieCanBeBroken reports whether a shard needs only the catalog, and no operator, to go on with its demoted voter.
-func (w *world) tieCanBeBroken(shard api.ShardID) bool {
-	return slices.ContainsFunc(w.processes(), func(p *process) bool {
-		meta, g, pending := p.stored(shard)
-		if !g.GetTieBreaks() || g.Unsealed || len(g.Voting()) != 2 || len(pending) > 0 || meta.Rejoining {
-			return false
-		}
-		at := slices.IndexFunc(g.Voting(), func(v *api.Member) bool { return v.Node == p.node })
-		givenUp := func(v *api.Member) bool { return rejoin.GivesUp(meta.Vector, v.Replica) }
-		if at < 0 || !w.runs(membership.Find(g.Voters, g.Demoted)) || slices.ContainsFunc(g.Voters, givenUp) {
-			return false
-		}
-		granted, node := w.view.Shard(shard).GetTieBreak(), w.view.Node(p.node)
-		free := granted.GetGroup() < g.Index || granted.Group == g.Index && granted.Replica == g.Voters[at].Replica
-		return free && !slices.Contains(node.GetFormerIncarnations(), meta.NormalIn)
 	})
 }

@@ -64,7 +64,7 @@ func (w *tie) waitsFor(m *machine) bool {
 	})
 }
 
-func TestADeathDuringAnOutageNeedsNoOperatorOnceThatIsOver(t *testing.T) {
+func TestADeathDuringAnOutageIsNamedAndOneGiveUpEndsTheWait(t *testing.T) {
 	t.Parallel()
 	for _, leaderDies := range []bool{false, true} {
 		for _, restored := range []bool{false, true} {
@@ -83,56 +83,32 @@ func TestADeathDuringAnOutageNeedsNoOperatorOnceThatIsOver(t *testing.T) {
 					w.demoted.disk = w.backup
 				}
 				w.demoted.boot()
-				w.mustWrite("after the outage")
-
-				dead.boot()
-				w.serves("once the dead machine is back after all")
-				w.sleep(3 * time.Second)
-				survivor.crash(true)
-				if w.mustWrite("without the survivor"); dead.hasShelved(w.id) {
-					w.fail("the replica that was silent is shelved")
+				if w.sleep(5 * time.Second); w.writes() || !w.waitsFor(dead) {
+					w.fail("the shard does not wait for the dead machine")
 				}
+				w.giveUp(dead)
+				w.mustWrite("after the give-up")
 			})
 		}
 	}
 }
 
-// The third replica was only paused, and has heard nothing. By its answer alone the old disk would go on with it.
-func TestAVoterThatHasForgottenItsTieBreakWaitsForTheDemotedOne(t *testing.T) {
+func TestATiedShardGoesOnOnceTheDeadMachineIsBack(t *testing.T) {
 	t.Parallel()
-	for _, reachesCatalog := range []bool{true, false} {
-		t.Run(fmt.Sprint("it reaches the catalog: ", reachesCatalog), func(t *testing.T) {
-			w := newTie(t)
-			chosen, third := w.follower, w.leader
-			backup := chosen.copyDisk()
-			third.crash(false)
-			w.sleep(2 * time.Second)
-			w.demoted.boot()
-			w.mustWrite("by the tie-break")
-
-			w.demoted.crash(false)
-			chosen.crash(true)
-			chosen.disk = backup
-			mend := func() {}
-			if !reachesCatalog {
-				mend = w.cutOffTogether([]*machine{chosen, third})
-			}
-			chosen.boot()
-			third.boot()
-			if w.sleep(5 * time.Second); w.writes() {
-				w.fail("the shard goes on without a write that it has acknowledged")
-			}
-			if w.waitsFor(w.demoted) != reachesCatalog {
-				w.fail("the reports do not show what the shard waits for: %v", w.reports())
-			}
-			mend()
-			w.demoted.boot()
-			w.mustWrite("once all are back")
-		})
+	w := newTie(t)
+	w.leader.crash(true)
+	w.demoted.boot()
+	w.sleep(5 * time.Second)
+	w.leader.boot()
+	w.serves("once the dead machine is back")
+	w.sleep(3 * time.Second)
+	w.follower.crash(true)
+	if w.mustWrite("without the survivor"); w.leader.hasShelved(w.id) {
+		w.fail("the replica that was silent is shelved")
 	}
 }
 
-func TestTheCatalogAnswersInPlaceOfADemotedVoter(t *testing.T) {
+func TestARebootNeedsNoAnswerFromADemotedVoter(t *testing.T) {
 	t.Parallel()
 	w := newTie(t)
 	for _, m := range []*machine{w.leader, w.follower} {
@@ -141,24 +117,8 @@ func TestTheCatalogAnswersInPlaceOfADemotedVoter(t *testing.T) {
 	}
 }
 
-// The demoted machine goes again just as the tie-break is granted, and the other voter comes back.
-func TestATieBreakThatWasNotUsedHoldsNoLaterRebootUp(t *testing.T) {
-	t.Parallel()
-	w := newTie(t)
-	w.leader.crash(false)
-	w.sleep(2 * time.Second)
-	w.demoted.parted = w.id
-	w.demoted.boot()
-	w.await("the tie-break", func() bool { return w.view.Shard(w.id).TieBreak != nil })
-	w.demoted.crash(true)
-	w.leader.boot()
-	w.sleep(shard.DefaultAbsentAfter + 3*time.Second)
-	w.follower.reboot()
-	w.mustWrite("after the reboot")
-}
-
 // The survivor's disk may be an old copy, and only the dead machine would have the writes since.
-func TestASurvivorThatHasRebootedGetsNoTieBreak(t *testing.T) {
+func TestASurvivorThatHasRebootedWaitsForTheDeadMachine(t *testing.T) {
 	t.Parallel()
 	w := newTie(t)
 	w.leader.crash(true)

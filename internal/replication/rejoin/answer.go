@@ -52,7 +52,6 @@ func (m *Machine) answerTo(q *wire.RejoinQuery, votes bool) *wire.RejoinAnswer {
 	if !version.Behind(m.node.View().Format) {
 		answer.Copied = m.node.Copied()
 	}
-	answer.ForBothVoters = m.speaksForBothVoters(changes)
 	if !q.Lineage.GetTrusted() && !livedThrough(q.From, q.Lineage.GetNonces(), m.record.LoggedUnder()) {
 		// The asker's log may be of another history, and reach as far without having what this replica has lost.
 		answer.FormerEnd = nil

@@ -57,7 +57,6 @@ func (m *Machine) giveUpEach(lost []*api.Member) {
 // regroup goes on without the voters that were given up, even if they were the majority.
 func (m *Machine) regroup() {
 	m.do.RetireRaft()
-	m.tieBrokenAt = 0
 	if m.mustRecover(m.facts(), m.Unapplied()) {
 		m.RecoverAgain()
 	} else {
@@ -124,11 +123,7 @@ func (m *Machine) isTorn(view *topology.View) bool {
 
 // VotersOf returns the voters of a group that count, which must not be changed. Those that were given up do not.
 // Nor does one that is demoted, or has only just been removed, unless it is the last that is left.
-// A tie-break makes a demoted one count.
 func (s *State) VotersOf(g *wire.Group) []*api.Member {
-	if s.CountsDemoted(g) {
-		return s.WithoutGivenUp(g.Voters)
-	}
 	if voting := s.WithoutGivenUp(g.Voting()); len(voting) > 0 {
 		return voting
 	}

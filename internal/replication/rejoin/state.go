@@ -43,8 +43,6 @@ type State struct {
 	hash, givenUps uint64
 	// recovery is nil unless the phase is Recovering or CatchingUp.
 	recovery *recovery
-	// tieBrokenAt is the index of the group whose demoted voter this replica counts, or 0.
-	tieBrokenAt uint64
 	// lastCopy holds this replica, if its last recovery found that it is to lead a group with no voter left.
 	lastCopy []*api.Member
 }
@@ -93,7 +91,7 @@ func (s *State) recover(start Start) {
 	if s.phase == GivenUp {
 		return
 	}
-	s.phase, s.tieBrokenAt, s.lastCopy = Recovering, 0, nil
+	s.phase, s.lastCopy = Recovering, nil
 	s.recovery = &recovery{
 		Start: start, answers: map[api.ReplicaID]*wire.RejoinAnswer{},
 		discounted: map[api.ReplicaID]*wire.RejoinAnswer{}, changes: map[api.ReplicaID]Changes{s.self: start.Changes},

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -12,33 +13,30 @@ func tiedGroup(voters string) *wire.Group {
 	return &wire.Group{Voters: members(voters), Demoted: replica(voters[2:]), TieBreaks: true, Index: 1}
 }
 
-func TestWhenAVoterMayUseATieBreak(t *testing.T) {
-	logs := func(r *rig, member string, promotes bool) {
-		r.fake.changes = []LoggedChange{{GroupChange: &wire.GroupChange{Member: members(member)[0]}, Promotes: promotes}}
-	}
+// Version 0.1.0 has logged the demotion. The voter has rebooted, and the other voter knows of no promotion.
+func TestAVoterThatMayHaveForgottenATieBreakWaitsForTheDemotedOne(t *testing.T) {
 	for name, c := range map[string]struct {
-		change         func(*rig)
-		counts, speaks bool
+		granted            *api.TieBreak
+		viewIsFresh, waits bool
 	}{
-		"it is the chosen one":              {func(*rig) {}, true, true},
-		"the promotion is logged":           {func(r *rig) { logs(r, "c", true) }, true, false},
-		"another change is logged":          {func(r *rig) { logs(r, "d", false) }, false, false},
-		"another's promotion is logged":     {func(r *rig) { logs(r, "d", true) }, false, false},
-		"the other voter is chosen":         {func(r *rig) { r.listing().TieBreak.Replica++ }, false, false},
-		"another incarnation is chosen":     {func(r *rig) { r.listing().TieBreak.Incarnation++ }, false, false},
-		"the group has changed":             {func(r *rig) { r.fake.applied.Group.Index++ }, false, false},
-		"the demotion allows no tie-breaks": {func(r *rig) { r.fake.applied.Group.TieBreaks = false }, false, false},
-		"the view is not saved":             {func(r *rig) { r.fake.saved = nil }, false, false},
-		"it is recovering":                  {func(r *rig) { r.RecoverAgain() }, false, false},
+		"the catalog shows one":           {&api.TieBreak{Replica: 1, Group: 1}, true, true},
+		"its view may be too old to tell": {nil, false, true},
+		"the catalog shows none":          {nil, true, false},
 	} {
 		r := ofThree()
-		r.fake.applied.Group = tiedGroup("abc")
-		r.listing().TieBreak = &api.TieBreak{Replica: r.self, Incarnation: rigIncarnation, Group: 1}
-		c.change(r)
-		r.ReviewTieBreak()
-		counts, speaks := len(r.VotersOf(r.fake.applied.Group)) == 3, r.answerTo(&wire.RejoinQuery{}, true).ForBothVoters
-		if counts != c.counts || speaks != c.speaks {
-			t.Errorf("if %s, it counts the demoted voter: %t, and answers for both: %t", name, counts, speaks)
+		r.fake.applied.Group, r.meta.NormalIn, r.fake.down = tiedGroup("abc"), 0, 3
+		r.listing().TieBreak = c.granted
+		if c.viewIsFresh {
+			r.fake.view = new(topology.View).Apply(&api.Delta{
+				Version: 2, Shards: []*api.Shard{r.listing()}, Nodes: []*api.Node{{Id: 1, Incarnation: rigIncarnation}},
+			})
+		}
+		r.RecoverAgain()
+		r.answered(&wire.RejoinAnswer{
+			From: 2, Vector: r.vector, Current: true, Group: tiedGroup("abc"), LastTerm: 1, LastIndex: 1,
+		}, r.facts())
+		if waits := r.phase == Recovering; waits != c.waits {
+			t.Errorf("if %s, it waits for the demoted voter: %t", name, waits)
 		}
 	}
 }

@@ -116,7 +116,6 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 		if r.holdUntilApplied(from, w) {
 			return
 		}
-		r.reviewTieBreak()
 	case raftpb.MsgHeartbeat:
 		r.checkMatch(w)
 		fallthrough
@@ -392,7 +391,6 @@ func (r *replica) campaign() {
 		r.after(wait, func() { r.tickFollower(r.set.Lane.Now()) })
 		return
 	}
-	r.reviewTieBreak()
 	longest := maxCampaignWait
 	if term := r.raftTerm(); term > r.campaignedIn {
 		longest, r.campaignedIn = maxElectionWait, term

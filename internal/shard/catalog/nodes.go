@@ -30,9 +30,6 @@ func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
 		if fresh && heartbeat.Incarnation != n.Incarnation {
 			l.change(func(e *edit) { noteIncarnation(e.node(n.Id), heartbeat.Incarnation) })
 		}
-		if fresh {
-			l.change(func(e *edit) { grantTieBreaks(e, heartbeat) })
-		}
 		if fresh && n.GivenUp {
 			l.change(func(e *edit) { e.node(n.Id).GivenUp = false })
 		}

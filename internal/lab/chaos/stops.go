@@ -46,7 +46,7 @@ func (n *nemesis) redeemTwice() (string, func()) {
 	return fmt.Sprintf(did, name(i), name(missed), name(knows), shard), func() { n.Cluster.Thaw(knows) }
 }
 
-// darkMachine cuts all power, and leaves one machine off for a while. Among ten or more, the others serve meanwhile.
+// darkMachine cuts all power, and leaves one machine off for a while.
 func (n *nemesis) darkMachine() (string, func()) {
 	if !n.beAlone(context.Background()) {
 		return "", nil

@@ -22,17 +22,14 @@ func (w *world) waitsFor(shard api.ShardID, m *machine) bool {
 	})
 }
 
-func TestAMachineThatDiesInAPowerCutStopsOnlyItsOwnShards(t *testing.T) {
+func TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, fleetSize)
 	dark := w.outsideCatalog()[0]
 	w.cutPower(dark)
 	w.sleep(6 * time.Second)
-	for _, s := range w.view.Shards() {
-		led := slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == s.Id && r.Term != 0 })
-		if own := slices.Contains(w.holders(s.Id), dark); led == own || w.waitsFor(s.Id, dark) != own {
-			w.fail("shard %d is on the dark machine: %v, and has a leader: %v", s.Id, own, led)
-		}
+	if !w.waitsFor(api.CatalogShard, dark) {
+		w.fail("the catalog does not wait for the dark machine")
 	}
 	w.giveUp(dark)
 	w.serves("after one give-up")
@@ -42,11 +39,11 @@ func TestAMachineThatDiesInAPowerCutStopsOnlyItsOwnShards(t *testing.T) {
 	w.serves("after the next power cut")
 }
 
-func TestACanvassWaitsForEveryMemberAndForMoreThanAFewOthers(t *testing.T) {
+func TestACanvassWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	for name, choose := range map[string]func(*world) []*machine{
 		"a member":     func(w *world) []*machine { return w.holders(api.CatalogShard)[:1] },
-		"over a tenth": func(w *world) []*machine { return w.outsideCatalog()[:2] },
+		"another node": func(w *world) []*machine { return w.outsideCatalog()[:1] },
 	} {
 		w, _ := worldWithOneShard(t, fleetSize)
 		dark := choose(w)
@@ -56,6 +53,22 @@ func TestACanvassWaitsForEveryMemberAndForMoreThanAFewOthers(t *testing.T) {
 		if !w.waitsFor(api.CatalogShard, dark[0]) {
 			w.fail("the catalog does not say that it waits for %s", name)
 		}
+	}
+}
+
+func TestAPowerCutNeedsNoAnswerFromANodeThatIsGivenUpAndEmpty(t *testing.T) {
+	t.Parallel()
+	for size := 3; size <= 6; size++ {
+		w, _ := worldWithTables(t, uint64(size), size)
+		dead := w.machines[size-1]
+		dead.crash(true)
+		dead.held++
+		w.sleep(2 * time.Second)
+		w.giveUp(dead)
+		w.sleep(20 * time.Second)
+		w.cutPower()
+		w.sleep(3 * time.Second)
+		w.serves("after the power cut")
 	}
 }
 
@@ -73,7 +86,7 @@ func TestACanvassHearsAMachineThatIsSlowToBoot(t *testing.T) {
 	w.bootAll(snapshots)
 	w.sleep(5 * time.Second)
 	late.boot()
-	w.sleep(1500 * time.Millisecond)
+	w.sleep(15 * time.Second)
 	last.boot()
 	if w.sleep(5 * time.Second); w.err == nil && late.process.host.View().TableNamed(orders) == nil {
 		w.fail("the catalog has gone on without the table")

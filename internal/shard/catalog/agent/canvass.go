@@ -14,8 +14,8 @@ import (
 // A node's view may be an old copy, as the rest of its disk may be. So a shard most of whose voters may be old copies goes on
 // only once the catalog's leader has confirmed the view. The catalog's own replicas have no leader to ask, so their agents canvass the nodes.
 //
-// Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
-// taken writes. Only an operator's give-up stands in for that, but for a few nodes of a large cluster (dark.go).
+// Every listed node must show the same copy, unless it is empty, and drained or given up: one that was away may have returned since, and
+// taken writes. Only an operator's give-up stands in for that.
 // The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late
 // cannot win some of them over to its history while the others leave it. A binding is stored, so that a restart does not end it.
@@ -62,8 +62,6 @@ type standing struct {
 type canvass struct {
 	id, version    uint64
 	beganAt, askAt time.Duration
-	// heardAt is when the round began, or a node that it waited for last spoke.
-	heardAt time.Duration
 	// binds is empty in a round that is not binding.
 	binds    []api.NodeID
 	answered map[api.NodeID]bool
@@ -148,7 +146,7 @@ func (a *agent) beginRound(binds []api.NodeID) {
 
 func (a *agent) newRound(binds []api.NodeID) *canvass {
 	return &canvass{
-		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(), heardAt: a.env.Now(),
+		id: a.env.Rand().Uint64() | 1, version: a.env.View().Version, beganAt: a.env.Now(),
 		binds: binds, answered: map[api.NodeID]bool{a.Node.Id: binds == nil},
 	}
 }
@@ -187,14 +185,10 @@ func (a *agent) unheard(c *canvass) (nodes []api.NodeID) {
 	if c.binds != nil {
 		return slices.DeleteFunc(slices.Clone(c.binds), func(node api.NodeID) bool { return c.answered[node] })
 	}
-	awaited := a.awaited()
-	for _, node := range awaited {
+	for _, node := range a.awaited() {
 		if !c.answered[node] && !a.excused[node] {
 			nodes = append(nodes, node)
 		}
-	}
-	if a.doesWithout(c, nodes, len(awaited)) {
-		return nil
 	}
 	return nodes
 }
@@ -203,7 +197,7 @@ func (a *agent) unheard(c *canvass) (nodes []api.NodeID) {
 func (a *agent) hearCanvass(from api.NodeID, told *wire.History) {
 	for _, c := range []*canvass{a.canvass, a.poll} {
 		if c != nil && told.Answers == c.id && !c.answered[from] {
-			c.answered[from], c.heardAt = true, a.env.Now()
+			c.answered[from] = true
 		}
 	}
 	answer := func() { a.tellHistory(from, &wire.History{Answers: told.Asks}) }

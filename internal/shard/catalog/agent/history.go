@@ -85,7 +85,6 @@ func (a *agent) compare(from api.NodeID, told *wire.History) {
 		if told.Asks != 0 && a.isMember(from) {
 			a.wentOn = false
 		}
-		a.awaitLaterView()
 		a.tellHistory(from, &wire.History{})
 	case topology.Forked:
 		a.meetRival(from, theirs, told.Led, told.Idle)

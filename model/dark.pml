@@ -1,5 +1,5 @@
 /*
- * A canvass that does without a few dark machines (internal/shard/catalog/agent/canvass.go).
+ * A canvass beside machines that stay dark (internal/shard/catalog/agent/awaited.go).
  *
  * The first M of N nodes hold the catalog, and every disk starts at one version. The catalog then makes a change, such
  * as a move after which the writes of a shard go elsewhere. A majority of its members commits that, or else whichever
@@ -9,27 +9,19 @@
  * change, or on a block-exact snapshot from then. The catalog goes on without the change if enough nodes answer its
  * canvass, and none of those has the change. canvass.pml has the rounds by which it does that.
  *
- * That may happen only if a member of the catalog runs on a snapshot, and so do all but SPARE of the nodes that had
- * heard of the change. So no power cut, give-up or copied directory can bring it about.
+ * That may happen only if every node that had heard of the change runs on a snapshot, so that no disk has it any more.
  *
- * Each -DNO_* removes one rule, and must fail. So must -DSPARE_A_MEMBER, in which a catalog of five does without one
- * of them. That holds only with -DTWO_SURVIVORS, which refuses a give-up that leaves a single member.
+ * -DNO_SILENT_COPIES must fail. So must -DNO_AWAITING_ALL, the rule of version 0.1.0, which did without a few nodes
+ * that were no members.
  */
 #ifndef M
 #define M 3
 #endif
 #define N       6
-#define SPARE   1
 #define ALL     ((1 << N) - 1)
 #define MEMBERS ((1 << M) - 1)
 #define low(s)  (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1))
 #define size(s) (low(s) + low((s) >> 4))
-
-#ifdef TWO_SURVIVORS
-#define SURVIVORS 2
-#else
-#define SURVIVORS 1
-#endif
 
 /* Each is a set of nodes. */
 byte heard;              /* had the change on its own disk */
@@ -40,7 +32,7 @@ init {
   byte i;
   /* A majority is one such set, and the survivors of a give-up are any other. */
   for (i : 0 .. M - 1) { if :: heard = heard | 1 << i :: skip fi }
-  size(heard) >= SURVIVORS;
+  heard != 0;
   for (i : M .. N - 1) { if :: heard = heard | 1 << i :: skip fi }
 
   for (i : 0 .. N - 1) {
@@ -54,13 +46,10 @@ init {
     fi
   }
 
-#ifndef NO_BOUND
-  size(ALL & ~answers) <= SPARE;
+#ifdef NO_AWAITING_ALL
+  size(ALL & ~answers) <= 1 && (MEMBERS & ~answers) == 0;
+#else
+  answers == ALL;
 #endif
-#if defined(SPARE_A_MEMBER)
-  size(MEMBERS & ~answers) <= 1;
-#elif !defined(NO_AWAITING_MEMBERS)
-  (MEMBERS & ~answers) == 0;
-#endif
-  assert(knows || snapshots & heard & MEMBERS && size(heard & ~snapshots) <= SPARE)
+  assert(knows || (heard & ~snapshots) == 0)
 }

@@ -10,7 +10,9 @@
  *
  * Each -DNO_* removes one rule, and must fail. So must -DNO_RECOVERY_ALONE, which asserts that the twin never does without replica 2.
  *
- * -DTIE adds tie-breaks (rejoin/tiebreak.go, catalog/tiebreak.go). Either voter may ask the catalog for one at any time,
+ * -DTIE adds the tie-breaks of version 0.1.0, for which a recovery must still allow (rejoin/tiebreak.go). It lets the catalog
+ * know the order of incarnations. forks.pml shows that it cannot, which is why none is granted any more.
+ * Either voter may ask the catalog for one at any time,
  * and the request may be delayed for any time. The one that is chosen counts replica 2 as a voter. With -DCOPIED=2 the twin
  * is of that replica, and -DNO_GOING_ON asserts that it never helps to commit anything without an answer of replica 1.
  */

@@ -1,5 +1,7 @@
 # The catalog goes on without a few dark machines
 
+**The rule for the canvass was withdrawn after 0.1.0,** because [it lost writes](../bugs/bug-restore-without-the-latest-node.md).
+
 **The problem.** After a power cut the catalog's canvass waited for every listed node. On 300 processes of which three stayed dark, no call was served until an operator acted. Among 900 machines some are always dead.
 
 **The rule** is in `catalog/agent/dark.go`: a canvass does without a tenth of the nodes, but never without a member of the catalog, once it has heard nothing new for 2 s.

@@ -1,5 +1,7 @@
 # The catalog chooses between a shard's last two voters
 
+**Withdrawn after 0.1.0,** because [it lost writes](../bugs/bug-tie-break-for-an-old-disk.md).
+
 **The problem.** A zone's outage has every shard demote its voter there. If a machine elsewhere then died, its shards stayed down when the zone came back, until an operator gave that machine up.
 On 300 processes, three such deaths stopped 5 to 7% of all calls. Yet the survivor had every write, and had not rebooted.
 

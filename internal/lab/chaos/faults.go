@@ -53,7 +53,7 @@ var faults = []fault{
 	{"reshard-index", 4, (*nemesis).reshardIndex},
 	{"reshard-table", 5, (*nemesis).reshardTable},
 	{"long-absence", 1, (*nemesis).longAbsence},
-	{"failpoint-tie-break", 2, (*nemesis).dieDuringOutage},
+	{"failpoint-death-in-outage", 2, (*nemesis).dieDuringOutage},
 	{"planned-reboot", 2, (*nemesis).plannedReboot},
 	{"redeem-twice", 2, (*nemesis).redeemTwice},
 	{"dark-machine", 1, (*nemesis).darkMachine},

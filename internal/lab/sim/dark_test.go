@@ -132,9 +132,10 @@ func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration)
 		w.rest()
 		table := w.view.TableNamed(users)
 		index := w.holders(table.Indexes[0].Ranges[0].Shard)
-		holdersOf := func(id int64) []*machine {
-			return w.holders(schema.RecordShard(table, must(schema.ExactKey(table, fields{"id": id}.Encode()))))
+		shardOf := func(id int64) api.ShardID {
+			return schema.RecordShard(table, must(schema.ExactKey(table, fields{"id": id}.Encode())))
 		}
+		holdersOf := func(id int64) []*machine { return w.holders(shardOf(id)) }
 		firstAwayFrom := func(machines []*machine) (id int64) {
 			for slices.ContainsFunc(holdersOf(id), func(m *machine) bool { return slices.Contains(machines, m) }) {
 				id++
@@ -160,9 +161,19 @@ func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration)
 		}
 		w.sleep(age)
 		w.putBack(snapshots)
-		w.cutPower(dark)
+		// The machine runs just long enough to answer the catalog, and the other replicas of the shard never hear it.
+		dark.parted = shardOf(first)
+		w.cutPower()
+		w.await("the catalog", func() bool {
+			return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Term != 0 })
+		})
+		dark.crash(true)
+		dark.held++
 		if w.sleep(8 * time.Second); signsUp(second, "ada") {
 			w.fail("a value of the stalled shard was taken again, %v after its sign-up", age)
+		}
+		if !w.waitsFor(shardOf(first), dark) {
+			w.fail("the shard is not stalled")
 		}
 		if age < time.Minute && !signsUp(second, "bob") {
 			w.fail("a new value is refused, %v after the first sign-up", age)

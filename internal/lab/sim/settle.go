@@ -181,9 +181,6 @@ func (w *world) sumUp() {
 		w.stats.Spreads += len(r.Index.GetSpreads())
 	}
 	for _, s := range w.view.Shards() {
-		if s.TieBreak != nil {
-			w.stats.TieBreaks++
-		}
 		for _, m := range s.Members {
 			if !slices.ContainsFunc(s.Founders, func(f *api.Member) bool { return f.Replica == m.Replica }) {
 				w.stats.Moves++

@@ -70,7 +70,7 @@ type Stats struct {
 	Drops, Upgrades, TooOld                         int
 	Leased, ReadsChecked, LastCopies                int
 	Demotions, DemotedMajorities, RebootsBesideLost int
-	Shadows, TieBreaks                              int
+	Shadows                                         int
 	GiveUps                                         GiveUps
 	Random                                          RandomStats
 	Rich                                            RichStats
@@ -90,7 +90,7 @@ func (s *Stats) Add(t Stats) {
 		s.Drops + t.Drops, s.Upgrades + t.Upgrades, s.TooOld + t.TooOld,
 		s.Leased + t.Leased, s.ReadsChecked + t.ReadsChecked, s.LastCopies + t.LastCopies,
 		s.Demotions + t.Demotions, s.DemotedMajorities + t.DemotedMajorities, s.RebootsBesideLost + t.RebootsBesideLost, s.Shadows + t.Shadows,
-		s.TieBreaks + t.TieBreaks, s.GiveUps.plus(t.GiveUps),
+		s.GiveUps.plus(t.GiveUps),
 		s.Random.plus(t.Random), s.Rich.plus(t.Rich), s.Reshards.plus(t.Reshards), s.Feeds.plus(t.Feeds),
 		s.Transactions.plus(t.Transactions),
 	}

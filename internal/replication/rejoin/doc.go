@@ -31,7 +31,7 @@
 //	answer.go       the answers
 //	fence.go        exchanging crash vectors
 //	giveup.go       going on without replicas that an operator has given up
-//	tiebreak.go     going on with a demoted voter, once the catalog has chosen between the other two
+//	tiebreak.go     allowing for a tie-break that version 0.1.0 may have granted
 //	stranded.go     a group that can never elect a leader
 //	informant.go    an empty replica that has its vector from a stale disk
 //	listing.go      when a replica that the catalog has dropped may go

@@ -35,7 +35,7 @@ func TestAVoterThatMayHaveForgottenATieBreakWaitsForTheDemotedOne(t *testing.T) 
 		r.answered(&wire.RejoinAnswer{
 			From: 2, Vector: r.vector, Current: true, Group: tiedGroup("abc"), LastTerm: 1, LastIndex: 1,
 		}, r.facts())
-		if waits := r.phase == Recovering; waits != c.waits {
+		if waits := len(r.unanswered(r.facts())) > 0; waits != c.waits {
 			t.Errorf("if %s, it waits for the demoted voter: %t", name, waits)
 		}
 	}
@@ -64,5 +64,15 @@ func TestARecoveryFetchesWhatATieBreakMayHaveCommitted(t *testing.T) {
 		if r.Lender() != c.lender {
 			t.Errorf("if %s, it fetches from replica %d", name, r.Lender())
 		}
+	}
+}
+
+// During an upgrade, a catalog of version 0.1.0 may still show a grant.
+func TestADemotedVoterNeverCountsBesideAnother(t *testing.T) {
+	r := ofThree()
+	r.fake.applied.Group = tiedGroup("abc")
+	r.listing().TieBreak = &api.TieBreak{Replica: r.self, Incarnation: rigIncarnation, Group: 1}
+	if len(r.VotersOf(r.fake.applied.Group)) != 2 {
+		t.Error("it counts the demoted voter")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // This file has the planned stops, and the faults in which a machine stays dead until the others have shown that they
-// serve without it, as docs/restarts.md promises.
+// serve without it, or wait for it and say so, as docs/restarts.md promises.
 
 func plannedReboot(nodes []*Node, away time.Duration) {
 	stop(nodes, syscall.SIGTERM)
@@ -41,7 +42,8 @@ func deathInAPlannedReboot(nodes []*Node, away time.Duration) {
 	startAfter(dead, away)
 }
 
-// deathInAnOutage kills one node once another has been demoted, and brings that other back. It needs a tie-break.
+// deathInAnOutage kills one node once another has been demoted, and brings that other back.
+// The shards that have both must wait for the dead one.
 func deathInAnOutage(nodes []*Node, away time.Duration) {
 	c := nodes[0].cluster
 	isPromised := c.putFirstOneOutsideTheCatalog(nodes)
@@ -54,21 +56,23 @@ func deathInAnOutage(nodes []*Node, away time.Duration) {
 	c.Log.Eventf("%v dies, and %v returns", dead, demoted)
 	powerOff(dead)
 	startAfter(demoted, away)
-	// With flags the cluster is by now moving the replicas, and a group that is changing gets no tie-break.
+	// With flags the cluster has by now moved some of the replicas.
 	if isPromised && c.Flags == nil {
-		c.demandService(dead[0], c.Probe)
+		c.demandWait(dead[0], func(s status, sh shard) bool {
+			return len(sh.Nodes) == 3 && s.isOn(sh, dead[0]) && s.isOn(sh, demoted[0])
+		})
 	}
 	startAfter(dead, away)
 }
 
-// darkMachine cuts the power, and brings one machine back late.
+// darkMachine cuts the power, and brings one machine back late. Every shard must wait for it.
 func darkMachine(nodes []*Node, away time.Duration) {
 	c := nodes[0].cluster
-	isPromised := c.putFirstOneOutsideTheCatalog(nodes) && c.Size >= 10
+	isPromised := c.putFirstOneOutsideTheCatalog(nodes)
 	powerOff(nodes)
 	startAfter(nodes[1:], away)
 	if isPromised {
-		c.demandService(nodes[0], func(ctx context.Context) error { return c.awaitLeadersWithout(ctx, nodes[0]) })
+		c.demandWait(nodes[0], func(status, shard) bool { return true })
 	}
 	startAfter(nodes[:1], 5*time.Second+away)
 }
@@ -134,17 +138,24 @@ func (c *Cluster) putFirstOneOutsideTheCatalog(nodes []*Node) bool {
 	return false
 }
 
-// awaitLeadersWithout waits until every shard that has no replica on the dark node has a leader.
-func (c *Cluster) awaitLeadersWithout(ctx context.Context, dark *Node) error {
-	for ; ; time.Sleep(500 * time.Millisecond) {
+// demandWait records a breach unless status comes to offer the give-up of a dead node, with no leader for any shard
+// that must wait for it, and still says the same some seconds later.
+func (c *Cluster) demandWait(dead *Node, mustWait func(status, shard) bool) {
+	check := func() error {
 		s, err := c.status()
+		said := strings.Join(s.Problems, " ")
 		for _, sh := range s.Shards {
-			if sh.Leader == 0 && !s.isOn(sh, dark) {
-				err = fmt.Errorf("%+v has no leader", sh)
+			if mustWait(s, sh) && (sh.Leader != 0 || !strings.Contains(said, "give-up "+dead.Name+" ")) {
+				return fmt.Errorf("%+v does not wait for %v: %s", sh, dead, said)
 			}
 		}
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
+		return err
+	}
+	for deadline := time.Now().Add(time.Minute); check() != nil && time.Now().Before(deadline); {
+		time.Sleep(500 * time.Millisecond)
+	}
+	time.Sleep(5 * time.Second)
+	if err := check(); err != nil {
+		c.Log.Breachf("waits", "%v", err)
 	}
 }

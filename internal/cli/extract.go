@@ -22,16 +22,17 @@ func extractCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "extract STORE DIR",
 		Short: "Get the records out of a store that was set aside",
-		Long: `Makes DIR, and writes there what STORE has of each table, as JSON Lines in a file named
-after the table and its id. STORE is a replaced-* directory, a backup, or the directory
+		Long: `Makes DIR, and writes there what STORE has of each table, as JSON Lines in
+TABLE/records.jsonl. STORE is a replaced-* directory, a backup, or the directory
 of a node that is stopped. It is left as it is, and no cluster is asked or told anything.
 DIR needs room for the records and, meanwhile, for a copy of STORE.
 
 A store has only its node's shards, as they were when it last heard of them. Its last
 writes may be ones that were never acknowledged.
 
-What can be read of damaged files goes to files of its own, named *.remains-N.jsonl.
-A record there may be older or newer than one of the same key in another file.`,
+What can be read of damaged files goes to files of its own, named TABLE/remains-N.jsonl.
+A record there may be older or newer than one of the same key in another file.
+If a table's name has since gone to another table, its files are in TABLE/table-ID/.`,
 		Example: "  ledgerline extract /var/lib/ledgerline/replaced-1 found\n  ledgerline extract --shelved /var/lib/ledgerline found",
 		Args:    cobra.ExactArgs(2),
 	}
@@ -40,7 +41,7 @@ A record there may be older or newer than one of the same key in another file.`,
 	shelved := cmd.Flags().Bool("shelved", false, "read the replicas that the node has shelved, in place of the others")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir := args[1]
-		scratch := filepath.Join(dir, "copy-of-store")
+		scratch := filepath.Join(dir, ".copy-of-store") // No table's name begins with a dot.
 		if err := os.Mkdir(dir, 0o700); err != nil {
 			return fmt.Errorf("%w; name a directory that does not exist yet", err)
 		}
@@ -72,10 +73,39 @@ A record there may be older or newer than one of the same key in another file.`,
 	return cmd
 }
 
-func extractTable(ctx context.Context, table *extract.Table, dir string, notes io.Writer) error {
-	path := filepath.Join(dir, fmt.Sprintf("%s-%d.jsonl", table.Name, table.Id))
+// extractedPath returns where a table's records go. The name is a folder by itself, so that it takes no pattern to find
+// them, which could match another table's too, and so that the longest name fits.
+func extractedPath(table *extract.Table, dir string) string {
+	file := "records.jsonl"
 	if table.Remains > 0 {
-		path = filepath.Join(dir, fmt.Sprintf("%s-%d.remains-%d.jsonl", table.Name, table.Id, table.Remains))
+		file = fmt.Sprintf("remains-%d.jsonl", table.Remains)
+	}
+	path := filepath.Join(dir, table.Name, file)
+	// The file exists already if two names differ only in case, and the file system ignores that.
+	if _, err := os.Lstat(path); table.Superseded || err == nil {
+		return filepath.Join(dir, table.Name, fmt.Sprintf("table-%d", table.Id), file)
+	}
+	return path
+}
+
+// makeFolder durably makes a private folder, and those above it that are missing.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectoryOf(path)
+}
+
+func extractTable(ctx context.Context, table *extract.Table, dir string, notes io.Writer) error {
+	path := extractedPath(table, dir)
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
 	}
 	var records int64
 	var shards []string

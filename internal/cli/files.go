@@ -57,7 +57,8 @@ func resolve(path string) (file string, stream bool, err error) {
 // replaceFile makes a file appear complete and durable, or not at all. Only its owner may read it, also while it is being written.
 func replaceFile(path string, write func(io.Writer) error) error {
 	// The name cannot be guessed and must be new, so nobody can have put a link there.
-	file, err := os.CreateTemp(directoryOf(path), filepath.Base(path)+".*.partial")
+	// It has only the start of the final name, which may be as long as the file system allows.
+	file, err := os.CreateTemp(directoryOf(path), fmt.Sprintf("%.50s.*.partial", filepath.Base(path)))
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (l *lab) extractsAllBut(spoiled int, notes []string) {
 	t, written := l.t, len(notes)
 	t.Helper()
 	dir := t.TempDir()
-	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/accounts-*.jsonl > all"))
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/accounts/*.jsonl > all"))
 	lines, err := os.ReadFile(filepath.Join(dir, "all"))
 	must(t, err)
 	extracted := map[int]bool{} // An account may be in several files.
@@ -136,7 +136,7 @@ func TestASalvageKeepsTheWritesThatOnlyTheLogHad(t *testing.T) {
 	l.restart(a)
 	l.Terminate(a)
 	must(t, os.RemoveAll(filepath.Join(store, "log")))
-	must(t, l.shell(t.TempDir(), a, "ledgerline extract "+store+" found && grep -q only-in-the-log found/*.remains-1.jsonl"))
+	must(t, l.shell(t.TempDir(), a, "ledgerline extract "+store+" found && grep -q only-in-the-log found/*/remains-1.jsonl"))
 }
 
 // The writes are on two nodes. One of those is given up, and the other's copy is in its damaged files.
@@ -184,7 +184,7 @@ func TestTheRecordsOfAStoreThatHasLostItsLogCanBeHad(t *testing.T) {
 	l.Terminate(a)
 	store, dir := l.Nodes()[a].Dir, t.TempDir()
 	must(t, os.RemoveAll(filepath.Join(store, "log")))
-	must(t, l.shell(dir, a, "ledgerline extract "+store+" found && cat found/accounts-*.jsonl > all"))
+	must(t, l.shell(dir, a, "ledgerline extract "+store+" found && cat found/accounts/*.jsonl > all"))
 	lines, err := os.ReadFile(filepath.Join(dir, "all"))
 	if must(t, err); bytes.Count(lines, []byte("\n")) != written {
 		t.Errorf("it found:\n%s", lines)

@@ -126,7 +126,7 @@ func TestExtractTakesEachRecordFromTheLatestShardThatHasIt(t *testing.T) {
 	l.kill(a, b)
 
 	dir := t.TempDir()
-	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/*.jsonl > all"))
+	must(t, l.shell(dir, a, "ledgerline extract "+l.Nodes()[a].Dir+" found && cat found/*/*.jsonl > all"))
 	all, err := os.ReadFile(filepath.Join(dir, "all"))
 	must(t, err)
 	if lines := strings.Count(string(all), "\n"); lines != kept {

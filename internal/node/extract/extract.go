@@ -47,6 +47,8 @@ type Table struct {
 	// that set these aside. Their records may be older or newer than those of the same keys elsewhere.
 	Remains int
 	Shards  []Shard
+	// Superseded says that the store knows of a later table of the same name.
+	Superseded bool
 }
 
 // Shard is one replica of a base shard.
@@ -108,8 +110,17 @@ func Read(cfg Config, use func([]*Table) error) (err error) {
 	slices.SortFunc(r.tables, func(a, b *Table) int { return cmp.Or(cmp.Compare(a.Id, b.Id), a.Remains-b.Remains) })
 	for _, t := range r.tables {
 		t.divideRecords()
+		t.Superseded = r.isSuperseded(t)
 	}
 	return use(r.tables)
+}
+
+// isSuperseded also asks the view, since the store may have no replica of the later table.
+func (r *reader) isSuperseded(t *Table) bool {
+	if r.view != nil && r.view.TableNamed(t.Name).GetId() > t.Id {
+		return true
+	}
+	return slices.ContainsFunc(r.tables, func(other *Table) bool { return other.Name == t.Name && other.Id > t.Id })
 }
 
 // divideRecords takes each record from the latest shard that has it. A store may hold a parent beside its children,

@@ -67,9 +67,13 @@ func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 		n.calledAt = time.Now()
 	default:
 	}
+	if err := n.heedStrangers(permission == datadir.BeginAtOnce); err != nil {
+		return nil, err
+	}
 	decision, err := bootstrap.Decide(bootstrap.Evidence{
 		Self: n.transport.Identity(), Dir: n.dataDir.Absolute(), Peers: peers,
 		Caller: n.caller, Quiet: time.Since(n.calledAt), Fresh: permission == datadir.BeginAtOnce,
+		Stranger: n.recentStranger(),
 	}, datadir.RandomID())
 	switch {
 	case err != nil:
@@ -88,6 +92,37 @@ func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 		return nil, unfit{decision.Refusal}
 	}
 	return n.join(ctx, decision.Join)
+}
+
+// heedStrangers ends the permission of `ledgerline init` if a member of a cluster has sought another node at this
+// address. The machine may be that cluster's founder, reinstalled under a new name, and its clients would reach a second
+// cluster here. The node does not join through such a caller, since the address may just as well have been reused.
+// A fresh node's address was drawn a moment ago, so a call to it shows nothing.
+func (n *node) heedStrangers(fresh bool) error {
+	select {
+	case member := <-n.transport.Strangers():
+		if fresh {
+			return nil
+		}
+		n.stranger, n.strangerAt = member, time.Now()
+	default:
+		return nil
+	}
+	if n.dataDir.Permission() == "" {
+		return nil
+	}
+	n.Log.Warn("a cluster seeks a node of another name at this address, so `ledgerline init` begins no other",
+		"member", n.stranger.Node.Address)
+	n.amendIdentity(func(self *wire.Identity) { self.Initialized = false })
+	return n.dataDir.UseUpInit()
+}
+
+// recentStranger returns the last such caller, or nil if that has fallen silent.
+func (n *node) recentStranger() *wire.Identity {
+	if time.Since(n.strangerAt) >= bootstrap.ListenTime {
+		return nil
+	}
+	return n.stranger
 }
 
 func (n *node) join(ctx context.Context, member string) (place *wire.CatalogReply, err error) {

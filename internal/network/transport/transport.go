@@ -50,10 +50,11 @@ type Transport struct {
 	// revocations is nil without TLS.
 	revocations Revocations
 	// host is set once, before ready is closed.
-	host    Host
-	ready   chan struct{}
-	callers chan *wire.Identity
-	tooOld  chan error
+	host      Host
+	ready     chan struct{}
+	callers   chan *wire.Identity
+	strangers chan *wire.Identity
+	tooOld    chan error
 	// numbers orders the connections.
 	numbers atomic.Uint64
 	peers   sync.Map   // api.NodeID to *peer
@@ -68,6 +69,7 @@ type Transport struct {
 // until it has a host.
 func New(self *wire.Identity, lanes int, dialer *Dialer, log *slog.Logger) (*Transport, error) {
 	t := &Transport{dialer: dialer, log: log, crew: stopper.New(), ready: make(chan struct{}), callers: make(chan *wire.Identity, 1)}
+	t.strangers = make(chan *wire.Identity, 1)
 	t.refused = func(net.Addr, error) {}
 	t.mayLink = func(context.Context, *api.Node) error { return nil }
 	t.tooOld = make(chan error, 1)
@@ -155,6 +157,9 @@ func (t *Transport) Unreachable() (nodes []api.NodeID) {
 // Callers yields members of a cluster that have dialled this node by its name while it
 // was blank. They dial again and again, so only one is kept.
 func (t *Transport) Callers() <-chan *wire.Identity { return t.callers }
+
+// Strangers is like Callers, for members that sought a node of another name at this address.
+func (t *Transport) Strangers() <-chan *wire.Identity { return t.strangers }
 
 // Locate returns a node with the best address known for it, or nil.
 func (t *Transport) Locate(node api.NodeID) *api.Node { return t.peer(node).locate() }

@@ -8,7 +8,8 @@
 //  1. Every founder must answer, and be blank.
 //  2. No member of a cluster may have called for ListenTime. A cluster keeps dialling its founders.
 //
-// A node that sees a cluster in either way joins that one, and its permission lapses.
+// A node that sees a cluster in either way joins that one, and its permission lapses. If the caller sought a node
+// of another name, the permission lapses too, but the node only waits.
 //
 // The other founders learn of a cluster only after it is on the first one's disk, so a
 // crash before then leaves no trace. After it they find their stores in its first
@@ -50,6 +51,8 @@ type Evidence struct {
 	Caller *wire.Identity
 	// Quiet is the time since that call, or else since it began to take calls.
 	Quiet time.Duration
+	// Stranger, unless nil, is a member that has sought a node of another name at this address within ListenTime.
+	Stranger *wire.Identity
 	// Fresh says that no earlier cluster can know its address, so that it need not listen for one.
 	Fresh bool
 }
@@ -79,6 +82,11 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 	}
 	if e.Caller != nil && e.Quiet < ListenTime {
 		return join(e.Self, e.Caller, e.Caller.Node.Address), nil
+	}
+	if e.Stranger != nil {
+		return Decision{}, fmt.Errorf("%[1]s, of cluster %[2]s, seeks a node of another name at this address; to join that cluster, "+
+			"give this node its former --name, or add %[1]s to --peers; to begin a new one, stop that cluster's nodes, and then run `ledgerline init %[3]s`",
+			e.Stranger.Node.Address, api.ClusterName(e.Stranger.Cluster), e.Dir)
 	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
 	switch {

@@ -13,40 +13,42 @@ import (
 )
 
 const (
-	// watchInterval is well within the second for which a node must run before it counts itself as present.
-	watchInterval = 250 * time.Millisecond
+	// watchInterval is less than a node takes to start and to win an election.
+	watchInterval = 100 * time.Millisecond
 	// maxProbeGap allows for a busy machine. A longer gap between two probes means that this node was paused.
-	maxProbeGap = 2 * time.Second
+	// It must be well within the second for which a node runs before it counts itself as present (package absence).
+	maxProbeGap = 750 * time.Millisecond
 )
 
-// probing measures for how long probes have gone out without a gap. It is safe for concurrent use.
+// probing notices a gap between probes. It is safe for concurrent use.
 type probing struct {
-	mu          sync.Mutex
-	since, last time.Duration
+	clock func() time.Duration
+
+	mu            sync.Mutex
+	last, longest time.Duration
 }
 
-func (p *probing) note(now time.Duration) {
+// check fails if there has been a gap at any time until now. With sends, a probe goes out.
+func (p *probing) check(sends bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if now-p.last > maxProbeGap {
-		p.since = now
+	now := p.clock()
+	if p.longest = max(p.longest, now-p.last); sends {
+		p.last = now
 	}
-	p.last = now
-}
-
-func (p *probing) lasted(now time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now-p.last > maxProbeGap {
-		return 0
+	if p.longest <= maxProbeGap {
+		return nil
 	}
-	return now - p.since
+	return api.Errorf(api.Error_INVALID, "nothing was done, since the node that you asked stalled for %v while it watched. "+
+		"The others may have run and taken writes meanwhile. Make sure that they stay off, and run this again",
+		p.longest.Round(10*time.Millisecond))
 }
 
 // watchSilence fails unless the lost nodes stay silent for so long that each will know of its absence if it returns,
 // and ask before it serves (package absence). It then runs lastChecks, and goes on watching meanwhile.
 //
-// A pause of this node begins the watch again, since the others may have returned and taken writes unseen.
+// It also fails if this node is paused, since the others may have returned and taken writes unseen. To begin the
+// watch again would lose those writes, of which the operator knew nothing when accepting a loss.
 func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, lastChecks func() error) error {
 	view, watch := host.View(), cmp.Or(s.GiveUpWatch, api.GiveUpWatch)
 	nodes := slices.DeleteFunc(view.Nodes(), func(n *api.Node) bool { return !slices.Contains(lost.Nodes, n.Id) })
@@ -57,34 +59,39 @@ func (s *Server) watchSilence(ctx context.Context, host Host, lost *wire.Lost, l
 		return api.Errorf(api.Error_INVALID, "%s for %v; allow the call %v",
 			api.GiveUpNeedsTime, watch, watch+2*giveUpTimeout)
 	}
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, refuse := context.WithCancelCause(ctx)
-	defer refuse(nil)
-	began := marker.Uptime()
-	probed := &probing{since: began, last: began}
-	probes.Go(func() {
-		every(ctx, watchInterval, func() {
-			probed.note(marker.Uptime())
-			probes.Go(func() { // Probes overlap, since one that gets no answer takes surveyTimeout.
-				for node := range s.findAlive(ctx, host, nodes) {
-					refuse(notLost(view.Node(node).Name))
-				}
-			})
-		})
-	})
-	left := func() time.Duration { return watch - probed.lasted(marker.Uptime()) }
-	for checked := false; !checked || left() > 0; {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(left()):
+	return keepWatch(ctx, marker.Uptime, watch, lastChecks, func(ctx context.Context) error {
+		for node := range s.findAlive(ctx, host, nodes) {
+			return notLost(view.Node(node).Name)
 		}
-		if checked = left() <= 0; checked {
-			if err := lastChecks(); err != nil {
-				return err
-			}
+		return nil
+	})
+}
+
+// keepWatch probes for some time, and then until lastChecks has returned. It fails if a probe does, or if they have a gap.
+func keepWatch(ctx context.Context, clock func() time.Duration, watch time.Duration,
+	lastChecks func() error, probe func(context.Context) error,
+) error {
+	var probes sync.WaitGroup
+	ctx, refuse := context.WithCancelCause(ctx)
+	probed := &probing{clock: clock, last: clock()}
+	refuseIf := func(err error) {
+		if err != nil {
+			refuse(err)
 		}
 	}
-	return context.Cause(ctx)
+	probes.Go(func() {
+		every(ctx, watchInterval, func() {
+			refuseIf(probed.check(true))
+			probes.Go(func() { refuseIf(probe(ctx)) }) // Probes overlap, since one that gets no answer takes surveyTimeout.
+		})
+	})
+	select {
+	case <-ctx.Done():
+	case <-time.After(watch):
+		refuseIf(lastChecks())
+	}
+	err := context.Cause(ctx)
+	refuse(nil)
+	probes.Wait()
+	return cmp.Or(err, probed.check(false))
 }

@@ -1,0 +1,34 @@
+package frontend
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A stall shows as a jump of the clock. The last ones come during the last checks.
+func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
+	const watch, checks = 3 * time.Second, time.Second + watchInterval/2
+	for stall, refused := range map[time.Duration]bool{
+		0: false, 500 * time.Millisecond: false, 800 * time.Millisecond: true, 1600 * time.Millisecond: true, time.Hour: true,
+	} {
+		for at := 25 * time.Millisecond; at <= watch+checks; at += 25 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				clock := func() time.Duration {
+					if time.Since(began) < at {
+						return time.Since(began)
+					}
+					return time.Since(began) + stall
+				}
+				lastChecks := func() error { time.Sleep(checks); return nil }
+				err := keepWatch(t.Context(), clock, watch, lastChecks, func(context.Context) error { return nil })
+				if (err != nil) != refused || refused && !strings.Contains(err.Error(), "stalled") {
+					t.Fatalf("a stall of %v after %v gives %v", stall, at, err)
+				}
+			})
+		}
+	}
+}

@@ -20,7 +20,7 @@ beside a majority that serves needs no adopting.
 Run this, with the node stopped, on each directory that you have restored or moved if
 the cluster is to go on from those. The directory then counts as the node's own disk
 after a reboot. If most of a shard's disks are old copies, THE WRITES SINCE ARE LOST.
-Never start the directory that it was copied from again.`,
+Run "ledgerline disown" on the directory that it was copied from.`,
 		Example: `  sudo -u ledgerline ledgerline adopt /var/lib/ledgerline`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -32,6 +32,28 @@ Never start the directory that it was copied from again.`,
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s now counts as the own disk of node %s.\n", args[0], name)
+			return err
+		},
+	}
+}
+
+func disownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "disown DIR",
+		Short: "Declare that a node is moving away from a directory",
+		Long: `Run this, with the node stopped, on the directory that a move leaves behind, before the
+node starts on the copy. The directory then counts as a copy itself, so the cluster
+never goes on from it if it is started by mistake.
+
+No data is deleted, and "ledgerline adopt" undoes it.`,
+		Example: `  sudo -u ledgerline ledgerline disown /var/lib/ledgerline`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name, err := datadir.Disown(args[0])
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s no longer counts as the own disk of node %s.\n", args[0], name)
 			return err
 		},
 	}

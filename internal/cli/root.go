@@ -44,6 +44,7 @@ func rootCommand() *cobra.Command {
 		nodeCommand(),
 		initCommand(),
 		adoptCommand(),
+		disownCommand(),
 		certsCommand(),
 		versionCommand(),
 	)

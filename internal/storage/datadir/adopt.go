@@ -9,7 +9,13 @@ import (
 
 // Adopt declares that a store was copied or moved on purpose, so that it counts as its node's own. It returns the
 // node's name. No node may be running on the directory.
-func Adopt(dir string) (name string, err error) {
+func Adopt(dir string) (name string, err error) { return declare(dir, birthmark.Own) }
+
+// Disown declares that a store's node is moving to a copy of it. Nothing else would show that, so the store that is
+// left would pass for the node's own after a reboot. It now counts as a copy. No node may be running on the directory.
+func Disown(dir string) (name string, err error) { return declare(dir, birthmark.Copied) }
+
+func declare(dir string, origin birthmark.Origin) (name string, err error) {
 	if found := (&Dir{dir: dir}); !found.has(identityFile) && !found.has(identityFile+copySuffix) {
 		return "", fmt.Errorf("%s holds no store; give the directory that is the node's --dir", dir)
 	}
@@ -25,5 +31,5 @@ func Adopt(dir string) (name string, err error) {
 	if err != nil && !errors.Is(err, birthmark.ErrLost) {
 		return "", err
 	}
-	return f.Name, mark.SetOrigin(birthmark.Own)
+	return f.Name, mark.SetOrigin(origin)
 }

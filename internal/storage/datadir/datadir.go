@@ -28,6 +28,7 @@ import (
 	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -80,7 +81,7 @@ type Dir struct {
 	lock   *flock.Flock
 }
 
-// Open locks a named node's directory, and makes it a blank one if it is new.
+// Open locks a named node's directory, syncs what it holds, and makes it a blank one if it is new.
 func Open(dir, name string) (*Dir, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -91,7 +92,11 @@ func Open(dir, name string) (*Dir, error) {
 	} else if !locked {
 		return nil, fmt.Errorf("directory %s is in use by another node", dir)
 	}
-	if err := f.load(name); err != nil {
+	err := syncInherited(vfs.Default, f.Absolute())
+	if err == nil {
+		err = f.load(name)
+	}
+	if err != nil {
 		f.Close()
 		return nil, fmt.Errorf("directory %s: %w", dir, err)
 	}

@@ -250,3 +250,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A query by HTTP of an index that was being built stopped a node with costly checks](bug-query-of-a-build-on-a-loop.md)
 - [A give-up failed when it made its own node start again](bug-give-up-is-cut-off.md)
 - [Two schedules that fail, and are not traced](bug-two-last-seeds.md)
+- [`extract` stopped at a table with a long name](bug-extract-of-a-long-table-name.md)
+- [The steps for getting records back imported another table's](bug-recovery-steps-import-another-table.md)
+- [`init` began a second cluster on a founder with a new name](bug-init-under-a-new-name.md)
+- [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
+- [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
+- [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)

@@ -256,3 +256,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
+- [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)

@@ -249,4 +249,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A benchmark reported 24 wrong answers about emails](bug-wrong-answers-in-a-benchmark.md)
 - [A query by HTTP of an index that was being built stopped a node with costly checks](bug-query-of-a-build-on-a-loop.md)
 - [A give-up failed when it made its own node start again](bug-give-up-is-cut-off.md)
-- [Two schedules that fail, and are not traced](bug-two-last-seeds.md)
+- [Two schedules that failed by false alarms](bug-two-last-seeds.md)

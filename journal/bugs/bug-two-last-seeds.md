@@ -1,6 +1,6 @@
-# Two schedules that fail, and are not traced
+# Two schedules that failed by false alarms
 
-Of the last 3,200 schedules at 6d9b5984, two failed. `TestSchedulesThatAreKnownToFail` plays both.
+Of the last 3,200 schedules at 6d9b5984, two failed.
 
 - **6101201:** "shard 5 removed an unmarked entry at LSN 81974, under a lease of shard 7 in term 8". That is the rule which keeps P4.
   The table takes transactions, and the index is a unique one with an entry for each element of a list.
@@ -10,3 +10,14 @@ Of the last 3,200 schedules at 6d9b5984, two failed. `TestSchedulesThatAreKnownT
 - **6101107:** the cluster does not settle after an outage, since an index shard keeps one intent.
 
     go test ./internal/lab/sim -run 'TestSchedules$' -first SEED -print-trace
+
+## Traced at dd52f38e
+
+The review of the known bugs traced both.
+
+- **6101201 was an error of the simulation.** An index leader asked for a summary, was suspended, and read it three seconds later.
+  `checkSummary` credited it to the next leader, which had joined the epoch only at a later LSN, and never saw that summary.
+  It now credits no summary from before a leader joined. With only that change, the seed passes at dd52f38e.
+- **In 6101107 the intent is that of a write under way.** The run fails because two merges outlast the last deadline.
+
+Their expected failure is gone. It took any error for the bug, and the first fixes had already shifted 6101201.

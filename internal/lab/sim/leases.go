@@ -24,8 +24,8 @@ type leases struct {
 	granted  []grant
 	marks    map[mark]time.Duration // when each arrived
 	removals []removal
-	// joined has, by epoch, the last fetch that has joined it and got a lease.
-	joined map[uint64]*wire.Fetch
+	// joined has, by epoch, the last leader that has joined it and got a lease.
+	joined map[uint64]joining
 	// standing has, by record, the attempts whose changes here have left their marks standing.
 	standing map[string][]*wire.Attempt
 	// resolved is a base shard's watermark, as its commits have raised it.
@@ -36,6 +36,12 @@ type leases struct {
 	hidden map[api.LSN]func()
 	// alsoHas is a shadow's. It lists, by source, the hidden changes that were sent here too.
 	alsoHas map[api.ShardID][]api.LSN
+}
+
+type joining struct {
+	fetch *wire.Fetch
+	// at is the source's LSN when this leader first joined.
+	at api.LSN
 }
 
 type grant struct {
@@ -91,22 +97,23 @@ func (w *watched) noteJoining(fetch *wire.Fetch, feed *wire.Feed) {
 		return
 	}
 	if w.truth.joined == nil {
-		w.truth.joined = map[uint64]*wire.Fetch{}
+		w.truth.joined = map[uint64]joining{}
 	}
-	if w.truth.terms[fetch.Leader] >= w.truth.terms[w.truth.joined[feed.Epoch].GetLeader()] {
-		w.truth.joined[feed.Epoch] = fetch
+	if last := w.truth.joined[feed.Epoch].fetch.GetLeader(); fetch.Leader != last && w.truth.terms[fetch.Leader] >= w.truth.terms[last] {
+		w.truth.joined[feed.Epoch] = joining{fetch, feed.Through}
 	}
 }
 
 // checkSummary takes the summary of a source that had reached some LSN when it was asked. It counts as a
-// lease for whoever has joined its epoch, whether or not that leader uses it.
+// lease for whoever has joined its epoch, whether or not that leader uses it. A summary from before a leader joined
+// was asked for by an earlier one, whose process may read it only after a pause.
 func (w *watched) checkSummary(source api.ShardID, summary wire.Summary, reached api.LSN, sent time.Duration) {
 	if summary.Epoch > wire.NoEpoch && summary.Through < reached {
 		w.process.fail("shard %d took a stale summary from shard %d: at LSN %d, after %d was committed",
 			w.id, source, summary.Through, reached)
 	}
-	if fetch := w.truth.joined[summary.Epoch]; fetch != nil {
-		w.noteGrant(source, fetch, &wire.Feed{Lease: true, Through: summary.Through}, sent)
+	if j := w.truth.joined[summary.Epoch]; j.fetch != nil && j.at <= summary.Through {
+		w.noteGrant(source, j.fetch, &wire.Feed{Lease: true, Through: summary.Through}, sent)
 	}
 }
 

@@ -82,10 +82,15 @@ func importOnAFullDisk(s shell) {
 	if out, err := limited("1"); err != nil || !strings.Contains(out, "unable to resume") {
 		s.Fatalf("with room for the first bookmark: %v\n%s", err, out)
 	}
-	if files, _ := os.ReadDir(s.dir); len(files) != 1 {
+	if files, _ := os.ReadDir(s.dir); len(files) != 2 || files[1].Name() != "in.jsonl.imported" {
 		s.Errorf("a finished import left %v", files)
 	}
 	s.ok("delete full id=1", ``)
+	s.ok("import full in.jsonl", `Imported 2 records`)
+	s.fails("get full id=1", `not_found`)
+	if err := os.Remove(filepath.Join(s.dir, "in.jsonl.imported")); err != nil {
+		s.Fatal(err)
+	}
 	if out, err := limited("0"); err == nil || !strings.Contains(out, "standard input") {
 		s.Fatalf("with no room at all: %v\n%s", err, out)
 	}

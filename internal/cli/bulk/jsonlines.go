@@ -48,10 +48,11 @@ func newParser(input io.Reader) *jsontext.Decoder {
 func (*jsonLines) Unit() string { return "line" }
 
 func (j *jsonLines) next() (item, error) {
-	j.input.renew()
-	j.parser.PeekKind()
-	if blank := bytes.LastIndexByte(leadingSpace(j.unused), '\n'); blank >= 0 {
-		return j.take(blank + 1), nil
+	if j.input.renew(); j.blankLine() == 0 {
+		j.parser.PeekKind()
+	}
+	if size := j.blankLine(); size > 0 {
+		return j.take(size), nil
 	}
 	value, err := j.parser.ReadValue()
 	if err != nil {
@@ -80,6 +81,14 @@ func (j *jsonLines) next() (item, error) {
 		return j.decode(text)
 	}
 	return it, nil
+}
+
+// blankLine returns the size of the next line if it has been read and is blank, or else 0.
+func (j *jsonLines) blankLine() int {
+	if line, _, whole := bytes.Cut(j.unused, []byte{'\n'}); whole && len(leadingSpace(line)) == len(line) {
+		return len(line) + 1
+	}
+	return 0
 }
 
 func leadingSpace(text []byte) []byte { return text[:len(text)-len(bytes.TrimLeft(text, jsonSpace))] }

@@ -8,9 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -76,11 +73,6 @@ func (it item) parsed() item {
 }
 
 func (it *item) extend(by item) { it.lines, it.bytes = it.lines+by.lines, it.bytes+by.bytes }
-
-// asText returns an input in UTF-8. A byte order mark may say that it is in UTF-16.
-func asText(input io.Reader) *bufio.Reader {
-	return bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
-}
 
 // OpenJSON reads a whole input of any format but CSV from a position on.
 // A position is no place in the file, so what comes before it is read again.

@@ -21,3 +21,5 @@ The review of the known bugs traced both.
 - **In 6101107 the intent is that of a write under way.** The run fails because two merges outlast the last deadline.
 
 Their expected failure is gone. It took any error for the bug, and the first fixes had already shifted 6101201.
+
+Seed 6101201 has passed since tie-breaks were withdrawn, which only shifted its schedule.

@@ -70,9 +70,9 @@ func TestADeathDuringAnOutageIsNamedAndOneGiveUpEndsTheWait(t *testing.T) {
 		for _, restored := range []bool{false, true} {
 			t.Run(fmt.Sprintf("the leader dies: %t, and an old disk returns: %t", leaderDies, restored), func(t *testing.T) {
 				w := newTie(t)
-				dead, survivor := w.follower, w.leader
+				dead := w.follower
 				if leaderDies {
-					dead, survivor = survivor, dead
+					dead = w.leader
 				}
 				dead.crash(true)
 				w.sleep(3 * time.Second)

@@ -3,6 +3,38 @@
 One file for each bug: what was wrong, how we knew, and the fix. [How they were found](how-they-were-found.md) has
 tables of further bugs, by the kind of test that found each, with the test that now holds it.
 
+## What clients and protocols told their callers
+
+- [Adding a field to a change spoils the next](adding-a-field-to-a-change-spoils-the-next.md)
+- [Adding a field to a failed record spoils the others](adding-a-field-to-a-failed-record-spoils-the-others.md)
+- [Batch get of large items is throttled for good](batch-get-of-large-items-is-throttled-for-good.md)
+- [Batch of statements fails whole after writing](batch-of-statements-fails-whole-after-writing.md)
+- [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
+- [A DynamoDB retry is made again in the next table](dynamodb-retry-is-made-again-in-the-next-table.md)
+- [A DynamoDB retry is refused by a new index](dynamodb-retry-is-refused-by-a-new-index.md)
+- [Empty Python set takes no member](empty-python-set-takes-no-member.md)
+- [Go client hangs up on a slow reply](go-client-hangs-up-on-a-slow-reply.md)
+- [Go put under a row's version revives a deleted record](go-put-under-a-rows-version-revives-a-deleted-record.md)
+- [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
+- [gRPC refusal outgrows its trailers](grpc-refusal-outgrows-its-trailers.md)
+- [Late DeleteTable takes the next table](late-delete-table-takes-the-next-table.md)
+- [Late put lands in the next table](late-put-lands-in-the-next-table.md)
+- [Malformed retry of a transaction is never refused](malformed-retry-of-a-transaction-is-never-refused.md)
+- [Python async call swallows its cancellation](python-async-call-swallows-its-cancellation.md)
+- [Python async calls outlast their timeout](python-async-calls-outlast-their-timeout.md)
+- [Python batches stay with a cut off node](python-batches-stay-with-a-cut-off-node.md)
+- [Python get_all denies records at an old node](python-get-all-denies-records-at-an-old-node.md)
+- [Python timeout is wrong on a slow link](python-timeout-is-wrong-on-a-slow-link.md)
+- [Python transactions do not keep to their cluster](python-transactions-do-not-keep-to-their-cluster.md)
+- [Python wait takes an unconfirmed table for resharded](python-wait-takes-an-unconfirmed-table-for-resharded.md)
+- [Python write_all loses old records](python-write-all-loses-old-records.md)
+- [Python write loses its condition when sent again](python-write-loses-its-condition-when-sent-again.md)
+- [Refused transaction drops records without a mark](refused-transaction-drops-records-without-a-mark.md)
+- [Struct with a JSON method cannot be read back](struct-with-a-json-method-cannot-be-read-back.md)
+- [Struct with an unset JSON number cannot be put](struct-with-an-unset-json-number-cannot-be-put.md)
+- [Table is active before its first indexes](table-is-active-before-its-first-indexes.md)
+- [Two callers both enable a stream](two-callers-both-enable-a-stream.md)
+
 ## The numbered bugs of 9fffcf1, worst first
 
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)

@@ -26,6 +26,7 @@ var goValues = json.JoinOptions(
 		json.MarshalFunc(marshalBytes),
 		json.MarshalToFunc(func(to *jsontext.Encoder, n stdjson.Number) error { return jsonv1.Number(n).MarshalJSONTo(to) }),
 		json.MarshalFunc(marshalTime),
+		json.MarshalToFunc(marshalEmbeddedTime),
 	)),
 	json.WithUnmarshalers(json.JoinUnmarshalers(
 		unmarshalWith(bytesIn),
@@ -85,7 +86,8 @@ func unmarshalWith[T any](convert func(Value) (T, bool)) *json.Unmarshalers {
 // except that a []byte other than nil becomes bytes, and a time.Time becomes RFC 3339
 // text in UTC with nine decimals, which sorts in time order. A Doc is returned as it is.
 //
-// A type with a MarshalJSON method is stored as that spells it. A struct that embeds a time.Time has such a method.
+// A type with a MarshalJSON method is stored as that spells it. A struct that only inherits that method
+// from a time.Time is stored as that time is.
 func Marshal(from any) (Doc, error) {
 	if doc, ok := from.(Doc); ok {
 		return doc, nil

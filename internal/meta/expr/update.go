@@ -27,6 +27,8 @@ type edit struct {
 	byStep map[step]*edit
 	// old is the value that is edited, once rewriteFields has come to it.
 	old record.Value
+	// becameSet says that the inner edits have left a map in the shape of a set.
+	becameSet bool
 }
 
 // fewEdits are quicker to look through than to put into a map.
@@ -79,14 +81,14 @@ type updater struct {
 
 // Update returns what a checked update makes of a record. The result has passed record.Check.
 func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, error) {
-	inner := innerNames(doc, w)
+	inner, fresh := dottedNames(doc, w)
+	e.begin(doc)
 	if len(w.Actions) == 0 && len(inner) == 0 {
 		if doc = record.Update(doc, w.Fields, w.Remove); doc.TooLarge() {
 			return nil, tooLarge()
 		}
-		return doc, nil
+		return e.unambiguous(doc, fresh)
 	}
-	e.begin(doc)
 	u := &updater{Evaluator: new(*e), innerNames: inner}
 	err := u.end(u.plan(w))
 	if e.Work = u.Work; err != nil {
@@ -98,16 +100,52 @@ func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, err
 	if err := record.Check(doc); err != nil {
 		return nil, err
 	}
+	if u.root.madeSet() && !slices.ContainsFunc(w.Actions, isDotted) && len(inner) == 0 {
+		const text = "the update would leave a map whose only key is %s, with a list of one type, and Ledgerline reserves that for sets"
+		return nil, invalid(text, record.SetName)
+	}
+	return e.unambiguous(doc, fresh)
+}
+
+// isDotted is false for an action that gives its path as exact steps, as all of DynamoDB's do. That protocol has
+// maps and sets as two types, so such an action never makes the one of the other.
+func isDotted(a *api.Action) bool { return a.Path.Dotted != "" }
+
+// unambiguous returns an update's result, unless a new top-level field with dots in its name has a twin inside a map.
+// The old record had no such map, or the name would have entered it. So the update has set one path twice.
+func (e *Evaluator) unambiguous(doc record.Doc, fresh []string) (record.Doc, error) {
+	if len(fresh) == 0 {
+		return doc, nil
+	}
+	fields := map[string]record.Value{}
+	for name, v := range doc.All() {
+		fields[string(name)] = v
+	}
+	for _, name := range fresh {
+		for end := range min(len(name), maxOuterNameBytes) {
+			if name[end] != '.' || fields[name[:end]].Kind() != record.KindMap || fields[name] == nil {
+				continue
+			}
+			twins, passed := AppendValues(nil, fields[name[:end]].Raw(), name[end+1:])
+			if !e.spend(passed) || len(twins) > 0 {
+				return nil, e.end(about(&api.Action{Path: &api.Path{Dotted: name}}, overlap()))
+			}
+		}
+	}
 	return doc, nil
 }
 
 // ReachesInside reports whether a name that an update sets or removes is a path into one of a record's fields.
-func ReachesInside(doc record.Doc, w *api.WriteRequest) bool { return len(innerNames(doc, w)) > 0 }
+func ReachesInside(doc record.Doc, w *api.WriteRequest) bool {
+	inner, _ := dottedNames(doc, w)
+	return len(inner) > 0
+}
 
-// innerNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
+// dottedNames returns the names to set or remove that are paths. A name is that of a top-level field, dots and all,
 // unless the record lacks such a field and has a map or a list that the name enters, as "a.b" does in {"a": {}}.
 // Data format 3 refuses just that case, so every update that it takes means the same here.
-func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
+// It also returns the other names with dots that the record lacks.
+func dottedNames(doc record.Doc, w *api.WriteRequest) (inner map[string]bool, fresh []string) {
 	var dotted []string
 	for name := range record.Doc(w.Fields).All() {
 		if bytes.IndexByte(name, '.') >= 0 {
@@ -120,7 +158,7 @@ func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
 		}
 	}
 	if len(dotted) == 0 {
-		return nil
+		return nil, nil
 	}
 	nests, inner := map[string]bool{}, map[string]bool{}
 	for name, v := range doc.All() {
@@ -135,8 +173,11 @@ func innerNames(doc record.Doc, w *api.WriteRequest) map[string]bool {
 				inner[name] = true
 			}
 		}
+		if !inner[name] {
+			fresh = append(fresh, name)
+		}
 	}
-	return inner
+	return inner, fresh
 }
 
 func (u *updater) plan(w *api.WriteRequest) *api.Error {
@@ -151,6 +192,11 @@ func (u *updater) plan(w *api.WriteRequest) *api.Error {
 		}
 	}
 	for _, a := range w.Actions {
+		// The name and the path would lead to two places in a record that has neither.
+		creates := a.Op == api.Action_SET || a.Op == api.Action_ADD
+		if creates && strings.Contains(a.Path.Dotted, ".") && u.spend(len(w.Remove)/8) && slices.Contains(w.Remove, a.Path.Dotted) {
+			return about(a, overlap())
+		}
 		if err := u.act(a); err != nil {
 			return err
 		}
@@ -177,6 +223,9 @@ func (u *updater) act(a *api.Action) *api.Error {
 		operand, err = u.present(a.Operand)
 	}
 	for i := 0; err == nil && i < len(places); i++ {
+		if (a.Op == api.Action_ADD || a.Op == api.Action_DELETE) && !isDotted(a) && places[i].value.IsEmptySet() {
+			return about(a, invalid("it is a map, and no set").Because(api.Error_WRONG_KIND))
+		}
 		var v record.Value
 		if v, err = u.outcome(a.Op, places[i].value, operand); err == nil {
 			err = u.add(places[i].steps, v)
@@ -323,11 +372,12 @@ func merge(a, b []record.Value, union bool) record.Value {
 	return record.Set(members...)
 }
 
+func overlap() *api.Error {
+	return invalid("the update changes it twice, or both it and a part of it").Because(api.Error_OVERLAP)
+}
+
 // add notes that a place is to have a value, or none. Only removals may overlap, since they cannot disagree.
 func (u *updater) add(steps []step, v record.Value) *api.Error {
-	overlap := func() *api.Error {
-		return invalid("the update changes it twice, or both it and a part of it").Because(api.Error_OVERLAP)
-	}
 	if u.added += len(v); u.added > record.MaxSerializedBytes {
 		return tooLarge()
 	}
@@ -347,6 +397,8 @@ func (u *updater) add(steps []step, v record.Value) *api.Error {
 
 func (d *edit) sets() bool { return d.value != nil || slices.ContainsFunc(d.inner, (*edit).sets) }
 
+func (d *edit) madeSet() bool { return d.becameSet || slices.ContainsFunc(d.inner, (*edit).madeSet) }
+
 // rewrite returns what becomes of a value, which may be absent.
 func (d *edit) rewrite(v record.Value) record.Value {
 	switch {
@@ -355,7 +407,9 @@ func (d *edit) rewrite(v record.Value) record.Value {
 	case v.Kind() == record.KindList:
 		return d.rewriteItems(v)
 	}
-	return record.Map(d.rewriteFields(v.Raw()))
+	v = record.Map(d.rewriteFields(v.Raw()))
+	d.becameSet = v.IsSet()
+	return v
 }
 
 func (d *edit) rewriteFields(doc record.Doc) record.Doc {

@@ -5,6 +5,7 @@
 package attribute
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"errors"
@@ -285,7 +286,7 @@ func AppendValue(dst []byte, v record.Value) []byte {
 		}
 		dst = append(dst, ']')
 	case kind == record.KindMap:
-		dst = AppendItem(dst, v.Raw())
+		dst = AppendItem(dst, bytes.TrimPrefix(v.Raw(), notASet))
 	case kind == record.KindList:
 		dst = append(dst, '[')
 		for item := range v.Items() {

@@ -35,6 +35,17 @@ func Map(doc record.Doc) (record.Value, error) {
 	return v, nil
 }
 
+// notASet is a field that no record has, since its name is not UTF-8.
+var notASet = record.Doc(nil).With("\xff", record.Null())
+
+// PartOfMap makes a value for AppendValue of some of a map's fields. It is spelled as a map even if it has the shape of a set.
+func PartOfMap(fields record.Doc) record.Value {
+	if v := record.Map(fields); !v.IsSet() {
+		return v
+	}
+	return record.Map(slices.Concat(notASet, fields))
+}
+
 // Set makes a set of distinct members.
 func Set(members []record.Value) (record.Value, error) {
 	if len(members) == 0 || !slices.Contains([]string{"S", "N", "B"}, Type(members[0])) ||

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -97,7 +98,7 @@ func (node *Projection) keep(v record.Value) record.Value {
 		return v
 	case v.Kind() == record.KindMap && !v.IsSet():
 		if part := node.Apply(v.Raw()); part != nil {
-			return record.Map(part)
+			return attribute.PartOfMap(part)
 		}
 	case v.Kind() == record.KindList:
 		var items []record.Value

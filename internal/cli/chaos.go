@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ledgerline/ledgerline/internal/lab/chaos"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 )
 
@@ -90,5 +91,5 @@ func (o *chaosOptions) run(cmd *cobra.Command, files []string) error {
 		return err
 	}
 	fmt.Fprintln(o.Out, "every promise held")
-	return os.RemoveAll(filepath.Join(o.Dir, "cluster"))
+	return local.Remove(filepath.Join(o.Dir, "cluster"))
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog/sizing"
+	"github.com/ledgerline/ledgerline/internal/storage/kv/pebblekv"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 )
 
@@ -96,9 +98,14 @@ func (c *Config) check() error {
 	case c.MemoryBytes < memory.MinMemory:
 		return fmt.Errorf("--memory must be at least %d MiB", memory.MinMemory>>20)
 	case c.LogRetainBytes < 0 || c.SnapshotTableBytes < 0 || c.AwayAfter < 0 || c.Silence < 0 || c.CheckInterval < 0 || c.ShedAfter < 0 || c.CommitInterval < 0 || c.IndexRateLimit < 0 || c.HotRate < 0 || c.HotReads < 0 || c.ChangeLogBytes < 0 || c.RequestRetention < 0,
-		c.GiveUpWatch < 0 || c.LongAbsence < 0 ||
+		c.GiveUpWatch < 0 || c.DiskReserveBytes < 0 || c.LongAbsence < 0 ||
 			c.Sizing.Bytes < 0 || c.Sizing.Load < 0 || c.Sizing.SplitAfter < 0 || c.Sizing.MergeAfter < 0:
 		return errors.New("sizes, times and rates cannot be negative")
+	case c.LogRetainBytes != 0 && c.LogRetainBytes < raftlog.MinRetainBytes:
+		return fmt.Errorf("--log-retain must be at least %d KiB; a size without a unit is in bytes", raftlog.MinRetainBytes>>10)
+	case pebblekv.OpenFileLimit() < pebblekv.MinOpenFiles:
+		return fmt.Errorf("a node needs at least %d open files, and may have %d; raise that with `ulimit -n` or LimitNOFILE",
+			pebblekv.MinOpenFiles, pebblekv.OpenFileLimit())
 	}
 	for _, address := range c.Peers {
 		if _, _, err := net.SplitHostPort(address); err != nil {

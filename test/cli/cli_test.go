@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
 )
 
 // shell runs commands in a directory of its own.
@@ -265,6 +266,12 @@ func TestDemo(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(scratch); len(left) > 0 {
 		t.Errorf("it left %s behind", left[0].Name())
+	}
+	markers, _ := filepath.Glob(filepath.Join(marker.DefaultDir(), "*"))
+	for _, path := range markers {
+		if content, _ := os.ReadFile(path); strings.Contains(string(content), scratch) {
+			t.Errorf("it left %s behind", path)
+		}
 	}
 }
 

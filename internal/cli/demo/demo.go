@@ -31,6 +31,8 @@ const (
 	minOrders = 1000
 	// timeout is generous, so that the tour also ends well on a slow machine.
 	timeout = 30 * time.Second
+	// The cluster lives in the first of these, or in the second if its ports were taken.
+	firstDir, secondDir = "cluster", "elsewhere"
 )
 
 var layout = quillmart.Layout{AccountShards: 6, OrderShards: 12, EmailShards: 3, MerchantShards: 6}
@@ -97,7 +99,7 @@ func (t *tour) close() {
 	if t.cluster != nil {
 		t.cluster.Stop()
 	}
-	_ = os.RemoveAll(t.dir)
+	_ = errors.Join(local.Remove(filepath.Join(t.dir, firstDir)), local.Remove(filepath.Join(t.dir, secondDir)), os.RemoveAll(t.dir))
 }
 
 func (t *tour) say(format string, args ...any) { fmt.Fprintf(t.out, "   "+format+"\n", args...) }
@@ -117,10 +119,10 @@ func took(d time.Duration) string {
 
 func (t *tour) start(ctx context.Context) (err error) {
 	began := time.Now()
-	t.cluster, err = local.Start(ctx, local.Config{Nodes: nodes, Dir: filepath.Join(t.dir, "cluster"), Port: t.Port})
+	t.cluster, err = local.Start(ctx, local.Config{Nodes: nodes, Dir: filepath.Join(t.dir, firstDir), Port: t.Port})
 	if errors.Is(err, syscall.EADDRINUSE) {
 		t.say("The ports from %d are taken, so these are others.", t.Port)
-		t.cluster, err = local.Start(ctx, local.Config{Nodes: nodes, Dir: filepath.Join(t.dir, "elsewhere")})
+		t.cluster, err = local.Start(ctx, local.Config{Nodes: nodes, Dir: filepath.Join(t.dir, secondDir)})
 	}
 	if err != nil {
 		return err

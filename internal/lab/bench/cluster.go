@@ -193,7 +193,7 @@ func (c *Cluster) start(ctx context.Context) (stop func(), err error) {
 		if dir, err = os.MkdirTemp("", "ledgerline-bench-"); err != nil {
 			return nil, err
 		}
-		remove = func() { _ = os.RemoveAll(dir) }
+		remove = func() { _ = local.Remove(dir) }
 	}
 	if c.MemoryCap != 0 {
 		c.NodeFlags = append([]string{fmt.Sprintf("--memory=%d", c.nodeMemory())}, c.NodeFlags...)

@@ -274,6 +274,15 @@ func (c *Cluster) Stop() {
 	c.ports.release()
 }
 
+// Remove deletes the directory of a cluster that has stopped, and the markers that its nodes have left in memory.
+func Remove(dir string) error {
+	entries, _ := os.ReadDir(dir) // Whatever is wrong with it shows below.
+	for _, entry := range entries {
+		marker.Remove("", filepath.Join(dir, entry.Name()))
+	}
+	return os.RemoveAll(dir)
+}
+
 func (c *Cluster) launch(i int) (*process, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

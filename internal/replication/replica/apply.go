@@ -97,6 +97,14 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 	}
 }
 
+// finishReplay applies all that is committed, before a replica is shelved. That is often just after a start, with
+// most of its log yet to apply. Each trim of the node's log would have to read that and write it again, for ever.
+func (r *replica) finishReplay() {
+	for r.term == nil && r.applied.Index < r.raft.Commit() && r.raft.HasReady() {
+		r.flush()
+	}
+}
+
 // save commits the state to the engine, with all that the fast path had put off. The log may then forget what is applied.
 func (r *replica) save() {
 	if r.raft != nil && r.raft.Fast() {

@@ -72,6 +72,7 @@ func (s *Set) partWith(r *replica) {
 // shelve keeps a replica that only a lost branch of the catalog made, or that was given up. It may be the only copy of
 // some writes, and must take no part in its shard.
 func (s *Set) shelve(r *replica) {
+	r.finishReplay()
 	r.save()
 	s.takeOut(r)
 	s.putOnShelf(r)
@@ -91,6 +92,14 @@ func (s *Set) noteShelved(r *replica, damaged bool) {
 	}
 	s.shelved = append(s.shelved, r)
 	s.Counters.Shelved.Add(1)
+	s.releaseOnceSynced(r)
+}
+
+// releaseOnceSynced frees the memory of a shelved replica's entries. It has no ticks that would.
+func (s *Set) releaseOnceSynced(r *replica) {
+	if r.log.CachedBeyond(0) != 0 {
+		s.AfterSync(func() { r.log.Release(r.log.LastIndex()) })
+	}
 }
 
 // FirstCopyID is beyond the ids that the catalog gives out. A shelved copy has one from here on, since its replica goes
@@ -120,7 +129,7 @@ func (s *Set) shelveSpace(r *replica, space uint64, applied *wire.Applied) *raft
 	rejoin.OpenRecord(log, &wire.ReplicaMeta{
 		Shard: r.shard, Kind: r.meta.Kind, Space: space, BornVersion: r.meta.BornVersion, Shelved: true,
 	}).Store()
-	s.noteShelved(&replica{log: log}, r.meta.Damaged())
+	s.noteShelved(&replica{log: log, applied: applied}, r.meta.Damaged())
 	return log
 }
 

@@ -36,6 +36,9 @@ func (s *Set) Rebuild(shard api.ShardID, reason string) bool {
 // empty shelves what the replica had if keep is set.
 func (r *replica) empty(keep bool) {
 	s, meta := r.set, r.meta
+	if keep {
+		r.finishReplay()
+	}
 	r.save()
 	r.close()
 	switch {

@@ -2,12 +2,13 @@
 // must be flushed, and even a delete takes room before it gives any, so the node has to
 // stop growing well before the end. As free space falls through a reserve R:
 //
+//	near R      the Raft log is cut to a few segments
 //	below R     the disk is FULL: its shards go on without it, or else refuse writes that add data
-//	below R/2   the Raft log is cut to a few segments
 //	below R/4   compactions give up, and are tried again later; if that lasts, the ballast is deleted
 //	below R/8   the ballast is deleted; if that does not help, the disk is EXHAUSTED, and deletes are refused too
 //
 // The disk is FULL sooner if the engine's next compaction would not fit above R/2, for then deletes could free nothing.
+// What the engine has yet to flush counts as written, and it flushes ever sooner as the room runs out.
 //
 // The ballast is a file that holds nothing but space. It is for when another program fills
 // the disk, and lets the node go on, or start, even then. This package only measures and
@@ -36,6 +37,8 @@ const (
 	minBallast    = 4 << 20
 	ampleReserves = 8
 	maxReserve    = 1 << 30
+	// However small the reserve is, less than this is not worth a flush.
+	minFlush = 1 << 20
 
 	amplePoll, closePoll = 250 * time.Millisecond, 25 * time.Millisecond
 	// A disk with so many times the ample room takes that much longer to fill, and is measured that much less often.
@@ -59,8 +62,8 @@ type Monitor struct {
 	cfg  Config
 	path string
 	last atomic.Pointer[api.Disk]
-	// compactionRoom is what the engine last asked for.
-	compactionRoom atomic.Uint64
+	// These are what the engine last asked for.
+	compactionRoom, flushRoom atomic.Uint64
 
 	mu sync.Mutex
 	// ballast is how much this process has allocated. The file may hold more, from an earlier one.
@@ -79,9 +82,11 @@ func Open(cfg Config) *Monitor {
 }
 
 // Run measures, and keeps the ballast, until the context ends. Only the owner of the directory may call it.
-func (m *Monitor) Run(ctx context.Context, compactionRoom func() uint64) {
+func (m *Monitor) Run(ctx context.Context, roomNeeded func() (compaction, flush uint64)) {
 	for {
-		m.compactionRoom.Store(compactionRoom())
+		compaction, flush := roomNeeded()
+		m.compactionRoom.Store(compaction)
+		m.flushRoom.Store(flush)
 		disk := m.measure()
 		pause, ballast := amplePoll, uint64(minBallast)
 		if disk.FreeBytes < ampleReserves*disk.ReserveBytes {
@@ -108,10 +113,35 @@ func (m *Monitor) State() api.Disk_State { return m.Disk().State }
 // Full reports whether the disk is FULL or worse.
 func (m *Monitor) Full() bool { return m.State() != api.Disk_OK }
 
-// ShortensLog reports whether the Raft log should keep no more than it must.
+// FitLog returns as much of a size for the Raft log as suits the disk.
+func (m *Monitor) FitLog(bytes int64) int64 {
+	return min(bytes, cmp.Or(int64(m.measure().SizeBytes/8), bytes))
+}
+
+// ShortensLog reports whether the Raft log should keep no more than it must. That holds whenever the disk is full, since
+// the log alone could keep it so. But it takes a flush, which another program may have left no room for.
 func (m *Monitor) ShortensLog() bool {
 	disk := m.Disk()
-	return disk.FreeBytes < m.reserve(disk.SizeBytes)/2
+	return disk.FreeBytes < disk.ReserveBytes+m.reserve(disk.SizeBytes)/8 && m.RoomToFlush()
+}
+
+// RoomToFlush reports whether all that the engine has buffered would fit. A small flush is always worth a try.
+func (m *Monitor) RoomToFlush() bool {
+	disk := m.Disk()
+	return disk.SizeBytes == 0 || m.unflushed(disk.SizeBytes) <= disk.FreeBytes
+}
+
+// WantsFlush reports whether the engine has buffered as much as could still be written. So its buffers shrink
+// as the disk fills, and they never keep it full.
+func (m *Monitor) WantsFlush() bool {
+	disk := m.Disk()
+	return disk.SizeBytes > 0 && m.unflushed(disk.SizeBytes) > disk.FreeBytes-min(disk.ReserveBytes, disk.FreeBytes) && m.RoomToFlush()
+}
+
+// unflushed is what the engine has buffered, but for the little that R allows for.
+func (m *Monitor) unflushed(size uint64) uint64 {
+	buffered := m.flushRoom.Load()
+	return buffered - min(buffered, max(m.reserve(size)/8, minFlush))
 }
 
 // RoomToCompact measures anew, since a compaction can write a lot between two polls.
@@ -168,7 +198,8 @@ func (m *Monitor) measure() *api.Disk {
 	if err != nil || usage.TotalBytes == 0 {
 		return was // The directory is yet to be made, or its file system does not say.
 	}
-	disk := &api.Disk{FreeBytes: usage.AvailBytes, SizeBytes: usage.TotalBytes, ReserveBytes: max(reserve, reserve/2+m.compactionRoom.Load())}
+	needed := max(reserve, reserve/2+m.compactionRoom.Load()) + m.unflushed(usage.TotalBytes)
+	disk := &api.Disk{FreeBytes: usage.AvailBytes, SizeBytes: usage.TotalBytes, ReserveBytes: needed}
 	switch {
 	case disk.FreeBytes < reserve/8:
 		disk.State = api.Disk_EXHAUSTED

@@ -3,6 +3,7 @@ package diskspace
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -46,23 +47,24 @@ func TestEachStepDownAndBackUp(t *testing.T) {
 		want    outcome
 	}{
 		{400, outcome{api.Disk_OK, true, false, true}},
-		{155, outcome{api.Disk_OK, true, false, true}},
-		{145, outcome{api.Disk_FULL, true, false, true}},
-		{155, outcome{api.Disk_FULL, true, false, true}}, // It does not flap.
+		{170, outcome{api.Disk_OK, true, false, true}},
+		{155, outcome{api.Disk_OK, true, true, true}},
+		{145, outcome{api.Disk_FULL, true, true, true}},
+		{155, outcome{api.Disk_FULL, true, true, true}}, // It does not flap.
 		{95, outcome{api.Disk_FULL, true, true, true}},
 		{70, outcome{api.Disk_FULL, true, true, false}},
-		{55, outcome{api.Disk_FULL, false, false, true}},
+		{55, outcome{api.Disk_FULL, false, true, true}},
 		{10, outcome{api.Disk_EXHAUSTED, false, true, false}},
 		{160, outcome{api.Disk_OK, false, false, true}}, // A ballast would make it full again.
 		{210, outcome{api.Disk_OK, true, false, true}},
 	} {
 		fs.unused = reserve * step.percent / 100
-		m.Run(once, func() uint64 { return 0 })
+		m.Run(once, func() (_, _ uint64) { return 0, 0 })
 		if got := (outcome{m.State(), fs.hasBallast(), m.ShortensLog(), m.RoomToCompact()}); got != step.want {
 			t.Errorf("at %d%%: got %+v, want %+v", step.percent, got, step.want)
 		}
 	}
-	m.Run(once, func() uint64 { return 2 * reserve })
+	m.Run(once, func() (_, _ uint64) { return 2 * reserve, 0 })
 	if !m.Full() {
 		t.Error("writes go on, though the next compaction would not fit")
 	}
@@ -80,5 +82,28 @@ func TestTheBallastGoesToCompactionsThatLongLackRoom(t *testing.T) {
 	}
 	if m.spendBallast(m.measure(), began.Add(2*crampedFor)); !m.RoomToCompact() {
 		t.Error("deletes can free nothing, though the ballast holds the room for that")
+	}
+}
+
+// The engine here has endless memory, and flushes only when it is asked to, and then late.
+func TestWhatIsBufferedAlwaysFitsAndNeverKeepsTheDiskFull(t *testing.T) {
+	for seed := range uint64(200) {
+		rng, fs := rand.New(rand.NewPCG(seed, 0)), &meteredFS{FS: vfs.NewMem(), unused: 4 * reserve}
+		m := Open(Config{FS: fs, MemoryBytes: 16 << 30, ReserveBytes: rng.Int64N(3) * 8 << 20, Log: slog.New(slog.DiscardHandler)})
+		for !m.Full() || m.WantsFlush() {
+			if !m.Full() {
+				m.flushRoom.Add(rng.Uint64N(1 << 20))
+			}
+			if m.flushRoom.Load() > fs.unused {
+				t.Fatalf("seed %d: %d bytes are buffered, and %d are free", seed, m.flushRoom.Load(), fs.unused)
+			}
+			if m.WantsFlush() && rng.Uint64N(1+seed) == 0 {
+				fs.unused -= m.flushRoom.Swap(0) / (1 + seed%5)
+			}
+			m.measure()
+		}
+		if fs.unused > m.reserve(4*reserve)*9/8 || !m.ShortensLog() {
+			t.Fatalf("seed %d: the disk stays full with %d bytes free; the log is short: %t", seed, fs.unused, m.ShortensLog())
+		}
 	}
 }

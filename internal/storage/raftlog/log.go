@@ -228,8 +228,13 @@ func (l *Log) forget(index, term uint64) {
 	l.base, l.baseTerm = index, term
 }
 
-// dropFirst keeps the slice's capacity whenever that takes little copying.
+// dropFirst keeps the slice's capacity whenever that takes little copying. But it gives up what a burst has left,
+// since each of thousands of logs would otherwise keep the most that it ever needed.
 func dropFirst[T any](s []T, n int) []T {
+	const smallCapacity = 512
+	if cap(s) > max(smallCapacity, 8*(len(s)-n)) {
+		return append([]T(nil), s[n:]...)
+	}
 	if 2*n >= len(s) {
 		return slices.Delete(s, 0, n)
 	}

@@ -134,7 +134,7 @@ func (s *Store) drop(dropped []*segment) error {
 }
 
 // recycle keeps as many dropped segments as will be written before the next
-// round, and deletes the rest.
+// round, and deletes the rest. Those include earlier spares, if the log has been told to be short since.
 func (s *Store) recycle(numbers []uint32) error {
 	wanted := int(s.retain()/2)/s.segmentBytes + 2
 	s.mu.Lock()
@@ -143,8 +143,11 @@ func (s *Store) recycle(numbers []uint32) error {
 		kept = 0 // The disk may be bad where those files lie.
 	}
 	s.mu.spares = append(s.mu.spares, numbers[:kept]...)
+	spared := min(wanted, len(s.mu.spares))
+	unwanted := slices.Concat(numbers[kept:], s.mu.spares[spared:])
+	s.mu.spares = s.mu.spares[:spared]
 	s.mu.Unlock()
-	for _, number := range numbers[kept:] {
+	for _, number := range unwanted {
 		if err := s.directory.fs.Remove(s.directory.name(number, segmentSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -19,6 +19,11 @@ import (
 )
 
 const (
+	// UsualSegments is how many segments RetainBytes makes, unless they would be too large.
+	UsualSegments = 16
+	// MinRetainBytes gives each of them a page.
+	MinRetainBytes = UsualSegments << 12
+
 	defaultRetainBytes = 1 << 30
 	maxSegmentBytes    = 64 << 20
 	// maxIdleBuffer is the largest buffer that is kept for its next use.
@@ -111,7 +116,7 @@ func Open(cfg Config) (*Store, error) {
 		wake:        futex.New(),
 		shorten:     cfg.Shorten,
 	}
-	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/16), maxSegmentBytes))
+	s.segmentBytes = int(min(cmp.Or(cfg.SegmentBytes, s.retainBytes/UsualSegments), maxSegmentBytes))
 	s.ahead.due = make(chan struct{}, 1)
 	s.mu.needs = map[*Log]uint32{}
 	if err := s.recover(cfg.MustExist); err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // badBlocksFS refuses to read a block again whose checksum was wrong. Each time Pebble would try out every bit
-// for the one that has flipped, which takes a second for a large block, and pastDamage runs into it hundreds of times.
+// for the one that has flipped, which takes a second for a large block, and a search for its end runs into it hundreds of times.
 type badBlocksFS struct {
 	vfs.FS
 	bad sync.Map // Its keys are blockAt.

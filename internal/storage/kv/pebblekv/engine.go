@@ -40,6 +40,8 @@ type Config struct {
 	DamagedDir string
 	// AddToRemains, unless nil, may put more into a directory that is about to be set aside. A crash makes it run again.
 	AddToRemains func(dir string) error
+	// Interrupted, unless nil, can end a salvage. Open then fails with context.Canceled, and the next Open goes on with it.
+	Interrupted func() bool
 	// MemoryBytes bounds the block cache and the write buffers. They fill with use, and the
 	// cache seldom takes all that it could (watch.go). Without cgo it too is on the Go heap.
 	MemoryBytes int64
@@ -73,7 +75,7 @@ type Engine struct {
 	serving atomic.Bool
 	// flushing is held throughout a flush.
 	flushing sync.Mutex
-	// stale says that commits have waited so long that a flush is due.
+	// stale says that a flush is due, because commits have waited long or the disk is filling up.
 	stale        atomic.Bool
 	flushedBytes atomic.Uint64
 	stalls       atomic.Uint64
@@ -114,8 +116,7 @@ func open(cfg Config, adjust func(*pebble.Options)) (*Engine, error) {
 	options.EnsureDefaults()
 	e.tables = options.MakeWriterOptions(len(options.Levels)-1, e.db.TableFormat())
 	e.tables.WritingToLowestLevel = false // Readers would pass over its deletes.
-	filling := cfg.FS.PathJoin(cfg.Dir, fillDir)
-	if err := errors.Join(cfg.FS.RemoveAll(filling), cfg.FS.MkdirAll(filling, 0o750)); err != nil {
+	if err := cfg.FS.MkdirAll(cfg.FS.PathJoin(cfg.Dir, fillDir), 0o750); err != nil {
 		return nil, errors.Join(e.explain(err), e.db.Close())
 	}
 	e.whenever(e.buffers.flushDue, e.flushIfDue)
@@ -173,10 +174,9 @@ func (e *Engine) must(err error) {
 
 // Space opens a space.
 func (e *Engine) Space(id uint64) kv.Space {
-	return &space{
-		view:    view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, holes: &holes{}},
-		pending: &pending{}, usage: e.garbage.track(id),
-	}
+	s := &space{view: view{engine: e, id: id, buffer: e.buffers.of(id), base: e.db, holes: &holes{}}, usage: e.garbage.track(id)}
+	s.pending = &s.none
+	return s
 }
 
 // Snapshot returns a space as of its latest commit.

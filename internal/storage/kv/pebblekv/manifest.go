@@ -109,7 +109,20 @@ func (r *repair) restoreMetadata() error {
 			return err
 		}
 	}
-	return r.restoreManifest(current)
+	if err := r.restoreManifest(current); err != nil {
+		return err
+	}
+	// A killed process may have left its last record, or the marker, only in the page cache. Pebble deletes the tables
+	// that this record replaces, and after a loss of power the MANIFEST would name them again.
+	return errors.Join(r.syncFile(current), r.syncFile(mirrorPrefix+current), syncDir(r.FS, r.Dir))
+}
+
+func (r *repair) syncFile(name string) error {
+	file, err := r.FS.OpenReadWrite(r.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // restoreMarker returns a marker's value, after setting it if it had none.

@@ -14,7 +14,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
 )
 
-type noRoom struct{}
+type noRoom struct{ endlessDisk }
 
 func (noRoom) Full() bool          { return true }
 func (noRoom) RoomToCompact() bool { return false }

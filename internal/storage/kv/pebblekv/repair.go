@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,6 +42,10 @@ func Open(cfg Config) (*Engine, error) {
 	cfg.DamagedDir = cmp.Or(cfg.DamagedDir, cfg.Dir+".damaged")
 	r := &repair{Config: cfg}
 	if err := r.finishSalvage(); err != nil {
+		return nil, err
+	}
+	// Unfinished tables go first. One of them may have taken the last of the room, and every later step needs some.
+	if err := errors.Join(r.FS.RemoveAll(r.path(fillDir)), r.FS.RemoveAll(r.FS.PathJoin(r.Dir+newSuffix, fillDir))); err != nil {
 		return nil, err
 	}
 	if err := r.retryFailedRead(); err != nil {
@@ -211,9 +216,11 @@ func (r *repair) copySpaces(to *Engine) error {
 			to.Drop(id)
 		}
 	}
+	files, old := &badBlocksFS{FS: r.FS}, &repair{Config: r.Config}
+	old.FS = files
 	// From soundFrom up to next, every read has succeeded.
 	for soundFrom, more := next, true; more; {
-		from, err := r.openDamaged(to)
+		from, err := old.openDamaged(to)
 		if isRefusal(err) {
 			return err
 		} else if err != nil {
@@ -222,7 +229,7 @@ func (r *repair) copySpaces(to *Engine) error {
 		}
 		var copied []string
 		for more && len(copied) == 0 {
-			id, skipped, found := nextSpace(from, next)
+			id, skipped, found := nextSpace(from, files, next)
 			if !found {
 				return from.Close()
 			}
@@ -230,7 +237,7 @@ func (r *repair) copySpaces(to *Engine) error {
 				soundFrom = id
 			}
 			next, more = id+1, id < math.MaxUint64
-			if err := copySpace(from, to, id); isRefusal(err) {
+			if err := r.copySpace(from, to, id); isRefusal(err) || errors.Is(err, context.Canceled) {
 				return errors.Join(err, from.Close())
 			} else if err != nil {
 				r.Log.Error("the state of a replica cannot be read", "space", id, "error", err.Error())
@@ -336,17 +343,14 @@ func (f withoutMisfits) List(dir string) ([]string, error) {
 }
 
 // nextSpace returns the first space from an id on that begins with a readable key, and whether it had to pass damage for that.
-func nextSpace(db *pebble.DB, from uint64) (id uint64, skipped, ok bool) {
+func nextSpace(db *pebble.DB, files *badBlocksFS, from uint64) (id uint64, skipped, ok bool) {
 	seek := func(at uint64) (readable bool) {
-		it, err := db.NewIter(&pebble.IterOptions{LowerBound: storedKey(nil, at, nil)})
-		if err != nil {
-			return false
+		key, err := firstKey(db, storedKey(nil, at, nil), nil)
+		if ok = key != nil; ok {
+			id = binary.BigEndian.Uint64(key)
 		}
-		ok = it.First()
-		if ok {
-			id = binary.BigEndian.Uint64(it.Key())
-		}
-		return it.Close() == nil
+		files.note(err)
+		return err == nil
 	}
 	// Ever longer steps get past the damage, and bisecting the last of them finds where it ends.
 	bad, good := from, from
@@ -367,7 +371,7 @@ func nextSpace(db *pebble.DB, from uint64) (id uint64, skipped, ok bool) {
 	return id, good != from, ok && readable
 }
 
-func copySpace(from *pebble.DB, to *Engine, id uint64) error {
+func (r *repair) copySpace(from *pebble.DB, to *Engine, id uint64) error {
 	keys, _ := storedRange(id, nil, nil)
 	it, err := from.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
 	if err != nil {
@@ -377,6 +381,9 @@ func copySpace(from *pebble.DB, to *Engine, id uint64) error {
 	defer filler.Close()
 	for ok := it.First(); ok; ok = it.Next() {
 		value, err := it.ValueAndErr()
+		if r.Interrupted != nil && r.Interrupted() {
+			err = context.Canceled
+		}
 		if err != nil {
 			return errors.Join(err, it.Close())
 		}

@@ -3,6 +3,7 @@ package pebblekv
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,13 +76,18 @@ func merge(c *cursor, r keyRange, p *pending, visit func(key, value []byte) bool
 	c.close()
 }
 
-// maxIdleBytes is the largest buffer of pending writes that a space uses again.
+// maxIdleBytes is the largest buffer of pending writes that is used again.
 const maxIdleBytes = 128 << 10
+
+// idleBuffers are shared by all spaces. A node has thousands of replicas, and less memory for each than one buffer takes.
+var idleBuffers = sync.Pool{New: func() any { return &pending{} }}
 
 // A space reads its pending writes, and under them what has been committed.
 type space struct {
 	view
+	// pending is borrowed from the first write until the commit. At other times it is none, which stays empty.
 	pending *pending
+	none    pending
 	// commits and deleted count what the space has done since it was opened. The latter counts keys.
 	commits, deleted int
 	// prefetched is the prefetch that is in use, or nil.
@@ -95,14 +101,21 @@ func (s *space) stored(key []byte) []byte {
 	return s.scratch
 }
 
-func (s *space) Set(key, value []byte) { s.pending.set(s.stored(key), value) }
-func (s *space) Delete(key []byte)     { s.pending.set(s.stored(key), nil) }
+func (s *space) writable() *pending {
+	if s.pending == &s.none {
+		s.pending = idleBuffers.Get().(*pending)
+	}
+	return s.pending
+}
+
+func (s *space) Set(key, value []byte) { s.writable().set(s.stored(key), value) }
+func (s *space) Delete(key []byte)     { s.writable().set(s.stored(key), nil) }
 func (s *space) Pending() int          { return len(s.pending.keys) + len(s.pending.values) }
-func (s *space) Close()                { s.pending = &pending{} }
+func (s *space) Close()                { s.pending = &s.none }
 
 func (s *space) DeleteRange(lo, hi []byte) {
 	if r, ok := storedRange(s.id, lo, hi); ok {
-		s.pending.clear(r)
+		s.writable().clear(r)
 	}
 }
 
@@ -143,10 +156,10 @@ func (s *space) Commit() {
 	s.commits++
 	s.holes.fill(p)
 	s.noteDeletes(p)
-	if large {
-		s.pending = &pending{} // The run has taken its buffer.
-	} else {
+	s.pending = &s.none
+	if !large { // The run has taken the buffer of a large one.
 		p.empty()
+		idleBuffers.Put(p)
 	}
 }
 

@@ -16,6 +16,15 @@ func (s strictFS) OpenDir(path string) (vfs.File, error) {
 	return strictDirectory{dir, s.engine}, nil
 }
 
+// GetDiskUsage keeps a failure from stopping the node as a background error. Pebble only ranks compactions by the answer.
+func (s strictFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := s.FS.GetDiskUsage(path)
+	if err != nil {
+		err = vfs.ErrUnsupported
+	}
+	return usage, err
+}
+
 type strictDirectory struct {
 	vfs.File
 	engine *Engine

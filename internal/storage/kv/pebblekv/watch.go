@@ -85,14 +85,14 @@ type flushes struct {
 	at    time.Time
 }
 
-// flushIfStale spares a full disk, on which each flush would only deepen level 0.
+// flushIfStale spares a full disk, on which each flush would only deepen level 0, unless the disk itself asks.
 func (e *Engine) flushIfStale(last *flushes, count int64) {
 	now := time.Now()
 	if count != last.count || last.at.IsZero() {
 		*last = flushes{count, now}
 	}
 	waited := now.Sub(last.at) >= cmp.Or(e.cfg.flushAfter, defaultFlushAfter)
-	if waited && e.buffers.bytes.Load() > 0 && !e.cfg.Disk.Full() {
+	if waited && e.buffers.bytes.Load() > 0 && !e.cfg.Disk.Full() || e.cfg.Disk.WantsFlush() {
 		e.stale.Store(true)
 		signal(e.buffers.flushDue)
 	}

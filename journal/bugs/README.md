@@ -257,3 +257,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [A start deleted tables by a MANIFEST record that was not durable](bug-unsynced-manifest.md)
+- [Plain writes filled a small disk for good](bug-budgets-beyond-the-disk.md)
+- [Shelved and idle replicas held memory that nothing counted](bug-memory-of-resting-replicas.md)
+- [The engine's tables took every open file](bug-tables-take-every-file.md)
+- [One damaged block kept its node down for half an hour](bug-salvage-rereads-a-bad-block.md)
+- [`demo` left its nodes' markers behind](bug-demo-leaves-markers.md)

@@ -1,6 +1,7 @@
 """What both clients tell their callers, against scripted nodes that cut, stall and refuse."""
 
 import asyncio
+import base64
 import http.server
 import json
 import threading
@@ -13,6 +14,8 @@ from unittest import mock
 
 import ledgerline
 from ledgerline import Delete, Put
+from ledgerline._names import name_hash
+from ledgerline._tokens import _crc32c, _varint
 
 Script = Callable[[Any], Any]
 """Takes a request's body, and returns the reply's. After None the node stays silent."""
@@ -20,6 +23,18 @@ Script = Callable[[Any], Any]
 WRITTEN = {"version": 1, "token": ""}
 UNAVAILABLE = {"error": {"code": "unavailable", "message": "no leader"}}
 KEY = {"id": 1}
+
+
+def token_of(table: int, name: str, shards: int) -> str:
+    numbers = [table, 0, name_hash(name), table] + [n for at in range(shards) for n in (table, 100 * table + at, 0, 1)]
+    body = b"\2" + bytes(8) + b"".join(map(_varint, numbers))
+    return base64.urlsafe_b64encode(body + _crc32c(body)).decode().rstrip("=")
+
+
+class NamesTest(unittest.TestCase):
+    def test_a_name_is_hashed_as_a_node_does(self) -> None:
+        hashes = [name_hash(("abcdefg" * 20)[:size]) for size in (1, 15, 32, 77)]
+        self.assertEqual(hashes, [59196352884214894, 71879223794574393, 43269880224459240, 23931277256254522])
 
 
 class Server(http.server.ThreadingHTTPServer):
@@ -84,6 +99,24 @@ class BlockingTest(unittest.TestCase):
         parts = [("t", Put({"id": i}, return_old=i != 2)) for i in range(4)]
         results = self.call(self.node(lambda _: reply), lambda db: db.transact(parts))
         self.assertEqual([result.cut for result in results], [False, False, False, True])
+
+    def test_dropped_tables_do_not_weigh_on_a_session(self) -> None:
+        own, queries = token_of(1, "t", 1), []
+        jobs = [token_of(table, "staging", 100) for table in range(10, 40)]
+
+        def use(db: Any) -> Any:
+            session = db.session(own)
+            for token in jobs:
+                session.add(token)
+            self.assertEqual(session.token, ledgerline.merge_tokens(own, token_of(10, "staging", 1), jobs[-1]))
+            return session.table("t").index("x").query(KEY)
+
+        def answer(body: Any) -> Any:
+            queries.append(body["tokens"])
+            return {"rows": [], "lag_ms": 0}
+
+        self.call(self.node(answer), use)
+        self.assertEqual(queries, [[own]])
 
     def test_a_call_that_a_node_lacks_denies_no_record(self) -> None:
         node = self.node(lambda _: {"error": {"code": "not_found", "message": "no such path: see docs/api.md"}})

@@ -34,7 +34,7 @@ type paging struct {
 	Select              *string
 	Limit               *int64
 	ConsistentRead      bool
-	ExclusiveStartKey   attribute.Item
+	ExclusiveStartKey   attribute.Place
 	FilterExpression    *string
 	ConditionalOperator *string
 }
@@ -107,8 +107,8 @@ func (r *reading) locate(t table) error {
 			return err
 		}
 	}
-	if r.ExclusiveStartKey.Given {
-		if err := checkKey(r.ExclusiveStartKey.Doc, r.keys...); err != nil {
+	if r.ExclusiveStartKey.Given && cursorIn(r.ExclusiveStartKey.Doc) == nil {
+		if err := checkKeyBy(keySchema.checkStoredSize, r.ExclusiveStartKey.Doc, r.keys); err != nil {
 			return invalid("The provided starting key is invalid: %s", asError(err).Message)
 		}
 	}
@@ -164,6 +164,8 @@ type rows struct {
 	beginsValue bool
 	// passed is the place that a query has reached, if it has more and that may not be the last of these rows.
 	passed record.Doc
+	// cursor is the place that a scan has reached, if it has more.
+	cursor []byte
 }
 
 // page is one of DynamoDB's.
@@ -180,11 +182,14 @@ func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
 	if r.filter == nil {
 		pg.items = slices.Grow(pg.items, len(rows))
 	}
-	cutDown := r.global() && r.projected != nil && (r.index.Definition.Unique || r.whole())
+	var cutDown func(record.Doc) record.Doc
+	if r.global() && r.projected != nil && (r.index.Definition.Unique || r.whole()) {
+		cutDown = schema.Projection(r.projected)
+	}
 	for _, row := range rows {
 		item := record.Doc(row)
-		if cutDown {
-			item = pick(item, r.projected)
+		if cutDown != nil {
+			item = cutDown(item)
 		}
 		passes, err := pg.evaluator.Holds(r.filter, item)
 		if err != nil {
@@ -214,7 +219,7 @@ func (r *reading) limit() int {
 
 func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 	limit := r.limit()
-	// A page may end anywhere after its first row, and does so rather than run out of time.
+	// A page may end anywhere, and does so rather than run out of time.
 	end, _ := c.ctx.Deadline()
 	enoughAt := end.Add(-dataTimeout / 2)
 	for pg.lag = new(uint32); ; {
@@ -236,6 +241,8 @@ func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 		}
 		if part.passed != nil {
 			pg.last = part.passed
+		} else if pg.last == nil && part.cursor != nil && time.Now().After(enoughAt) {
+			pg.last = record.Doc(nil).With(cursorName, record.Bytes(part.cursor))
 		}
 		if pg.last != nil && (r.index != nil && !part.beginsValue || time.Now().After(enoughAt)) {
 			return pg, nil
@@ -277,8 +284,22 @@ func (c *call) answerPageCapacity(r *reading, pg page) error {
 	return c.answer("ConsumedCapacity", used.describe(r.table, r.metered))
 }
 
+// cursorName is the only attribute of the LastEvaluatedKey of a scan that came to no row in its time, as among many empty shards.
+const cursorName = "ledgerline:cursor"
+
+// cursorIn returns nil for the place of a row.
+func cursorIn(place record.Doc) []byte {
+	if v, _ := place.Get(cursorName); v.Kind() == record.KindBytes && len(place) == record.FieldSize(cursorName, v) {
+		return v.Raw()
+	}
+	return nil
+}
+
 // placeOf returns a row's key and indexed attributes. An index takes a name with a dot for a path, so those may be nested.
 func (r *reading) placeOf(row record.Doc) (place record.Doc) {
+	if cursorIn(row) != nil {
+		return row
+	}
 	for _, k := range r.keys {
 		for _, name := range k.names() {
 			v, top := row.Get(name)
@@ -513,6 +534,9 @@ func (c *call) scan(r *scanRequest) error {
 
 func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextRows {
 	q.Full, q.Tokens = r.whole(), tokens
+	if q.Cursor = cursorIn(q.After); q.Cursor != nil {
+		q.After = nil
+	}
 	return func(limit, maxBytes uint32) (rows, error) {
 		q.Limit, q.MaxBytes = limit, maxBytes
 		reply, err := c.backend.Scan(c.ctx, q)
@@ -528,7 +552,7 @@ func (c *call) rowsOfScan(r *reading, q *api.ScanRequest, tokens []string) nextR
 			return rows{}, err
 		}
 		q.Cursor = reply.Cursor
-		return rows{records: reply.Records, more: len(reply.Cursor) > 0, lag: reply.LagMs}, nil
+		return rows{records: reply.Records, more: len(reply.Cursor) > 0, lag: reply.LagMs, cursor: reply.Cursor}, nil
 	}
 }
 

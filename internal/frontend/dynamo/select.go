@@ -2,6 +2,7 @@ package dynamo
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/attribute"
 	"github.com/ledgerline/ledgerline/internal/frontend/dynamo/expression"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -32,7 +34,11 @@ func (r statementRequest) digest() uint64 {
 	digest := xxhash.New()
 	_, _ = digest.WriteString(*r.Statement)
 	for _, p := range r.Parameters {
-		_, _ = digest.Write(p.Value)
+		spelled := []byte(p.Value)
+		if p.Kind() >= record.KindList && !p.IsSet() { // The members of a map may come in another order each time.
+			spelled = binary.BigEndian.AppendUint64(nil, schema.ValueFingerprint(p.Value))
+		}
+		_, _ = digest.Write(spelled)
 	}
 	return digest.Sum64()
 }
@@ -196,7 +202,7 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	}
 	read := &reading{filter: s.Where, paging: &paging{
 		metered: r.metered, IndexName: s.Index, Limit: r.Limit, ConsistentRead: r.ConsistentRead,
-		ExclusiveStartKey: attribute.Item{Doc: token.After, Given: r.NextToken != nil},
+		ExclusiveStartKey: attribute.Place{Doc: token.After, Given: r.NextToken != nil},
 	}}
 	if s.Columns != nil {
 		read.projection = expression.NewProjection(s.Columns...)

@@ -112,6 +112,20 @@ func (k keySchema) checkSize(name string, v record.Value) error {
 
 // checkKey checks a document that must have the attributes of some keys and no others.
 func checkKey(key record.Doc, schemas ...keySchema) error {
+	return checkKeyBy(keySchema.checkSize, key, schemas)
+}
+
+// checkStoredSize is checkSize for a value that a row has had. Only a field with a declared size was held to one when it was written.
+func (k keySchema) checkStoredSize(name string, v record.Value) error {
+	if !slices.ContainsFunc(k.types, func(t *api.FieldType) bool {
+		return t.Field == name && t.MaxBytes > 0 && (len(v.Raw()) == 0 || len(v.Raw()) > int(t.MaxBytes))
+	}) {
+		return nil
+	}
+	return k.checkSize(name, v)
+}
+
+func checkKeyBy(checkSize func(keySchema, string, record.Value) error, key record.Doc, schemas []keySchema) error {
 	mismatch := func() error { return invalid("The provided key element does not match the schema") }
 	for name := range key.All() {
 		if !slices.ContainsFunc(schemas, func(k keySchema) bool { return k.has(string(name)) }) {
@@ -124,7 +138,7 @@ func checkKey(key record.Doc, schemas ...keySchema) error {
 			if !ok || !k.fits(name, v) {
 				return mismatch()
 			}
-			if err := k.checkSize(name, v); err != nil {
+			if err := checkSize(k, name, v); err != nil {
 				return err
 			}
 		}

@@ -97,6 +97,9 @@ func AlterFingerprint(req *api.AlterRequest) uint64 {
 	return chain(xxhash.Sum64(encoded), where)
 }
 
+// ValueFingerprint is the same for equal values, in whatever order their maps have their fields.
+func ValueFingerprint(v record.Value) uint64 { return hashValue(v) }
+
 // hashFields adds, so that order makes no difference.
 func hashFields(doc record.Doc) (sum uint64) {
 	for name, v := range doc.All() {

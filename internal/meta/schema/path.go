@@ -56,6 +56,9 @@ func (s pathSet) follow(name []byte) (ends bool, inner pathSet) {
 	return len(s.sorted[0]) == s.followed, s.after([]byte{'.'})
 }
 
+// Projection returns what cuts a record down to some paths, as the entries of an index have them.
+func Projection(paths []string) func(record.Doc) record.Doc { return newPathSet(paths).project }
+
 // project returns a copy of the values at the paths, nested as the document has them.
 func (s pathSet) project(doc record.Doc) (part record.Doc) {
 	for name, v := range doc.All() {

@@ -48,19 +48,25 @@ func (d *Dispatcher) Changes(ctx context.Context, req *api.ChangesRequest) (*api
 	timeout := d.Deadline(ctx, now.Add(wait)).Sub(now)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	began := d.View()
 	r, end, err := d.newFeedReader(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
 	r.reader.BeginPage(now, min(timeout/4, maxSearch), min(wait, timeout-min(timeout/5, maxMargin)))
-	return r.page()
+	page, err := r.page()
+	if req.Cursor == "" && d.outdated(err, began, req.Table, "") {
+		return d.Changes(ctx, req)
+	}
+	return page, err
 }
 
 // Watch yields pages as changes commit, and waits through outages. The first page comes at once, and an empty one every
 // few seconds.
 func (d *Dispatcher) Watch(ctx context.Context, req *api.ChangesRequest) iter.Seq2[*api.ChangesReply, error] {
 	return func(yield func(*api.ChangesReply, error) bool) {
+		began, placed := d.View(), req.Cursor != ""
 		r, end, err := d.newFeedReader(ctx, req)
 		if err != nil {
 			yield(nil, err)
@@ -70,7 +76,11 @@ func (d *Dispatcher) Watch(ctx context.Context, req *api.ChangesRequest) iter.Se
 		r.reader.BeginPage(time.Now(), 0, 0)
 		for {
 			page, err := r.page()
-			if err == nil { // The shards work on the next page while the caller deals with this one.
+			if !placed && d.outdated(err, began, req.Table, "") {
+				d.Watch(ctx, req)(yield)
+				return
+			}
+			if placed = true; err == nil { // The shards work on the next page while the caller deals with this one.
 				r.reader.BeginPage(time.Now(), 0, changefeed.WatchWait)
 				if err = r.makeCalls(time.Now()); !yield(page, nil) {
 					return

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+from urllib.parse import unquote
 
 from ._calls import ClientCalls
 from ._errors import Invalid, OutcomeUnknown
@@ -29,6 +30,11 @@ class Tokens:
         """Makes the session's queries reflect a token's writes too."""
         with self._lock.get():
             self._positions.add(token)
+
+    def _token_for(self, path: str) -> str:
+        """Stands for the writes that may be to the table of a path, which may go on to an index."""
+        with self._lock.get():
+            return self._positions.token(unquote(path.split("/")[1]))
 
     def _check_cluster(self, client: ClientCalls, table_path: str) -> Steps[None]:
         """Refuses a write beforehand if the session could not take its token afterwards."""

@@ -59,7 +59,7 @@ class SourceCalls:
         count: bool = False,
     ) -> Steps[Page]:
         """Returns one page. For example: range={"gte": {"created_at": 1000}}, filter=[("total", "gt", 10)]."""
-        own = self._session.token if self._session else ""
+        own = self._session._token_for(self._path) if self._session else ""
         reply = yield from self._client._read(
             "POST",
             self._path + "/query",
@@ -217,7 +217,7 @@ class IndexCalls(SourceCalls):
         """Returns the whole record that has a value of a unique index, if any has."""
         page = yield from self._query(match, limit=1, full=True)
         while not page.rows and page.cursor:
-            if self._session and self._session.token:  # Its record could move past the pages unseen.
+            if self._session and self._session._token_for(self._path):  # Its record could move past the pages unseen.
                 raise NotCurrent("the index has too many stale entries for a lookup to reflect the session's writes")
             page = yield from self._query(match, limit=1, full=True, cursor=page.cursor)
         return next(iter(page.rows), None)

@@ -4,6 +4,7 @@ import base64
 from collections.abc import Iterator
 
 from ._errors import Invalid
+from ._names import name_hash
 
 _FORMAT = 2
 _HEAD = 1 + 8  # the format and the cluster
@@ -19,6 +20,7 @@ class Positions:
     def __init__(self) -> None:
         self._head = b""
         self._lsns: dict[tuple[int, int, int], int] = {}
+        self._names: dict[int, int] = {}  # the hash of each table's name
 
     @property
     def cluster(self) -> str | None:
@@ -39,13 +41,32 @@ class Positions:
             raise Invalid("the tokens are from different clusters")
         self._head = body[:_HEAD]
         numbers = _read_varints(body[_HEAD:])
+        named = set()
         for table, shard, era, lsn in zip(numbers, numbers, numbers, numbers):
             self._lsns[table, shard, era] = max(lsn, self._lsns.get((table, shard, era), 0))
+            if shard == 0:
+                self._names[table] = era
+                named.add(era)
+        for name in named:
+            self._drop_superseded(sorted(table for table, other in self._names.items() if other == name))
 
-    def token(self) -> str:
-        if not self._lsns:
+    def _drop_superseded(self, tables: list[int]) -> None:
+        """Of the tables of one name, keeps the last, and a trace of the first. Go's Token.DropSuperseded says why."""
+        if len(tables) < 2:
+            return
+        earlier = sorted(key for key in self._lsns if key[0] in tables[:-1])
+        for key in earlier[2:]:
+            del self._lsns[key]
+        for table in tables[1:-1]:
+            del self._names[table]
+
+    def token(self, table: str | None = None) -> str:
+        """Given a table's name, leaves out the tables that are known to have another."""
+        name = name_hash(table) if table else None
+        chosen = [item for item in self._lsns.items() if not table or self._names.get(item[0][0], name) == name]
+        if not chosen:
             return ""
-        body = self._head + b"".join(_varint(n) for era, lsn in sorted(self._lsns.items()) for n in (*era, lsn))
+        body = self._head + b"".join(_varint(n) for era, lsn in sorted(chosen) for n in (*era, lsn))
         return base64.urlsafe_b64encode(body + _crc32c(body)).decode().rstrip("=")
 
 

@@ -60,11 +60,20 @@ func (v *Value) UnmarshalJSONFrom(d *jsontext.Decoder) (err error) {
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
-func (i *Item) UnmarshalJSONFrom(d *jsontext.Decoder) (err error) {
-	if d.PeekKind() == 'n' {
-		return d.SkipValue()
+func (i *Item) UnmarshalJSONFrom(d *jsontext.Decoder) error { return i.read(reader{Decoder: d}) }
+
+// Place is a key that a page ended with. Its row may have been written by our own API, whose numbers have a wider range.
+type Place Item
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (p *Place) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	return (*Item)(p).read(reader{Decoder: d, wide: true})
+}
+
+func (i *Item) read(r reader) (err error) {
+	if r.PeekKind() == 'n' {
+		return r.SkipValue()
 	}
-	r := reader{Decoder: d}
 	i.Doc, err = r.fields(1)
 	i.Err, i.Given = r.refusal, true
 	return err
@@ -74,6 +83,8 @@ type reader struct {
 	*jsontext.Decoder
 	// refusal is the first reason to refuse what has been read.
 	refusal error
+	// wide lets numbers pass that are beyond DynamoDB's range.
+	wide bool
 }
 
 func (r *reader) refuse(format string, args ...any) record.Value {
@@ -217,7 +228,7 @@ func (r *reader) scalar(typeName string) (record.Value, error) {
 		b, err := base64.StdEncoding.DecodeString(token.String())
 		return record.Bytes(b), err
 	}
-	return r.note(Number(token.String())), nil
+	return r.note(number(token.String(), r.wide)), nil
 }
 
 func (r *reader) set(memberType string) (record.Value, error) {

@@ -15,8 +15,10 @@ func refused(format string, args ...any) (record.Value, error) {
 }
 
 // Number parses a number.
-func Number(text string) (record.Value, error) {
-	v, problem := parseNumber(text)
+func Number(text string) (record.Value, error) { return number(text, false) }
+
+func number(text string, wide bool) (record.Value, error) {
+	v, problem := parseNumber(text, wide)
 	if problem != "" {
 		return refused("%s", problem)
 	}

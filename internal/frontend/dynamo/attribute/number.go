@@ -19,7 +19,8 @@ const (
 )
 
 // parseNumber takes more spellings than JSON does, such as +1, 007 and .5, and keeps none of them.
-func parseNumber(text string) (_ record.Value, problem string) {
+// A wide number may have any magnitude that a record can hold.
+func parseNumber(text string, wide bool) (_ record.Value, problem string) {
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
 		return record.Int(n), ""
 	}
@@ -27,9 +28,9 @@ func parseNumber(text string) (_ record.Value, problem string) {
 	switch {
 	case errors.Is(err, decimal.ErrDigits):
 		return nil, TooPrecise
-	case errors.Is(err, decimal.ErrTooSmall), n.Exponent < schema.MinNarrowExponent:
+	case errors.Is(err, decimal.ErrTooSmall), !wide && n.Exponent < schema.MinNarrowExponent:
 		return nil, Underflow
-	case errors.Is(err, decimal.ErrTooLarge), n.Exponent > schema.MaxNarrowExponent:
+	case errors.Is(err, decimal.ErrTooLarge), !wide && n.Exponent > schema.MaxNarrowExponent:
 		return nil, Overflow
 	case err != nil:
 		return nil, fmt.Sprintf("The parameter cannot be converted to a numeric value: %.256s", text)

@@ -5,6 +5,14 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [A session outgrows its queries by dropped tables](session-outgrows-its-queries-by-dropped-tables.md)
+- [The first scan of a table that was made again is invalid](first-scan-of-a-table-made-again-is-invalid.md)
+- [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
+- [NextToken depends on the order of a map](next-token-depends-on-the-order-of-a-map.md)
+- [A LastEvaluatedKey is refused as a start](last-evaluated-key-is-refused-as-a-start.md)
+- [An embedded time sorts by its zone](embedded-time-sorts-by-its-zone.md)
+- [An update sets one path twice](update-sets-one-path-twice.md)
+- [A DynamoDB update turns a map into a set](dynamodb-update-turns-a-map-into-a-set.md)
 - [Adding a field to a change spoils the next](adding-a-field-to-a-change-spoils-the-next.md)
 - [Adding a field to a failed record spoils the others](adding-a-field-to-a-failed-record-spoils-the-others.md)
 - [Batch get of large items is throttled for good](batch-get-of-large-items-is-throttled-for-good.md)

@@ -1,0 +1,8 @@
+# An update sets one path twice
+
+- **Found by:** A tester. Only the name of its case was kept, so the test was written from that.
+- **Seen:** `set` and `add` of `a.b` left both `{"a.b": 1}` and `{"a": {"b": 2}}`.
+- **Cause:** Overlaps were found by places, and in a record that has neither form the name and the path lead to two.
+- **Fix:** A new field with dots may have no twin in the result, and a name cannot be removed and also set.
+- **Test:** `TestNoUpdateSetsAPathInBothItsForms`.
+- **Cost:** Such updates used to pass, and still do at an old leader during an upgrade.

@@ -44,7 +44,7 @@ const (
 
 // Watch says what to read of a change feed.
 type Watch struct {
-	// Cursor is from an earlier page. With it, Start and the segment are ignored.
+	// Cursor is from an earlier page. With it Start is ignored, and the segment must be its own, unless Segments is 0.
 	Cursor string
 	Start  api.ChangesRequest_Start
 	// With Segments above 1, only the keys in one of so many equal parts are read. The first is 0.

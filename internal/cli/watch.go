@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,6 +149,7 @@ func tableChangesCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "changes TABLE",
 		Short:   "Give a table a change feed, or end it",
+		Long:    "Gives a table a change feed, or ends it. If the table has one, a bound that is not given stays as it is.",
 		Example: "  ledgerline table changes orders --keep 24h\n  ledgerline table changes orders --off",
 		Args:    argsFrom(1, 1),
 	}
@@ -162,6 +164,16 @@ func tableChangesCommand() *cobra.Command {
 		if *age < time.Second && !*off {
 			return errors.New("--keep must be at least a second; to end the feed, use --off")
 		}
+		has, err := r.retentionOf(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if has != nil && !cmd.Flags().Changed("keep") {
+			*age = time.Duration(has.KeepS) * time.Second
+		}
+		if bytes == 0 || !cmd.Flags().Changed("max-shard-size") {
+			bytes = cmp.Or(has.GetMaxShardBytes(), changefeed.DefaultShardBytes)
+		}
 		keep, result := client.Retention{Age: *age, ShardBytes: bytes}, fmt.Sprintf("keeps its changes for %v, up to %s a shard", *age, humanize.IBytes(bytes))
 		if *off {
 			keep, result = client.Retention{}, "has no change feed"
@@ -171,4 +183,15 @@ func tableChangesCommand() *cobra.Command {
 		}
 		return r.show(struct{}{}, func() { r.say("Table %s %s.", args[0], result) })
 	})
+}
+
+// retentionOf returns nil unless there is such a table, and it has a feed.
+func (r *remote) retentionOf(ctx context.Context, table string) (*api.ChangeRetention, error) {
+	catalog, err := r.Catalog(ctx)
+	for _, t := range catalog.GetTables() {
+		if t.Name == table {
+			return t.Changes, err
+		}
+	}
+	return nil, err
 }

@@ -133,10 +133,11 @@ func (r records) untilStop(ctx context.Context) (context.Context, context.Cancel
 }
 
 func sendReserved(ctx context.Context, stream api.Records_WatchServer, page *api.ChangesReply) error {
+	ctx, release := limits.Step(ctx)
+	defer release()
 	if _, err := limits.ReserveReply(ctx, page); err != nil {
 		return err
 	}
-	defer limits.ReservationOf(ctx).Shrink(limits.Copies * page.SizeVT())
 	return stream.Send(page)
 }
 

@@ -348,6 +348,10 @@ func (s *session) takeWait() time.Duration {
 	return 0
 }
 
+// maxReplyCharge is within an account's share of the smallest node. The changes of one transaction can be more, and
+// must still reach their reader.
+const maxReplyCharge = 12 << 20
+
 // put serializes a reply straight into the next batch, and returns the error that the client is told.
 func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Account) *api.Error {
 	if s.gone.Load() {
@@ -357,8 +361,8 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	queued := framed.Size(size)
 	var own *quota.Reservation
 	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil; {
-	case refusable && s.Gateway && size > backlogBytes:
-		if own = new(s.Memory.For(account)); !own.Grow(queued) {
+	case refusable && (s.Gateway && size > backlogBytes || size > maxReplyCharge):
+		if own = new(s.Memory.For(account)); !own.Grow(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
 	case refusable:

@@ -58,6 +58,7 @@ func (c *child) Report(r *wire.Report) {
 		c.serving.Report(r)
 	} else {
 		r.Base = &wire.BaseReport{Rows: c.state.Rows, CaughtUp: c.caughtUp}
+		c.reportStall(r.Base)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -15,6 +16,8 @@ import (
 const (
 	roundPatience                  = time.Second
 	minPullTimeout, maxPullTimeout = roundPatience, 32 * time.Second
+	// The catalog is told of pulls that have been failing for so long.
+	pullsStallAfter = 30 * time.Second
 )
 
 // pulling is how a child's pulls from one parent fare.
@@ -22,6 +25,9 @@ type pulling struct {
 	timeout time.Duration
 	// last is the latest pull, until a round has taken its answer.
 	last *openPull
+	// failure is why the last one failed, or nil. All have since failingSince.
+	failure      *api.Error
+	failingSince time.Duration
 }
 
 type openPull struct {
@@ -59,9 +65,20 @@ func (c *child) sendPull(p *pulling, from *wire.Copy) *openPull {
 		if took := c.term.Now() - began; p.last == call && (reply.Error == nil || took >= p.timeout/2) {
 			p.timeout = min(max(2*took, minPullTimeout), maxPullTimeout)
 		}
-		if call.reply = reply; call.wake != nil {
+		if p.failure == nil {
+			p.failingSince = began
+		}
+		if p.failure, call.reply = reply.Error, reply; call.wake != nil {
 			call.wake()
 		}
 	})
 	return call
+}
+
+func (c *child) reportStall(r *wire.BaseReport) {
+	for parent, p := range c.pulls {
+		if p.failure != nil && c.term.Now()-p.failingSince > pullsStallAfter && parent > r.StalledAt {
+			r.StalledAt, r.StalledBy = parent, p.failure.Message
+		}
+	}
 }

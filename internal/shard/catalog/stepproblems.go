@@ -35,6 +35,14 @@ func (c census) waitingSteps(view *topology.View, t *api.Table) (all []string) {
 		if silent >= 0 && step.Cutover != 0 && !every(c.reports(view, step.Children), hasDefinition) {
 			all = append(all, fmt.Sprintf("Shard %d of table %s has no leader, and is half way through a split or a merge. "+
 				"The records of shard %d wait for it.", step.Parents[silent].Shard, t.Name, step.Children[0].Shard))
+			continue
+		}
+		for _, r := range c.reports(view, step.Children) {
+			if base := r.GetBase(); base.GetStalledAt() != 0 {
+				const text = "The split or merge of shard %d of table %s does not advance: %s."
+				all = append(all, fmt.Sprintf(text, base.StalledAt, t.Name, base.StalledBy))
+				break
+			}
 		}
 	}
 	return all

@@ -160,3 +160,16 @@ func TestRecordsExpireBesideOneThatIsUndecided(t *testing.T) {
 	s.runTo(15)
 	s.get("bob").gets(api.Error_NOT_FOUND)
 }
+
+func TestAChildReportsAParentThatItCannotPullFrom(t *testing.T) {
+	s := begin(t)
+	parent := s.home("ann")
+	parent.Memory = quota.NewPool(1)
+	r := s.split("ann")
+	report := func() *wire.BaseReport { return s.Shard(r.Children[0].Shard).Report().Base }
+	s.Run(time.Minute)
+	s.expect(report().StalledAt == parent.ID && strings.Contains(report().StalledBy, "memory"), "got %v", report())
+	parent.Memory = nil
+	r.catchesUp()
+	s.expect(report().StalledAt == 0, "got %v", report())
+}

@@ -16,7 +16,7 @@ func TestALargeTransactionWithACheckIsRepeatedAfterAMerge(t *testing.T) {
 			part.ReturnRecord, parts = true, append(parts, part)
 		}
 	}
-	parts = append(parts, checkAbsent("ann"))
+	parts = append(parts, checkAbsent("ann"), checkAbsent("zoe"))
 	first := s.transact("ann", 1, parts...).succeeds().reply.GetTransact()
 	s.mergeAll().completes()
 	again := s.tryTransaction("ann", 1, true, parts...).succeeds().reply.GetTransact()

@@ -1,0 +1,17 @@
+# `watch` saved a cursor beyond what was still in its pipe
+
+**Found by** the test as a new user. After Ctrl-C and a second run, a slow consumer had 40 of 300 records.
+
+**Cause.** A page counted as delivered once it was in the pipe.
+
+**Fix.** The page's last newline is held back until the pipe is empty. A reader that takes it has run out of whole
+lines, whatever its buffer. The cursor is saved when it reads again, or has stayed for a second. Waiting only for an
+empty pipe would have lost a buffered reader's lines, and refusing pipes would have broken scripts. A reader that dies
+after more than a second over a page's last line still loses that line, and one that only hands lines on can lose more.
+No pipe can tell either, so `--exec` waits for a command's success.
+
+**Test.** `TestNoLineThatAReaderHasYetToDealWithPassesForSafe`, which is of a new package, and so was not run on the old
+code.
+
+**Cost.** With `--cursor-file` and a pipe, the reader's pace bounds the command's, and `--exit` ends up to a second
+later. Outside Linux that pairing is refused.

@@ -14,7 +14,7 @@ import (
 type Retention struct {
 	// Age is from a second to a year.
 	Age time.Duration
-	// ShardBytes is for each shard. With 0 it is 1 GiB.
+	// ShardBytes is for each shard. With 0 it stays as it is, or is 1 GiB for a new feed.
 	ShardBytes uint64
 }
 

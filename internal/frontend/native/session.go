@@ -361,7 +361,7 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	queued := framed.Size(size)
 	var own *quota.Reservation
 	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil; {
-	case refusable && (s.Gateway && size > backlogBytes || size > maxReplyCharge):
+	case refusable && s.Gateway && size > backlogBytes:
 		if own = new(s.Memory.For(account)); !own.Grow(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
@@ -387,7 +387,13 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 }
 
 // reserveReply counts a reply in, unless its account has no room.
-func (s *session) reserveReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Grow(bytes) }
+func (s *session) reserveReply(bytes int) bool {
+	reserved := s.takeFree(bytes) || s.buffered.Grow(min(bytes, maxReplyCharge))
+	if reserved && bytes > maxReplyCharge {
+		s.buffered.Overdraw(bytes - maxReplyCharge)
+	}
+	return reserved
+}
 
 // chargeReply counts a reply in, and reports false if its account has used up its overdraft.
 func (s *session) chargeReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Overdraw(bytes) }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
@@ -73,12 +75,16 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		}
 		memory += copiesOf(part) * bytes
 		if size.Bytes += uint32(bytes); part.Write != nil {
-			size.Gained += uint32(len(b.writes[i].claims))
+			doubled := b.doubledOf(b.writes[i])
+			size.Gained += uint32(len(b.writes[i].claims) - doubled.claims)
+			memory += commitCopies * doubled.bytes
 		}
 		if outcome == nil && b.step.MaxReplyBytes != 0 {
 			size.ReplyBytes += txn.ReplyBytes(part, b.writes[i].returned, b.writes[i].returnedOld)
 		}
-		if refusal := txn.CheckSize(size, b.step); refusal != nil && outcome.GetResult().GetToken() == "" {
+		// A transaction that has committed is held to no limit, though a merge may have brought its parts together.
+		committed := part.Write != nil && outcome.GetResult() != nil
+		if refusal := txn.CheckSize(size, b.step); refusal != nil && !committed {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
@@ -139,8 +145,36 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 		c.Capture.Change.Transaction = requestID.Bytes()
 	}
 	// A record that is read, logged whole and also returned counts once.
-	size = max(w.oldBytes, c.SizeVT()+w.carriedBytes(), len(w.returned)+len(w.returnedOld))
-	return nil, max(size, len(c.Mutations)*leastMutationBytes), true
+	doubled := b.doubledOf(w)
+	size = max(w.oldBytes, c.SizeVT()+w.carriedBytes()-doubled.bytes, len(w.returned)+len(w.returnedOld))
+	return nil, max(size, (len(c.Mutations)-doubled.mutations)*leastMutationBytes), true
+}
+
+// doubled is what a write does a second time, because an index that is being resharded has two builds. That takes
+// memory, but does not count towards a transaction's limits. Otherwise one would be invalid only meanwhile.
+type doubled struct{ bytes, mutations, claims int }
+
+func (b *branch) doubledOf(w *write) (d doubled) {
+	for _, x := range b.builds {
+		if x.Replaces == 0 && !x.Superseded {
+			continue
+		}
+		for _, e := range w.commit.GetMutations() {
+			if !topology.Has(x.Ranges, e.Shard) {
+				continue
+			}
+			if d.bytes += 1 + protowire.SizeBytes(e.SizeVT()); e.Carries {
+				d.bytes += len(w.whole)
+			}
+			if e.Claimed {
+				d.claims++
+			}
+			if b.hasFormat5() { // Until then a replica may be unable to put several mutations into one piece.
+				d.mutations++
+			}
+		}
+	}
+	return d
 }
 
 // leastMutationBytes is what a mutation counts for in a transaction's size, however small it is. All of a branch's

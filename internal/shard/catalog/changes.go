@@ -25,8 +25,8 @@ func (l *leader) setChanges(e *edit, c *api.SetChanges, subject *wire.AlterOutco
 		return shard.AsError(err)
 	}
 	subject.Table = t.Id
-	if !c.Retention.EqualVT(t.Changes) {
-		e.table(t.Id).Changes = c.Retention
+	if asked := withKeptSize(c.Retention, t.Changes); !asked.EqualVT(t.Changes) {
+		e.table(t.Id).Changes = asked
 	}
 	return nil
 }

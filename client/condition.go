@@ -61,6 +61,10 @@ func all(conditions []Condition) (*api.Condition, error) {
 }
 
 func (c Condition) tree() (*api.Condition, error) {
+	tests := c.Field != "" || c.Subject != nil || c.Value != nil
+	if tests && (c.Tree != nil || c.Op >= api.Condition_AND) || c.Field != "" && c.Subject != nil {
+		return nil, api.Errorf(api.Error_INVALID, "a condition has just one of a Field, a Subject, a Tree and the terms of And, Or or Not")
+	}
 	if c.Tree != nil {
 		return c.Tree, nil
 	}
@@ -85,9 +89,14 @@ func (c Condition) tree() (*api.Condition, error) {
 		return nil, api.Errorf(api.Error_INVALID, "field %q: Between and In take a []any", c.Field)
 	} else if c.Op != Exists {
 		values = append(values, c.Value)
+	} else if affirmed, _ := c.Value.(bool); c.Value != nil && !affirmed {
+		return nil, api.Errorf(api.Error_INVALID, "field %q: Exists takes no value; use Not to test for absence", c.Field)
 	}
 	operands, err := operandsOf(values...)
-	return expr.Compare(c.Op, operands...), err
+	if err != nil {
+		return nil, err
+	}
+	return expr.AbsentAsNull(expr.Compare(c.Op, operands...)), nil
 }
 
 // Operand is a value that is worked out from the stored record. Wherever one is taken, a Go value will do too.

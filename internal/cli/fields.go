@@ -3,14 +3,10 @@ package cli
 import (
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/client"
-	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -32,7 +28,7 @@ func (r *remote) fields(args []string) (doc record.Doc, err error) {
 	}
 	for _, arg := range args {
 		name, text, ok := strings.Cut(arg, "=")
-		if !ok {
+		if !ok || name != strings.TrimRight(name, "!<> ") { // JSON can still spell such a name.
 			return nil, fmt.Errorf("%q is neither NAME=VALUE nor a JSON object", arg)
 		}
 		doc = doc.With(name, parseValue(text))
@@ -45,35 +41,6 @@ func parseValue(text string) record.Value {
 		return value
 	}
 	return record.Text(text)
-}
-
-var (
-	comparison = regexp.MustCompile(`(?s)^(.+?)\s*(!=|<=|>=|==|<|>|=)\s*(.*)$`)
-	operators  = map[string]api.Condition_Op{
-		"=": client.Equal, "==": client.Equal, "!=": client.NotEqual,
-		"<": client.Less, "<=": client.LessOrEqual, ">": client.Greater, ">=": client.GreaterOrEqual,
-	}
-)
-
-const conditionHelp = `A CONDITION is a comparison with = != < <= > or >=, such as 'total>=100', or any
-condition in the JSON of the HTTP API, such as '{"field": "tags", "op": "contains", "value": "a"}'.`
-
-func parseConditions(texts []string) (conditions []client.Condition, _ error) {
-	for _, text := range texts {
-		if v := parseValue(text); v.Kind() == record.KindMap || v.Kind() == record.KindList {
-			var p expr.Parser
-			if conditions = append(conditions, client.Condition{Tree: p.Condition(v)}); p.Err != nil {
-				return nil, p.Err
-			}
-			continue
-		}
-		parts := comparison.FindStringSubmatch(text)
-		if parts == nil || strings.HasPrefix(text, "{") {
-			return nil, fmt.Errorf("%q is not a comparison such as 'total>=100', nor a condition in JSON", text)
-		}
-		conditions = append(conditions, client.Condition{Field: parts[1], Op: operators[parts[2]], Value: parseValue(parts[3])})
-	}
-	return conditions, nil
 }
 
 const batchHelp = `A JSON list of objects makes a batch, which is no transaction: each has its own

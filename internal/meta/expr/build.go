@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"slices"
+
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -54,6 +56,30 @@ func Compare(op api.Condition_Op, operands ...*api.Operand) *api.Condition {
 		return Or(c, Not(exists))
 	case api.Condition_NE:
 		return And(c, exists)
+	}
+	return c
+}
+
+// AbsentAsNull completes what Compare begins: an absent field then also equals a null that is in a list or in another field.
+// It changes the condition, which may be nil, and returns it. Nodes of data format 4 do without this step.
+func AbsentAsNull(c *api.Condition) *api.Condition {
+	for _, term := range c.GetTerms() {
+		AbsentAsNull(term)
+	}
+	mayBeNull := func(o *api.Operand) bool {
+		if o.GetOp() == api.Operand_VALUE {
+			return c.Op == api.Condition_IN && record.Value(o.GetValue()).Kind() == record.KindNull
+		}
+		return o.Op == api.Operand_PATH || o.Op == api.Operand_OR_ELSE
+	}
+	equates := c.GetOp() == api.Condition_EQ || c.GetOp() == api.Condition_NE || c.GetOp() == api.Condition_IN
+	if !equates || len(c.GetOperands()) < 2 || !slices.ContainsFunc(c.Operands[1:], mayBeNull) {
+		return c
+	}
+	for i, o := range c.Operands {
+		if o.GetOp() == api.Operand_PATH {
+			c.Operands[i] = Call(api.Operand_OR_ELSE, o, Value(record.Null()))
+		}
 	}
 	return c
 }

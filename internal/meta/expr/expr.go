@@ -33,6 +33,8 @@ const (
 type Evaluator struct {
 	// Work counts the steps of all its calls, so that a reader of many records can tell when to end its page.
 	Work int
+	// Format3 has a short condition take "a[0]" only for a name, as nodes of that data format do.
+	Format3 bool
 
 	doc   record.Doc
 	limit int

@@ -155,11 +155,22 @@ func (p *Plan) Trim(page *api.QueryReply) {
 	case p.count:
 		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
 	case len(p.project) > 0:
-		paths := newPathSet(p.project)
+		paths := newPathSet(withLists(p.project))
 		for i, row := range page.Records {
 			page.Records[i] = paths.project(row)
 		}
 	}
+}
+
+// withLists adds the list for each path that names an item of one. A projection keeps a list whole, so the path leads to the same value.
+func withLists(paths []string) []string {
+	all := slices.Clip(paths)
+	for _, path := range paths {
+		if parsed := expr.ParsePath(path); len(parsed.Steps) > 0 {
+			all = append(all, parsed.Dotted)
+		}
+	}
+	return all
 }
 
 // AsScan returns a finished page as one shard's part of a scan, given its rows' keys and the key after which more may lie.

@@ -406,6 +406,10 @@ func (b *branch) Drop() {
 		b.logAbort(func(bool) {})
 	default:
 		b.closeAttempt(b.whole)
+		// No command follows. The intents of later attempts that failed meanwhile may be waiting for the watermark.
+		if sequence := b.whole.commit.Attempt.Sequence; sequence < b.lastSequence {
+			b.standing.abandoned = max(b.standing.abandoned, sequence)
+		}
 		b.end(nil)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -54,8 +55,8 @@ func deadlinePassed() *api.Error { return api.Errorf(api.Error_UNAVAILABLE, "the
 
 // claim calls done once all the claims are granted, one is refused, or the caller has gone.
 //
-// The elements of a list that lie on one index shard are claimed together, and share a commit there. They arrive in
-// order, so two writes seldom each get a value that the other waits for. If they do, claimTimeout ends that.
+// The elements of a list that lie on one index shard are claimed together, and share a commit there. So two writes
+// may each get a value that the other waits for. One of them then gives way (index/unique/claims.go).
 func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 	if len(w.claims) == 0 || w.req.Answered() {
 		done(nil)
@@ -86,10 +87,13 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		}
 	}
 	timeout := min(w.req.Deadline-l.term.Now(), claimTimeout)
+	several := (count > 1 || w.inTransaction) && !version.Lacks(l.term.View().Format, version.Format5)
 	for _, claim := range w.claims[:count] {
 		w.intend(claim)
 		failpoint.Hit("claim-sending")
-		l.term.Call(claim.Shard, l.intentFor(claim, w, false), timeout, answered)
+		req := l.intentFor(claim, w, false)
+		req.GetIntent().Several = several
+		l.term.Call(claim.Shard, req, timeout, answered)
 	}
 }
 

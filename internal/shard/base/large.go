@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -24,6 +25,8 @@ const (
 	// An index shard's sources share a window of unlogged bytes. Each one's part leaves room in a fetch for small entries.
 	windowBytes                    = 3 * maxBytesRead
 	minWindowBytes, maxWindowBytes = 64 << 10, maxBytesRead * 7 / 8
+	// All entries of a change count as large if together they have this size.
+	bulkyBytes = 16 * wire.LargeBytes
 	// A write that has waited so long for its turn is refused. It holds back the resolved watermark meanwhile.
 	turnTimeout = time.Second
 )
@@ -57,11 +60,32 @@ type unlogged struct {
 	queued  bool // some write waits for its turn here
 }
 
+// scale weighs the entries of one change. Many small ones, as a list gives, are as much to log as a large one.
+type scale struct{ bulky bool }
+
+func scaleOf(mutations []*wire.Mutation) scale {
+	size := 0
+	for _, e := range mutations {
+		size += scale{bulky: true}.largeBytes(e)
+	}
+	return scale{size >= bulkyBytes}
+}
+
+// largeBytes returns an entry's size if it counts as large, or else 0. A commit leaves out the records that entries carry.
+func (s scale) largeBytes(e *wire.Mutation) int {
+	switch {
+	case s.bulky && e.Carries:
+		return schema.MaxCarriedBytes
+	case s.bulky || e.Large():
+		return len(e.Fields)
+	}
+	return 0
+}
+
 func largeBytesOf(c *wire.Commit) (bytes int) {
+	s := scaleOf(c.Mutations)
 	for _, e := range c.Mutations {
-		if e.Large() {
-			bytes += len(e.Fields)
-		}
+		bytes += s.largeBytes(e)
 	}
 	return bytes
 }
@@ -79,8 +103,8 @@ func (t *throttle) countLarge(w *write) {
 }
 
 // awaited returns the feed that a mutation is for, if the mutation is large and that index shard is in service.
-func (t *throttle) awaited(e *wire.Mutation) *feed {
-	if !e.Large() {
+func (t *throttle) awaited(e *wire.Mutation, s scale) *feed {
+	if s.largeBytes(e) == 0 {
 		return nil
 	}
 	if f := t.leader.feeder.feeds[e.Shard]; f != nil && !f.unlogged.stalled && !t.absent(f) {
@@ -111,11 +135,12 @@ func (t *throttle) offerTurn(w *write) {
 	l := t.leader
 	window, fits := min(max(windowBytes/len(l.table.Ranges), minWindowBytes), maxWindowBytes), true
 	w.parts, w.waited = w.parts[:0], l.term.Now()-w.queuedAt
+	s := scaleOf(w.commit.Mutations)
 	for _, e := range w.commit.Mutations {
-		if f := t.awaited(e); f != nil {
+		if f := t.awaited(e, s); f != nil {
 			u := &f.unlogged
-			w.parts = append(w.parts, part{u, len(e.Fields)})
-			fits = fits && !u.queued && (u.bytes == 0 || u.bytes+len(e.Fields) <= window)
+			w.parts = append(w.parts, part{u, s.largeBytes(e)})
+			fits = fits && !u.queued && (u.bytes == 0 || u.bytes+s.largeBytes(e) <= window)
 		}
 	}
 	switch {
@@ -163,8 +188,9 @@ func (t *throttle) followLarge(w *write, mutations []*wire.Mutation) {
 	l := t.leader
 	w.countParts(-1)
 	var c *largeChange
+	s := scaleOf(mutations)
 	for _, e := range mutations {
-		f := t.awaited(e)
+		f := t.awaited(e, s)
 		if f == nil {
 			continue
 		}
@@ -172,8 +198,8 @@ func (t *throttle) followLarge(w *write, mutations []*wire.Mutation) {
 			c = &largeChange{lsn: l.state.Lsn, at: l.term.Now() - w.waited, release: w.release}
 		}
 		c.holders++
-		f.unlogged.entries = append(f.unlogged.entries, largeEntry{c, len(e.Fields)})
-		f.unlogged.bytes += len(e.Fields)
+		f.unlogged.entries = append(f.unlogged.entries, largeEntry{c, s.largeBytes(e)})
+		f.unlogged.bytes += s.largeBytes(e)
 	}
 	if c == nil {
 		w.release()

@@ -25,6 +25,10 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 	byShard := s.Span == nil && r.term.View().Shard(r.id).GetChild() // schema/shardcursor.go tells why.
 	if byShard {
 		key, err := schema.ParseShardCursor(r.id, s.Cursor)
+		if r.cameOfMerge() {
+			// The client asks for this shard's first page both at its start and where one of its parents began.
+			err = api.Errorf(api.Error_INVALID, "the table was resharded by a merge, after which this client would repeat rows: upgrade it")
+		}
 		if err != nil {
 			req.Fail(shard.AsError(err))
 			return
@@ -56,6 +60,13 @@ func (r *reads) scan(req *shard.Request, s *api.ScanRequest) {
 	}
 	r.send(req, &wire.Reply{Result: &wire.Reply_Scan{Scan: reply}}, func(changed []byte) bool {
 		return o.local || bytes.Compare(changed, p.Lo) >= 0 && (pg.end == nil || bytes.Compare(changed, pg.end) <= 0)
+	})
+}
+
+// cameOfMerge reports whether some ancestor began inside this shard's range.
+func (m *machine) cameOfMerge() bool {
+	return slices.ContainsFunc(m.timelines.Ancestors, func(a *wire.Ancestor) bool {
+		return a.FirstHash > 0 && m.ownsSpan(&api.HashSpan{First: a.FirstHash - 1, Last: a.FirstHash})
 	})
 }
 

@@ -36,9 +36,10 @@ func (t *throttle) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 		return 0, err
 	}
 	var backlog time.Duration
+	s := scaleOf(c.Mutations)
 	for _, e := range c.Mutations {
 		backlog = max(backlog, t.backlogOf(l.feeder.feeds[e.Shard]))
-		if f := t.awaited(e); f != nil {
+		if f := t.awaited(e, s); f != nil {
 			backlog = max(backlog, f.unlogged.age(l.term.Now()))
 		}
 	}

@@ -53,6 +53,7 @@ func (ps *pusher) push(mutations []*wire.Mutation, marked bool) {
 		return
 	}
 	out, now := &ps.outgoing, l.term.Now()
+	bulky := scaleOf(mutations).bulky
 	for i, first := range mutations {
 		f := l.feeder.feeds[first.Shard]
 		if f == nil || f.lastChange == l.state.Lsn {
@@ -66,7 +67,7 @@ func (ps *pusher) push(mutations []*wire.Mutation, marked bool) {
 		f.changes++
 		feed := &out.feed
 		*feed = wire.Feed{Mutations: out.mutations, Prompt: now < f.promptUntil}
-		hidden, large := false, false
+		hidden, large := false, bulky
 		for _, e := range mutations[i:] {
 			if e.Shard == first.Shard {
 				hidden, large = hidden || e.Hidden, large || e.Large()

@@ -36,6 +36,7 @@ type standingMarks struct {
 	// all is bounded by the open requests.
 	all []*standing
 	// abandoned is the latest sequence of any that no commit has ended, because the write that had them made none.
+	// It may also be that of an attempt which held the watermark back, and ended without a command.
 	abandoned uint64
 }
 

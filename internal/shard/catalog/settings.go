@@ -95,8 +95,35 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 	return labels
 }
 
-// chooseTextRule fixes how a new index compares text. Its rebuilds and shadows keep that, and so does its restore
-// from a backup: under another rule, two records that it had accepted could be duplicates, and fail the build.
-func (l *leader) chooseTextRule(def *api.IndexDefinition, restored bool) {
-	def.Normalized = def.CaseInsensitive && l.hasFormat4() && (def.Normalized || !restored)
+// checkNewIndex passes any index of a table that DynamoDB's protocol has made, since that has only plain names.
+func checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
+	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !t.NarrowNumbers {
+		return shard.AsError(err)
+	}
+	return nil
+}
+
+// repeatFirstIndexes treats the indexes that a repeated creation of a table names as if their own creations were repeated.
+func (l *leader) repeatFirstIndexes(e *edit, t *api.Table, c *api.CreateTable) *api.Error {
+	for _, first := range c.Indexes {
+		if x := topology.IndexNamed(t, first.Name.Index); x.GetFailure() != "" && !t.Dropping {
+			again := first.CloneVT()
+			again.Name.Table = t.Name
+			if err := l.createIndex(e, again); err != nil {
+				*e = *l.edit()
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// failedFirstIndex refuses to report a table as created while an index that its creation names guards nothing.
+func failedFirstIndex(t *api.Table, c *api.CreateTable) *api.Error {
+	for _, first := range c.Indexes {
+		if x := topology.IndexNamed(t, first.Name.Index); x.GetState() == api.Index_FAILED {
+			return api.Errorf(api.Error_INDEX_NOT_READY, "table %q exists, but the build of its index %q failed: %s", t.Name, x.Name, x.Failure)
+		}
+	}
+	return nil
 }

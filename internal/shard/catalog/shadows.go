@@ -18,13 +18,17 @@ import (
 // Either build keeps every promise alone, from when it is warm until its shards have logged their fences. So it does
 // not matter which a client asks, nor when it hears of the switch. Tokens name base shards, and cursors name entries.
 //
-// A shadow is only ever a way to other shards. So whatever goes wrong, with it or with the old build, cancels it.
+// A shadow is only ever a way to other shards, or to another text rule (textrule.go). So whatever goes wrong, with it or with the old build, cancels it.
 
 // tendLayout takes a ready build towards the number of shards that it is to have. An index has one shadow
 // at a time, and its next waits for the last one's shards to go, so it never has more than two builds' worth.
 func (l *leader) tendLayout(e *edit, t *api.Table, x *api.Index) {
 	switch {
-	case x.WantedShards == 0 || !onlyBuild(t, x):
+	case !onlyBuild(t, x):
+	case x.WantedShards == 0:
+		if t.WantedShards == 0 && l.mustNormalize(t, x) {
+			l.normalize(e, t, x)
+		}
 	case x.WantedShards == x.Definition.Shards:
 		e.index(t.Id, x.Build).WantedShards = 0
 	case t.WantedShards == 0: // A new build would hold up the table's own cutovers.
@@ -70,9 +74,13 @@ func (l *leader) tendShadow(e *edit, t *api.Table, shadow *api.Index) {
 	old := topology.Build(t, shadow.Replaces)
 	reports := l.roll.heard.reports(l.ahead, shadow.Ranges)
 	covered, lost, duplicates := condition(shadow, reports)
+	normalizes := shadow.Definition.Normalized != old.Definition.Normalized
 	switch {
-	case lost || old.WantedShards != shadow.Definition.Shards:
+	case lost || old.WantedShards != shadow.Definition.Shards && !normalizes:
 		l.cancelShadow(e, t, shadow)
+	case normalizes && len(duplicates)+len(l.unindexable(t, shadow)) > 0:
+		l.cancelShadow(e, t, shadow)
+		e.index(t.Id, old.Build).Failure = failureToNormalize(duplicates, l.unindexable(t, shadow))
 	case len(duplicates) > 0 || len(l.unindexable(t, shadow)) > 0:
 		// The old build rules both out, so it must be damaged. Another shadow would only meet the same.
 		l.cancelShadow(e, t, shadow)

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
@@ -29,6 +30,7 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}
+	checked.Format3 = version.Behind(catalog.Format)
 	return withTokens(s, catalog, checked, q.Tokens)
 }
 

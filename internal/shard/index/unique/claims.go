@@ -22,6 +22,9 @@ import (
 // undecidedPause is how often an undecided claim's source is asked again, in case a push was lost.
 const undecidedPause = 5 * time.Millisecond
 
+// A claim that may be in a deadlock waits for so many pauses on average. See givesWay.
+const greaterPauses, lesserPauses = 4, 100
+
 // Ingest is what this package needs of an ingest.Ingester.
 type Ingest interface {
 	// CatchUp calls done once the entries reflect all that some holders' shards have committed by now.
@@ -141,12 +144,27 @@ func (c *Claims) judge(req *shard.Request, claim *wire.Intent, caughtUp []state.
 	w := &waiter{wake: func() { c.judge(req, claim, caughtUp) }}
 	c.waiting[value] = append(c.waiting[value], w)
 	askAgain := func() {
-		if !w.woken {
-			c.stopWaiting(value, w)
+		if w.woken {
+			return
+		}
+		if c.stopWaiting(value, w); c.givesWay(claim, rivals[0]) {
+			req.Fail(api.Errorf(api.Error_UNAVAILABLE, "another write is claiming the same values of unique index %q", c.state.Index.Name))
+		} else {
 			c.Place(req, claim)
 		}
 	}
 	c.env.After(undecidedPause, askAgain)
+}
+
+// givesWay decides, after each pause, whether a claim stops waiting for its rival. If each has a value that the other
+// needs, one attempt must fail and be made again. That is nearly always the one with the greater key, so that the two do
+// not undo each other in turn. But transactions have many keys, and each may be waiting with its lesser.
+func (c *Claims) givesWay(claim *wire.Intent, rival state.Holder) bool {
+	pauses := lesserPauses
+	if bytes.Compare(claim.Key, rival.Key) > 0 {
+		pauses = greaterPauses
+	}
+	return claim.Several && rival.Claim && c.env.Rand().IntN(pauses) == 0
 }
 
 func (c *Claims) stopWaiting(value string, w *waiter) {

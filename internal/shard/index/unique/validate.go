@@ -55,15 +55,14 @@ func Validate(s *state.State, env shard.Term, ingest Ingest, done func([]*api.Du
 func (v *validation) walk() {
 	// Only a build that is going to fail walks on to count. Any other has applications waiting for its list.
 	mayFail := !v.state.Index.Rebuild && !v.state.Validated()
-	if v.listIsFull() && mayFail { // The build's fate is settled, so these are not worth calls to the holders' shards.
-		v.unlisted, v.suspects = v.unlisted+uint64(len(v.suspects)), nil
-	}
 	switch {
 	case v.atEnd && len(v.suspects) == 0 || v.listIsFull() && !mayFail:
 		v.done(v.found, uint64(len(v.found))+v.unlisted)
 		if len(v.found) > 0 && v.state.Index.Rebuild && !v.state.Validated() {
 			v.awaitMending()
 		}
+	case len(v.suspects) > 0 && v.listIsFull():
+		v.countSuspects()
 	case len(v.suspects) > 0:
 		suspect := v.suspects[0]
 		v.suspects = v.suspects[1:]
@@ -71,6 +70,26 @@ func (v *validation) walk() {
 	default:
 		v.env.Build(v.step)
 	}
+}
+
+// countSuspects judges them all after one call to each source. The build's fate is settled, so they are not worth calls of their own.
+func (v *validation) countSuspects() {
+	before := make([][]state.Holder, len(v.suspects))
+	for i, value := range v.suspects {
+		before[i] = v.state.Holders(value)
+	}
+	v.ingest.CatchUpWithAll(func() {
+		for i, value := range v.suspects {
+			stayed := slices.DeleteFunc(v.state.Holders(value), func(h state.Holder) bool {
+				return h.Claim || !slices.ContainsFunc(before[i], func(b state.Holder) bool { return !b.Claim && bytes.Equal(b.Key, h.Key) })
+			})
+			if len(stayed) > 1 { // Otherwise the value was only changing hands.
+				v.unlisted++
+			}
+		}
+		v.suspects = nil
+		v.walk()
+	})
 }
 
 func (v *validation) listIsFull() bool { return len(v.found) >= api.MaxListed }

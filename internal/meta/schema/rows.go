@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -166,8 +167,8 @@ func (p *Plan) Trim(page *api.QueryReply) {
 func withLists(paths []string) []string {
 	all := slices.Clip(paths)
 	for _, path := range paths {
-		if parsed := expr.ParsePath(path); len(parsed.Steps) > 0 {
-			all = append(all, parsed.Dotted)
+		if strings.Contains(path, "[") {
+			all = append(all, expr.ParsePath(path).Dotted)
 		}
 	}
 	return all

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -120,10 +121,32 @@ func (l *leader) repeatFirstIndexes(e *edit, t *api.Table, c *api.CreateTable) *
 
 // failedFirstIndex refuses to report a table as created while an index that its creation names guards nothing.
 func failedFirstIndex(t *api.Table, c *api.CreateTable) *api.Error {
+	if t == nil {
+		return nil
+	}
 	for _, first := range c.Indexes {
 		if x := topology.IndexNamed(t, first.Name.Index); x.GetState() == api.Index_FAILED {
 			return api.Errorf(api.Error_INDEX_NOT_READY, "table %q exists, but the build of its index %q failed: %s", t.Name, x.Name, x.Failure)
 		}
 	}
 	return nil
+}
+
+func checkNewIndexes(c *api.CreateTable) (err *api.Error) {
+	for _, first := range c.Indexes {
+		err = cmp.Or(err, checkNewIndex(&api.Table{Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}, first.Definition))
+	}
+	return err
+}
+
+// maxEnforcementWait is how long the creation of an index waits for isEnforced.
+const maxEnforcementWait = 3 * time.Second
+
+// isEnforced reports whether every base shard has logged a new build, and so refuses the writes that would make it fail.
+func (l *leader) isEnforced(name *api.IndexName) bool {
+	t, x, err := findIndex(l.machine.view, name)
+	if err == nil && x.State == api.Index_READY {
+		return !l.mustNormalize(t, x) // Just after an upgrade, a repeated creation waits for the new text rule.
+	}
+	return err != nil || x.State != api.Index_SAMPLING && (x.State != api.Index_BUILDING || l.untilLogged(t.Id)() == nil)
 }

@@ -16,16 +16,17 @@ func TestAScanByShardGoesOnInItsOwnShardAndIsRefusedInAnother(t *testing.T) {
 		return s.submit(s.home("ann"), &wire.Request{Op: &wire.Request_Scan{Scan: &api.ScanRequest{Limit: 4, Cursor: cursor}}})
 	}
 	before := scan(nil).succeeds().reply.GetScan().Cursor
-	s.mergeAll().completes()
-	scan(before).gets(api.Error_INVALID)
-
 	page := scan(nil).succeeds().reply.GetScan()
 	found := len(page.Records)
 	for page.Cursor != nil {
 		page = scan(page.Cursor).succeeds().reply.GetScan()
 		found += len(page.Records)
 	}
-	s.expect(found == 31, "a scan of the merged shard found %d records", found)
+	s.expect(found == 31, "a scan of the shard found %d records", found)
+
+	s.mergeAll().completes()
+	scan(before).gets(api.Error_INVALID)
+	scan(nil).gets(api.Error_INVALID) // The client sends this after each of the former shards, too.
 }
 
 func TestAQueryOfAPartitionSaysWhenItHasStoppedEarly(t *testing.T) {

@@ -1,0 +1,13 @@
+# One reply to Query lacked or repeated an item
+
+The test of DynamoDB's protocol found it.
+
+**How it showed.** Replies of 3,000 items lacked one, despite its token.
+
+**The cause.** Native pages were joined.
+
+**The fix.** A reply from an index ends with its first native page of a value.
+
+**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+
+**The cost.** Such replies end at 1,000 items.

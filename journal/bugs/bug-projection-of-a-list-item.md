@@ -1,0 +1,13 @@
+# The projection of a list's item was empty
+
+The test of queries found it.
+
+**How it showed.** `lines[0].sku` gave nothing.
+
+**The cause.** The path was taken for a name.
+
+**The fix.** The list is kept whole.
+
+**The test** is `TestAProjectionOfAListsItemKeepsTheList`.
+
+**The cost.** None.

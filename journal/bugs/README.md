@@ -259,3 +259,50 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
 - [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
 - [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)
+- [An absent field was not null in some tests](bug-absent-is-not-null.md)
+- [`after` hid the row of a unique index](bug-after-hides-a-unique-row.md)
+- [A set-back during its copy left records out of a backup](bug-backup-misses-records-after-a-set-back.md)
+- [A count missed a record, or had it twice](bug-count-misses-a-moving-row.md)
+- [The cursor of a feed that was off was `invalid`](bug-cursor-of-a-feed-that-is-off.md)
+- [A cursor overrode the segment that was asked for](bug-cursor-of-another-segment.md)
+- [A cursor of many positions exhausted a node's memory](bug-cursor-of-many-positions.md)
+- [A value that was never shared was listed](bug-duplicate-never-shared.md)
+- [A filter on a global index listed closed orders](bug-dynamodb-filter-on-stale-fields.md)
+- [One reply to Query lacked or repeated an item](bug-dynamodb-reply-joins-pages.md)
+- [A failed sign-up kept its email on a quiet shard](bug-failed-sign-up-keeps-its-email.md)
+- [A feed never got past a large transaction](bug-feed-stops-at-a-large-transaction.md)
+- [An index on a list's item was ready and empty](bug-index-on-a-list-item.md)
+- [An interrupted `watch --exit` reported success](bug-interrupted-watch-succeeds.md)
+- [One large row made a page overloaded for good](bug-large-row-overloads-a-page.md)
+- [A filter had two answers during an upgrade](bug-list-item-filter-in-an-upgrade.md)
+- [A malformed condition let a guarded delete through](bug-malformed-condition.md)
+- [A merge expired the cursor of a quiet segment](bug-merge-expires-a-quiet-cursor.md)
+- [A merge revived an expired cursor](bug-merge-revives-a-cursor.md)
+- [A merge never ended once a transaction's records had grown](bug-merge-stops-at-grown-records.md)
+- [An old client's export repeated rows after a merge](bug-old-export-after-a-merge.md)
+- [Raising one bound of a feed cut the other](bug-one-bound-of-a-feed-cuts-the-other.md)
+- [A record was listed as its own duplicate](bug-own-duplicate.md)
+- [One page lacked an order that always matched](bug-page-lacks-a-moving-row.md)
+- [The projection of a list's item was empty](bug-projection-of-a-list-item.md)
+- [A quiet stream refused its last sequence number](bug-quiet-stream-refuses-its-last-number.md)
+- [The retry of a transaction never ended after a merge](bug-retry-never-ends-after-a-merge.md)
+- [The same settings of a feed were refused as different](bug-same-feed-settings-refused.md)
+- [A scan's cursor outlived its index](bug-scan-cursor-outlives-its-index.md)
+- [SELECT and Scan ignored a token](bug-scan-ignores-a-token.md)
+- [A scan of many shards was overloaded for good](bug-scan-of-many-shards-overloaded.md)
+- [Resharding an index made a valid transaction invalid](bug-shadow-counts-in-a-transaction.md)
+- [A feed's snapshot missed a record after a give-up](bug-snapshot-misses-a-record.md)
+- [A large transaction at a split stopped its keys for good](bug-split-stops-at-a-large-transaction.md)
+- [A stream took the sequence number of a lost change](bug-stream-number-of-a-lost-change.md)
+- [A restored table took its predecessor's sequence numbers](bug-stream-of-a-restored-table.md)
+- [A stream stopped for good at a large item](bug-stream-stops-at-a-large-item.md)
+- [A stream stopped for good at a transaction](bug-stream-stops-at-a-transaction.md)
+- [A table was reported as created beside its failed index](bug-table-created-with-a-failed-index.md)
+- [One undecided record stopped its shard's expiry](bug-undecided-record-stops-expiry.md)
+- [Small updates put a unique list index far behind](bug-unique-list-index-lags.md)
+- [Overlapping unique lists deadlocked](bug-unique-lists-deadlock.md)
+- [An upgraded unique index took one email twice](bug-upgraded-index-takes-two-spellings.md)
+- [`watch` saved its cursor before its output was on disk](bug-watch-cursor-before-its-file.md)
+- [`watch` saved a cursor beyond what was still in its pipe](bug-watch-cursor-passes-its-pipe.md)
+- [A comparison in --where made an empty unique index](bug-where-with-a-comparison.md)
+- [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"errors"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,8 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	awaitFormat(t, f.client, this.format)
 	checkFeaturesWork(f.gateway(2))
 	reshard(t, f.client, "accounts", 8)
+	reshard(t, f.client, "orders", 6)
+	f.exportAll(old.program)
 	reshard(t, f.client, "orders", 5)
 	load.goOn()
 	load.stop()
@@ -52,6 +55,7 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	run(t, this.program, f.Cluster, "replicas", "verify")
 	run(t, this.program, f.Cluster, "index", "verify", "accounts", "by_email")
 	checkTheOldCommand(t, old.program, f.Cluster)
+	f.exportAfterAMerge(old.program, this.program)
 	f.queryWhileAnIndexIsResharded(old.program)
 	f.lookUpCombiningAccents(old.program)
 }
@@ -98,9 +102,6 @@ func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
 
 // checkTheOldCommand runs the last release's command line, and with it that release's Go client.
 func checkTheOldCommand(t *testing.T, program string, cluster *local.Cluster) {
-	if got := strings.Count(run(t, program, cluster, "export", "orders"), "\n"); got != orders {
-		t.Errorf("the old command exported %d of %d orders", got, orders)
-	}
 	run(t, program, cluster, "update", "orders", "id=8", "--set", "note=seen")
 	got := run(t, program, cluster, "query", "orders", "open", "merchant=0", "--filter", "note=seen", "--full", "--json")
 	if strings.Count(got, `"merchant"`) != 1 || !strings.Contains(got, "seen") {
@@ -108,6 +109,21 @@ func checkTheOldCommand(t *testing.T, program string, cluster *local.Cluster) {
 	}
 	if got := run(t, program, cluster, "get", "new", "id=1", "--json"); !strings.Contains(got, `"$set"`) {
 		t.Errorf("the old command shows a record with a set as %s", got)
+	}
+}
+
+// exportAfterAMerge wants the old command refused, since a merged shard cannot tell whether it would repeat rows.
+func (f *fleet) exportAfterAMerge(old, this string) {
+	export := exec.CommandContext(f.t.Context(), old, "export", "orders", "--addr", strings.Join(f.Addresses(), ","))
+	if said, err := export.CombinedOutput(); err == nil || !strings.Contains(string(said), "resharded by a merge") {
+		f.t.Errorf("after a merge, the old command's export ends with %v: %s", err, said)
+	}
+	f.exportAll(this)
+}
+
+func (f *fleet) exportAll(program string) {
+	if got := strings.Count(run(f.t, program, f.Cluster, "export", "orders"), "\n"); got != orders {
+		f.t.Errorf("%s exported %d of %d orders", program, got, orders)
 	}
 }
 

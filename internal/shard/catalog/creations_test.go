@@ -41,6 +41,12 @@ func TestAnIndexThatWouldByMistakeBeEmptyIsRefused(t *testing.T) {
 func TestAnIndexIsReportedAsCreatedOnceEveryBaseShardEnforcesIt(t *testing.T) {
 	w := worldWithOrders(t, 5)
 	w.holdBase()
+	holdBase := w.tamper
+	w.tamper = func(s *api.Shard, r *wire.Report) {
+		if holdBase(s, r); s.Build != 0 {
+			r.Index.Covered = false // No index covers a shard that has yet to log it.
+		}
+	}
 	reply := w.send(w.createIndex(false))
 	if w.run(time.Second); *reply != nil {
 		t.Fatalf("got %v", *reply)

@@ -53,6 +53,11 @@ func TestAShardOutlivesAZoneInTheMiddleOfAMove(t *testing.T) {
 			load.startClients()
 			var zone []*machine
 			w.atStepOfMove(id, from, step, func(to *machine) {
+				// To even out the load, the catalog may have begun to move another of the replicas before it heard of the drain.
+				leaving := slices.DeleteFunc(slices.Clone(w.view.Shard(id).Members), func(m *api.Member) bool { return !m.Leaving })
+				if len(leaving) == 1 {
+					from = w.homes[leaving[0].Node]
+				}
 				zone = []*machine{from, to}
 				from.crash(true)
 				to.crash(true)

@@ -257,3 +257,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
+- [One fast clock at a start made restores lack writes](bug-fast-clock-at-a-start.md)
+- [A mended clock still voted, and live records expired](bug-mended-clock-still-votes.md)

@@ -162,6 +162,7 @@ func (s *benchShard) Rand() *rand.Rand            { return s.rng }
 func (s *benchShard) View() *topology.View        { return s.view }
 func (s *benchShard) Number() api.Term            { return 1 }
 func (s *benchShard) AgreedTime() time.Time       { return s.ClusterTime() }
+func (s *benchShard) SureTime() (time.Time, bool) { return s.ClusterTime(), true }
 
 func (s *benchShard) CrashVector() []*wire.Incarnation    { return nil }
 func (s *benchShard) Share(_ *shard.Request, work func()) { work() }

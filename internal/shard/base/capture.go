@@ -23,8 +23,8 @@ import (
 //   - any change that let go of a unique value that it claims, since the claim's answer brings that time back.
 //     So the changes up to any one time, over all shards, never give a value two owners.
 //
-// Otherwise it is the leader's clock. A wrong clock can only mislabel a change. journal/features/change-feed.md has the
-// alternatives.
+// Otherwise it is the sure time of the leader's node (package clustertime), without which the leader commits no change.
+// journal/features/change-feed.md has the alternatives.
 
 func (m *machine) capturing() bool { return m.state.Captured.GetOn() }
 
@@ -64,12 +64,12 @@ func (m *machine) keepChanges() {
 }
 
 // addCapture takes a commit whose rows have been chosen, with its whole records.
-func (l *leader) addCapture(w *write, old, whole []byte) {
+func (l *leader) addCapture(w *write, old, whole []byte, timeUs int64) {
 	if l.state.Captured.Bare {
 		old = nil
 	}
 	c, capture, arena := w.commit, w.slot.parts.AddCapture(), &w.slot.arena
-	capture.TimeUs = l.term.ClusterTime().UnixMicro()
+	capture.TimeUs = timeUs
 	change := capture.Change
 	change.Old = old
 	if len(old) > 0 && len(whole) > 0 {

@@ -61,7 +61,11 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 		w.whole, w.unpatched = whole, unpatched
 	}
 	if l.capturing() {
-		l.addCapture(w, old.Record, whole)
+		now, sure := l.term.SureTime()
+		if !sure {
+			return api.Errorf(api.Error_UNAVAILABLE, "the leader of shard %d has yet to compare its clock with other nodes'; try again", l.id)
+		}
+		l.addCapture(w, old.Record, whole, now.UnixMicro())
 	}
 	if !l.options.MarkFirst && !w.inTransaction {
 		l.invalidator.preferInvalidation(w)

@@ -71,7 +71,8 @@ func (r *retainer) tick(now time.Duration) {
 			r.busy = false
 			return
 		}
-		d.TimeUs, d.Timeline = l.term.ClusterTime().UnixMicro(), l.newTimeline()
+		reached, _ := l.term.SureTime() // Without one, the shard's time stays as it is.
+		d.TimeUs, d.Timeline = reached.UnixMicro(), l.newTimeline()
 		l.propose(&wire.BaseCommand{Advance: &d.Advance}, func(any) {
 			r.busy, r.dueAt = false, now
 			if d.DroppedBytes < captured.MaxDropBytes {

@@ -252,6 +252,7 @@ func (ws *watchers) withheldChanges(changes []*api.Change) *api.Error {
 // replyWithChanges waits for every hidden change, since even a bare position may lead a reader to one.
 func (ws *watchers) replyWithChanges(req *shard.Request, reply *api.ShardChangesReply) {
 	l := ws.leader
-	reply.NowUs = max(l.term.ClusterTime().UnixMicro(), l.state.Captured.TimeUs)
+	now, _ := l.term.SureTime() // A backup's next cut moves every shard on to this time.
+	reply.NowUs = max(now.UnixMicro(), l.state.Captured.TimeUs)
 	l.replyOnceRevealed(req, &wire.Reply{Result: &wire.Reply_Changes{Changes: reply}}, showsAll)
 }

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
@@ -11,80 +11,156 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// clockCall is how long a new leader waits to read the clock of every node that is up.
-const clockCall = 2 * downAfter
+const (
+	// clockCall is how long a new leader waits to read the clock of every node that is up.
+	clockCall = 2 * downAfter
+	// A clock that has gained or lost more than maxSlip between two heartbeats has been set.
+	maxSlip = time.Second
+)
 
-// readClock takes the time in a fresh heartbeat, unless that may have been long on its way.
-// One that is not whole was sent after the answer to the one before, so it is younger than the silence between them.
-func (r *roll) readClock(c *contact, heartbeat *wire.Heartbeat) {
-	if now := r.env.Now(); !heartbeat.Whole && now-c.at < downAfter {
-		c.origin = time.UnixMilli(heartbeat.WallMs).Add(-now)
-		if c.told = (time.Time{}); heartbeat.ToldAheadMs != nil {
-			c.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-now)
-		}
-	}
+// timekeeper is a leader's vote on the time, among the clocks in the heartbeats.
+// An origin is what a clock read when the leader's monotonic clock read 0.
+type timekeeper struct {
+	own clustertime.Own
+	// last is the latest reading of the leader's own clocks, which have made no leap after since.
+	last  clustertime.Instant
+	since time.Duration
+	// readings has the nodes that are up, and have been heard since then.
+	readings map[api.NodeID]reading
+	// turn rises when a clock is first read, or has been set. Only readings of the present turn have a vote, or
+	// a clock that has just gone wrong could make a majority with one that has been mended since its last heartbeat.
+	turn uint64
+	// clocks is how many had a say in the last vote.
+	clocks int
+
+	// origin is that of the cluster's time, or zero. Some clocks that may be right are dispute ahead of it.
+	origin  time.Time
+	dispute time.Duration
+	agreed  time.Time
 }
 
-// agreeOnTime takes the median of the clocks of the nodes that are up.
-func (r *roll) agreeOnTime(view *topology.View) {
-	now := r.env.Now()
-	var origins, told []time.Time
-	for node := range r.heard {
-		if c := r.contact(node); !c.origin.IsZero() {
-			origins = append(origins, c.origin)
-			if !c.told.IsZero() {
-				told = append(told, c.told)
-			}
+// reading is what a node's last heartbeat said of the time. It has nothing but `at` if that may have been long on its way.
+type reading struct {
+	at   time.Duration
+	turn uint64
+	wall time.Time
+	// told is the origin of the cluster's time, if the node knows that.
+	told time.Time
+}
+
+func (r reading) origin() time.Time { return r.wall.Add(-r.at) }
+
+// now reads the leader's monotonic clock. After a leap it forgets every time, since all origins rest on that clock.
+func (k *timekeeper) now() time.Duration {
+	at := clustertime.At(k.own)
+	if k.readings == nil || at.LeaptSince(k.last) {
+		*k = timekeeper{own: k.own, clocks: k.clocks, since: at.Now, readings: map[api.NodeID]reading{}}
+	}
+	k.last = at
+	return at.Now
+}
+
+// read takes the time in a fresh heartbeat, unless that may have been long on its way.
+// One that is not whole was sent after the answer to the one before, so it is younger than the silence between them.
+func (k *timekeeper) read(heartbeat *wire.Heartbeat) {
+	r := reading{at: k.now()}
+	if before, ok := k.readings[heartbeat.Node]; ok && !heartbeat.Whole && r.at-before.at < downAfter {
+		r.wall = time.UnixMilli(heartbeat.WallMs)
+		if heartbeat.ToldAheadMs != nil {
+			r.told = time.UnixMilli(heartbeat.WallMs + *heartbeat.ToldAheadMs).Add(-r.at)
+		}
+		if before.wall.IsZero() || r.origin().Sub(before.origin()).Abs() > maxSlip {
+			k.turn++
+		}
+		r.turn = k.turn
+	}
+	k.readings[heartbeat.Node] = r
+}
+
+// vote decides the cluster's time and the agreed time.
+func (k *timekeeper) vote(view *topology.View, heard census, called bool) {
+	waited := k.now()-k.since >= clockCall
+	var origins, told, votes, shown []time.Time
+	for node, r := range k.readings {
+		if !heard.up(node) {
+			delete(k.readings, node)
+			continue
+		}
+		if r.wall.IsZero() {
+			continue
+		}
+		origins = append(origins, r.origin())
+		if !r.told.IsZero() {
+			told = append(told, r.told)
+		}
+		if r.turn == k.turn {
+			votes, shown = append(votes, r.origin()), append(shown, r.wall)
 		}
 	}
-	r.agreedOrigin = clustertime.Agreed(origins, r.clocksWithASay(view))
-	if !r.complete || len(origins) == 0 || len(origins) < len(r.heard) && now-r.started < clockCall {
+	clocks := clocksWithASay(view, heard)
+	if !waited { // A leap makes every node seem to have been long gone.
+		clocks = max(clocks, k.clocks)
+	}
+	k.clocks = clocks
+	// For deleting, one node is never most of a cluster that has had three.
+	k.agreed = cmp.Or(clustertime.Agreed(shown, max(clocks, min(view.Size(), api.DefaultReplicas))), k.agreed)
+	if !called || len(origins) == 0 || len(origins) < len(heard) && !waited {
 		return
 	}
-	// Half of the clocks may not move the time by themselves, or nodes would draw ids by them.
-	// But they may be right, so a caller that agrees with them is not refused.
-	later := clustertime.Median(origins)
-	if len(origins)%2 == 0 {
-		origins = append(origins, r.castingVote(origins, told))
+	// A new leader takes the time so far from the nodes that know it, since its own node may have just started with a wrong clock.
+	soFar := cmp.Or(k.origin, clustertime.EarlyMedian(told))
+	origin, byMost := clustertime.Vote(votes, clocks, soFar)
+	if soFar.IsZero() && !byMost && (!waited || len(votes) < len(origins)) {
+		return
 	}
-	r.origin = clustertime.Median(origins)
-	r.dispute = later.Sub(r.origin)
-	// Even one may be right, though it is believed only as far as that costs nothing if it is not.
+	k.origin, k.dispute = origin, dispute(origins, origin)
+}
+
+// dispute returns how far callers may be ahead of the cluster's time. Half of the clocks cannot move that, but they may
+// be right. So may even one, though it is believed only as far as that costs nothing if it is not.
+func dispute(origins []time.Time, cluster time.Time) time.Duration {
+	most := max(clustertime.Median(origins).Sub(cluster), 0)
 	for _, origin := range origins {
-		if lead := origin.Sub(r.origin); lead <= schema.MaxMinorityLead {
-			r.dispute = max(r.dispute, lead)
+		if lead := origin.Sub(cluster); lead <= schema.MaxMinorityLead {
+			most = max(most, lead)
 		}
 	}
+	return most
 }
 
-// castingVote is the cluster's time so far. A new leader takes it from the nodes that were told it, since its own node may have
-// just started with a wrong clock. If none was, the earlier half wins: ids that are too old cost nothing later.
-func (r *roll) castingVote(origins, told []time.Time) time.Time {
-	switch {
-	case !r.origin.IsZero():
-		return r.origin
-	case len(told) > 0:
-		return clustertime.Median(told)
-	}
-	return slices.MinFunc(origins, time.Time.Compare)
-}
-
-// clocksWithASay counts the clocks of which most must have reached the agreed time.
-// Nodes that are long gone have no say, but one node is never most of a cluster that has had three.
-func (r *roll) clocksWithASay(view *topology.View) int {
-	present := 0
+// clocksWithASay leaves out the nodes that are long gone. But one node is most of three only if the others were given up.
+func clocksWithASay(view *topology.View, heard census) int {
+	present, kept := 0, 0
 	for _, n := range view.Nodes() {
-		if n.State == api.Node_ACTIVE || r.heard.up(n.Id) {
+		if n.State == api.Node_ACTIVE || heard.up(n.Id) {
 			present++
 		}
+		if current(n) && !n.GivenUp {
+			kept++
+		}
 	}
-	return max(present, min(view.Size(), api.DefaultReplicas))
+	return max(present, min(kept, api.DefaultReplicas))
 }
 
-// millis returns the time now by a clock with this origin, or 0 if the origin is not yet known.
-func (r *roll) millis(origin time.Time) int64 {
-	if origin.IsZero() {
-		return 0
+// reply begins the answer to a heartbeat.
+func (k *timekeeper) reply() *wire.CatalogReply {
+	now := k.now()
+	if k.origin.IsZero() {
+		return &wire.CatalogReply{}
 	}
-	return origin.Add(r.env.Now()).UnixMilli()
+	reply := &wire.CatalogReply{ClusterTimeMs: k.origin.Add(now).UnixMilli(), ClockDisputeMs: k.dispute.Milliseconds()}
+	if !k.agreed.IsZero() {
+		reply.AgreedBehindMs = new(reply.ClusterTimeMs - k.agreed.UnixMilli())
+	}
+	return reply
+}
+
+// cannotDate has a backup's hold wait until the leader's node is sure of the time. One that a slow clock had dated would lapse at once.
+func (l *leader) cannotDate(req *api.AlterRequest) *api.Error {
+	if c := req.GetSetChanges(); c.GetBackup() != 0 && c.Retention != nil {
+		if _, sure := l.term.SureTime(); !sure {
+			return notYet("the catalog has yet to compare the nodes' clocks")
+		}
+	}
+	return nil
 }

@@ -11,10 +11,7 @@ import (
 )
 
 func (l *leader) heartbeat(r *shard.Request, heartbeat *wire.Heartbeat) {
-	reply := &wire.CatalogReply{ClusterTimeMs: l.roll.millis(l.roll.origin), ClockDisputeMs: l.roll.dispute.Milliseconds()}
-	if agreed := l.roll.millis(l.roll.agreedOrigin); agreed != 0 {
-		reply.AgreedBehindMs = new(reply.ClusterTimeMs - agreed)
-	}
+	reply := l.roll.time.reply()
 	// A store that has been forgotten is not listened to, but does get the news.
 	if n := l.ahead.Node(heartbeat.Node); n != nil {
 		var fresh bool

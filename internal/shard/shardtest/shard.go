@@ -466,6 +466,8 @@ func (t *term) Background(job func(finish func())) {
 
 func (t *term) AgreedTime() time.Time { return t.ClusterTime().Add(-t.stage.Disputed) }
 
+func (t *term) SureTime() (time.Time, bool) { return t.ClusterTime(), true }
+
 func (t *term) WatchCopies() func() []api.ReplicaID { return func() []api.ReplicaID { return nil } }
 
 func (t *term) Build(job func(finish func())) { t.Background(job) }

@@ -1,0 +1,171 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// A node dates no commit until it has the time from a vote (package clustertime), and it loses that time when one of
+// its clocks leaps. The catalog tells it again, but writes must go on without the catalog. So meanwhile the agent reads
+// its peers' clocks, and takes a vote itself.
+
+const (
+	// minClocks is how many clocks a node reads, if the cluster has them, however few nodes share its shards.
+	minClocks = 9
+	// patientRounds is how many rounds must end without a majority, before fewer clocks are believed.
+	patientRounds = 2
+)
+
+// clock is what the agent knows of the time. An origin is what a clock read when the node's monotonic clock read 0.
+type clock struct {
+	last clustertime.Instant
+	// origin is that of the cluster's time, or zero.
+	origin  time.Time
+	dispute time.Duration
+	// settled says that it comes from the catalog or from most clocks. Otherwise the agent asks on, and tells it to nobody.
+	settled bool
+	round   *clockRound
+	// openRounds counts the rounds in a row that had an answer, but settled nothing.
+	openRounds int
+}
+
+// clockRound is one reading of the peers' clocks. It lasts beatTimeout, which bounds the age of its answers.
+type clockRound struct {
+	id             uint64
+	began, askedAt time.Duration
+	peers          []api.NodeID
+	// walls has the origins of the wall clocks that have answered, and told those of the cluster's time that came with them.
+	walls map[api.NodeID]time.Time
+	told  []time.Time
+}
+
+// readOwnClocks must be called before any use of the clock, since the process may have been paused just before.
+func (a *agent) readOwnClocks() clustertime.Instant {
+	at := clustertime.At(a.env)
+	if at.LeaptSince(a.clock.last) {
+		a.clock = clock{dispute: a.clock.dispute}
+	}
+	a.clock.last = at
+	return at
+}
+
+// toldAhead returns how many milliseconds the cluster's time is ahead of the wall clock, or nil if that is not settled.
+func (a *agent) toldAhead(at clustertime.Instant) *int64 {
+	if !a.clock.settled {
+		return nil
+	}
+	return new(a.clock.origin.Add(at.Now).UnixMilli() - at.Wall.UnixMilli())
+}
+
+// hearTime takes the time from the answer to a heartbeat, unless that sat in the socket of a frozen node.
+func (a *agent) hearTime(reply *wire.CatalogReply) {
+	told := reply.GetClusterTimeMs()
+	if told == 0 {
+		return
+	}
+	at := a.readOwnClocks()
+	if at.Since(clustertime.Instant{Now: a.sentAt, Wall: a.sentWall}) > beatTimeout {
+		return
+	}
+	var agreed time.Time
+	if behind := reply.AgreedBehindMs; behind != nil {
+		agreed = time.UnixMilli(told - *behind)
+	}
+	a.clock = clock{last: at, origin: time.UnixMilli(told).Add(-at.Now), dispute: time.Duration(reply.ClockDisputeMs) * time.Millisecond, settled: true}
+	a.publishTime(at, agreed)
+}
+
+func (a *agent) publishTime(at clustertime.Instant, agreed time.Time) {
+	if c := &a.clock; !c.origin.IsZero() {
+		a.env.SetClusterTime(c.origin.Add(at.Now), c.dispute, agreed, at)
+	}
+}
+
+// tickClock keeps the time sure, or asks for it.
+func (a *agent) tickClock() {
+	at, c := a.readOwnClocks(), &a.clock
+	a.publishTime(at, time.Time{})
+	if c.round != nil && at.Now-c.round.began >= beatTimeout {
+		a.countClocks(at, true)
+		c.round = nil
+	}
+	if c.settled || version.Lacks(a.env.View().Format, version.Format5) {
+		return
+	}
+	if c.round == nil {
+		c.round = &clockRound{id: a.env.Rand().Uint64() | 1, began: at.Now, peers: a.clockPeers(), walls: map[api.NodeID]time.Time{}}
+	} else if at.Now-c.round.askedAt < retryAfter {
+		return
+	}
+	c.round.askedAt = at.Now
+	for _, node := range c.round.peers {
+		if _, answered := c.round.walls[node]; !answered {
+			a.tellClock(node, &wire.ClockReading{Asks: c.round.id})
+		}
+	}
+	a.countClocks(at, false) // The node may have no peers.
+}
+
+// clockPeers returns the nodes that share a shard with this one, since one of them is up if it leads any, and a few more.
+func (a *agent) clockPeers() []api.NodeID {
+	view, nodes := a.env.View(), map[api.NodeID]bool{a.Node.Id: true}
+	for s := range view.ShardsOn(a.Node.Id) {
+		for _, m := range s.Members {
+			nodes[m.Node] = true
+		}
+	}
+	for _, n := range view.Nodes() {
+		if len(nodes) < minClocks && n.State == api.Node_ACTIVE {
+			nodes[n.Id] = true
+		}
+	}
+	delete(nodes, a.Node.Id)
+	return slices.Sorted(maps.Keys(nodes))
+}
+
+func (a *agent) tellClock(node api.NodeID, reading *wire.ClockReading) {
+	a.tell(node, &wire.CatalogRequest{Op: &wire.CatalogRequest_Clock{Clock: reading}})
+}
+
+// hearClock answers a peer's question, or counts its answer.
+func (a *agent) hearClock(from api.NodeID, reading *wire.ClockReading) {
+	at := a.readOwnClocks()
+	if reading.Asks != 0 {
+		a.tellClock(from, &wire.ClockReading{Answers: reading.Asks, WallMs: at.Wall.UnixMilli(), ToldAheadMs: a.toldAhead(at)})
+		return
+	}
+	r := a.clock.round
+	if r == nil || reading.Answers != r.id || at.Now-r.began > beatTimeout || !slices.Contains(r.peers, from) || !r.walls[from].IsZero() {
+		return
+	}
+	r.walls[from] = time.UnixMilli(reading.WallMs).Add(-at.Now)
+	if reading.ToldAheadMs != nil {
+		r.told = append(r.told, time.UnixMilli(reading.WallMs+*reading.ToldAheadMs).Add(-at.Now))
+	}
+	a.countClocks(at, false)
+}
+
+// countClocks takes the time that most clocks show. Once a round is over, it makes do with the time that its peers
+// know. If none knows it, it goes by the clocks that there are in the end, but never by its own alone.
+func (a *agent) countClocks(at clustertime.Instant, over bool) {
+	c, r := &a.clock, a.clock.round
+	walls := append(slices.Collect(maps.Values(r.walls)), at.Wall.Add(-at.Now))
+	origin, byMost := clustertime.Vote(walls, len(r.peers)+1, clustertime.EarlyMedian(r.told))
+	switch {
+	case byMost || over && len(r.told) > 0:
+		c.origin, c.settled, c.round = origin, true, nil
+	case over && len(r.walls) == 0:
+		c.openRounds = 0
+	case over:
+		if c.openRounds++; c.openRounds >= patientRounds {
+			c.origin = origin
+		}
+	}
+	a.publishTime(at, time.Time{})
+}

@@ -260,3 +260,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
 - [One fast clock at a start made restores lack writes](bug-fast-clock-at-a-start.md)
 - [A mended clock still voted, and live records expired](bug-mended-clock-still-votes.md)
+- [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
+- [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)

@@ -621,6 +621,11 @@ func (m *RevocationLists) CloneVT() *RevocationLists {
 		copy(tmpBytes, rhs)
 		r.Pem = tmpBytes
 	}
+	if rhs := m.DerivationHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DerivationHash = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -654,6 +659,11 @@ func (m *NewSecretReply) CloneVT() *NewSecretReply {
 	}
 	r := new(NewSecretReply)
 	r.Secret = m.Secret
+	if rhs := m.Seed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Seed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2115,6 +2125,9 @@ func (this *RevocationLists) EqualVT(that *RevocationLists) bool {
 	if this.InDoubt != that.InDoubt {
 		return false
 	}
+	if string(this.DerivationHash) != string(that.DerivationHash) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2148,6 +2161,9 @@ func (this *NewSecretReply) EqualVT(that *NewSecretReply) bool {
 		return false
 	}
 	if this.Secret != that.Secret {
+		return false
+	}
+	if string(this.Seed) != string(that.Seed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4339,6 +4355,13 @@ func (m *RevocationLists) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DerivationHash) > 0 {
+		i -= len(m.DerivationHash)
+		copy(dAtA[i:], m.DerivationHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DerivationHash)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.InDoubt {
 		i--
 		if m.InDoubt {
@@ -4431,6 +4454,13 @@ func (m *NewSecretReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Seed) > 0 {
+		i -= len(m.Seed)
+		copy(dAtA[i:], m.Seed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Seed)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Secret) > 0 {
 		i -= len(m.Secret)
@@ -6204,6 +6234,10 @@ func (m *RevocationLists) SizeVT() (n int) {
 	if m.InDoubt {
 		n += 2
 	}
+	l = len(m.DerivationHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6225,6 +6259,10 @@ func (m *NewSecretReply) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.Secret)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Seed)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -10537,6 +10575,37 @@ func (m *RevocationLists) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InDoubt = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DerivationHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DerivationHash = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10674,6 +10743,37 @@ func (m *NewSecretReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Secret = stringValue
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seed", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Seed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

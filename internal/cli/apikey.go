@@ -51,17 +51,20 @@ keys only if they run with --certs.`,
 			}
 			key.Grants = append(key.Grants, grant)
 		}
-		secret, err := r.NewSecret(ctx)
+		secret, seed, err := r.NewSecret(ctx)
 		if err != nil {
 			return err
 		}
-		key.Hash = auth.Hash(secret)
+		key.Hash, key.Seed = auth.Hash(secret), seed
 		if _, err := r.Alter(ctx, &api.AlterRequest{Change: &api.AlterRequest_CreateApiKey{CreateApiKey: key}}); err != nil {
 			return err
 		}
 		if !r.secure {
 			fmt.Fprintln(r.notes, "Warning: this key protects nothing. The cluster has no TLS, so whoever reaches a node has every right.\n"+
 				"Nodes ask for keys once they run with --certs; see `ledgerline certs`.")
+		} else if seed == nil {
+			fmt.Fprintln(r.notes, "Keep this key's AWS access key id private too. That is needless for keys that are made once\n"+
+				"every node has been upgraded, and has had its certificate renewed since.")
 		}
 		return r.show(map[string]string{"name": key.Name, "secret": secret, "expires": auth.FormatExpiry(key)}, func() { r.say("%s", secret) })
 	})
@@ -121,7 +124,8 @@ func revokeAPIKeyCommand() *cobra.Command {
 it until it hears from the catalog again, so the command then fails, and names it.
 
 The revocation is also recorded in revoked-keys/ in the --certs directory, so that it
-outlasts a restore of all the nodes' directories.`,
+outlasts a restore of all the nodes' directories. If yours is not within the directory
+that has ca.key, copy those records there.`,
 		Example: "  ledgerline api-key revoke shop",
 		Args:    argsFrom(1, 1),
 	}

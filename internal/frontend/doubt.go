@@ -52,5 +52,5 @@ func (s *Server) Doubt() error {
 // ownRevocations returns what this node tells a peer. Until it has a cluster, it cannot tell whether it is in doubt.
 func (s *Server) ownRevocations() *api.RevocationLists {
 	inDoubt := s.backend.Load() == nil || s.inDoubt.Load() // This is read first, so the lists have all that ended the doubt.
-	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists()}
+	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists(), DerivationHash: s.derivationHash()}
 }

@@ -17,13 +17,17 @@ import (
 // serveDynamo is guard for DynamoDB's protocol. A signature covers the body, and a stranger may send only a little. So
 // the caller is let in by its access key id, and the signature is checked once the body has been read, before anything is done.
 func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
-	signature, secret := s.signer(r)
+	signature, secret, unable := s.signer(r)
 	call := httpCall{
 		name: r.Header.Get("X-Amz-Target"), secret: secret, maxBytes: dynamo.MaxBodyBytes, write: dynamo.IsWrite(r),
 	}
 	refuse := func(err error) {
 		httpapi.Drain(r)
 		dynamo.Refuse(w, limits.TurnAway(err, func() bool { return call.write && dynamo.IsRetry(r) }))
+	}
+	if unable != nil {
+		refuse(unable)
+		return
 	}
 	backend := dynamoBackend{httpBackend{records{Server: s}, audited{admin{Server: s}}}, s}
 	s.serveCall(w, r, call, func(ctx context.Context) {
@@ -52,20 +56,20 @@ func (s *Server) serveDynamo(w http.ResponseWriter, r *http.Request) {
 }
 
 // signer returns the secret that a request claims, and the signature that must prove it, if any. Without TLS no caller needs either.
-func (s *Server) signer(r *http.Request) (_ *sigv4.Signature, secret string) {
+func (s *Server) signer(r *http.Request) (_ *sigv4.Signature, secret string, _ *api.Error) {
 	header, b := r.Header.Get("Authorization"), s.backend.Load()
 	if s.TLS == nil || b == nil {
-		return nil, ""
+		return nil, "", nil
 	}
 	if !sigv4.Signed(header) {
-		return nil, bearerSecret(header)
+		return nil, bearerSecret(header), nil
 	}
 	if signature, err := sigv4.Parse(header); err == nil {
-		if secret, found := auth.SecretOf(b.Host.View(), s.Certs.DerivationKey(), signature.AccessKeyID); found {
-			return &signature, secret
+		if secret, err := auth.SecretOf(b.Host.View(), s.Certs.DerivationKey(), signature.AccessKeyID); secret != "" || err != nil {
+			return &signature, secret, err
 		}
 	}
-	return nil, header // It matches no key.
+	return nil, header, nil // It matches no key.
 }
 
 func readDynamoBody(r *http.Request) ([]byte, error) {

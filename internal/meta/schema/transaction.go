@@ -128,7 +128,7 @@ func placeAll[Part interface{ GetTable() string }](
 	if refusal := CheckParts(len(parts)); refusal != nil {
 		return nil, refusal
 	}
-	places := make([]Place, len(parts))
+	places, hashes := make([]Place, len(parts)), make([]uint64, len(parts))
 	for i, part := range parts {
 		table, refusal := tables(part.GetTable())
 		if refusal != nil {
@@ -138,9 +138,14 @@ func placeAll[Part interface{ GetTable() string }](
 		if err != nil {
 			return nil, asRefusal(err).OfPart(i)
 		}
+		hashes[i] = Hash(key)
 		for j, earlier := range places[:i] {
 			if earlier.Table == table && bytes.Equal(earlier.Key, key) {
 				return nil, keyTwice(j).OfPart(i)
+			}
+			// The two results would be filed as one. It takes keys that were made to collide.
+			if earlier.Table == table && hashes[j] == hashes[i] {
+				return nil, api.Errorf(api.Error_INVALID, "its key has the same 64-bit hash as that of part %d", j).OfPart(i)
 			}
 		}
 		places[i] = Place{table, key, RecordShard(table, key)}

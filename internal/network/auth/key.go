@@ -20,6 +20,8 @@ func CheckKey(key *api.APIKey) *api.Error {
 		return api.Errorf(api.Error_INVALID, "an API key's name must be 1 to 255 letters, digits, '_', '.' or '-'")
 	case len(key.Hash) != sha256.Size:
 		return api.Errorf(api.Error_INVALID, "an API key's hash must be the SHA-256 of its secret")
+	case len(key.Seed) != 0 && len(key.Seed) != seedBytes:
+		return api.Errorf(api.Error_INVALID, "an API key's seed must be the one that came with its secret")
 	case len(key.Grants) == 0 || len(key.Grants) > maxGrants:
 		return api.Errorf(api.Error_INVALID, "an API key needs 1 to %d grants", maxGrants)
 	case key.Expires < 0:

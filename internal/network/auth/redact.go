@@ -41,7 +41,7 @@ func (r Rights) Redact(view *topology.View, delta *api.Delta) *api.Delta {
 		shown.RemovedApiKeys = delta.RemovedApiKeys
 		for _, key := range delta.ApiKeys {
 			key = key.CloneVT()
-			key.Hash = nil
+			key.Hash, key.Seed = nil, nil
 			shown.ApiKeys = append(shown.ApiKeys, key)
 		}
 	}

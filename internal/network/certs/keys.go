@@ -20,13 +20,24 @@ func NoteRevokedKey(dir string, cluster uint64, key *api.APIKey) error {
 	return replace(revokedKeyFile(dir, cluster, key), nil, 0o644)
 }
 
-// KeyIsRevoked reports whether a directory has that record. A later key of the same name has another id.
+// KeyIsRevoked reports whether a directory has that record, or one of the other operators' within it. A later key of the same name has another id.
 func KeyIsRevoked(dir string, cluster uint64, key *api.APIKey) (bool, error) {
-	_, err := os.Stat(revokedKeyFile(dir, cluster, key))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+	admins, err := os.ReadDir(filepath.Join(dir, "admins"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	return err == nil, err
+	dirs := []string{dir}
+	for _, admin := range admins {
+		if !admin.Type().IsRegular() {
+			dirs = append(dirs, filepath.Join(dir, "admins", admin.Name()))
+		}
+	}
+	for _, dir := range dirs {
+		if _, err := os.Stat(revokedKeyFile(dir, cluster, key)); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 func revokedKeyFile(dir string, cluster uint64, key *api.APIKey) string {

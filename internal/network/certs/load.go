@@ -2,6 +2,7 @@
 //
 //	ca.crt                 for every node and every client
 //	ca.key                 for making and revoking certificates; keep it off the nodes
+//	derivation.key         a secret that goes into each node.key, for DynamoDB's protocol
 //	admin.crt, admin.key   for the operator: every right, even while the catalog is down
 //	nodes/HOST/            what one node needs: ca.crt, node.crt and node.key
 //	admins/NAME/           what one more operator needs: ca.crt, admin.crt and admin.key

@@ -8,6 +8,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/clustertime"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -155,9 +156,11 @@ func (k *timekeeper) reply() *wire.CatalogReply {
 	return reply
 }
 
-// cannotDate has a backup's hold wait until the leader's node is sure of the time. One that a slow clock had dated would lapse at once.
+// cannotDate has a change that backups rely on wait until the leader's node is sure of the time. A hold that a slow clock
+// had dated would lapse at once, and a wrongly dated definition would be restored for other moments than its own.
 func (l *leader) cannotDate(req *api.AlterRequest) *api.Error {
-	if c := req.GetSetChanges(); c.GetBackup() != 0 && c.Retention != nil {
+	held := len(l.ahead.TableNamed(auth.Altered(req)).GetBackups()) > 0
+	if c := req.GetSetChanges(); held || c.GetBackup() != 0 && c.Retention != nil {
 		if _, sure := l.term.SureTime(); !sure {
 			return notYet("the catalog has yet to compare the nodes' clocks")
 		}

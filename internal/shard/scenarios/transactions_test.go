@@ -361,3 +361,13 @@ func TestASwapIsNoDuplicateInAnIndexThatBeginsUnderIt(t *testing.T) {
 		})
 	}
 }
+
+// A key that may only read can send these.
+func TestATransactionOfChecksLogsNothing(t *testing.T) {
+	s := begin(t)
+	s.put("bob", `"n":7`).succeeds()
+	s.Hold(commits(s.home("ann")))
+	s.Hold(commits(s.home("bob")))
+	s.tryTransaction("ann", 1, true, checkAbsent("ann"), checkAbsent(s.neighbours("bob", 1)[0])).succeeds()
+	s.tryTransaction("ann", 2, true, checkAbsent("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/cli/bulk"
@@ -17,7 +18,7 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 		file, err := os.Open("in")
 		must(t, err)
 		defer file.Close()
-		return findBookmark(file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], "", restart)
+		return findBookmark(t.Context(), file, new(topology.View).Apply(&api.Delta{Cluster: cluster, Version: 1, Tables: tables}), tables[0], "", restart)
 	}
 	outcome := func(mark *bookmark, err error) string {
 		if err != nil {
@@ -45,6 +46,19 @@ func TestAnImportStartsOnlyFromAPlaceThatIsSure(t *testing.T) {
 		{"from line 1", func(m *bookmark) string {
 			finish(m)
 			must(t, os.WriteFile("in", []byte("{}\n"), 0o600))
+			return again()
+		}},
+		{"from line 1", func(m *bookmark) string {
+			finish(m)
+			must(t, os.WriteFile("in", []byte("[]\n{}\n{}\n"), 0o600))
+			must(t, os.Chtimes("in", time.Time{}, time.Unix(0, m.Job.Modified)))
+			return again()
+		}},
+		{"from line 4", func(m *bookmark) string {
+			finish(m)
+			other, err := find(7, false, b, a)
+			must(t, err)
+			finish(other)
 			return again()
 		}},
 		{"has been restored", func(*bookmark) string { return outcome(find(7, false, restored)) }},

@@ -41,14 +41,17 @@ func statusCommand() *cobra.Command {
 		if err := r.show(status, func() { r.status(status, *allShards) }); err != nil {
 			return err
 		}
-		switch {
-		case !*check:
+		if !*check {
 			return nil
-		case len(status.Problems) > 0:
-			return errors.New("the cluster is not healthy")
-		default:
-			return r.repeatRevocations(ctx)
 		}
+		// Restored nodes let no admin mend a problem until they have the revocations, so those cannot wait for health.
+		if status.CatalogUp {
+			err = r.repeatRevocations(ctx)
+		}
+		if len(status.Problems) > 0 {
+			return errors.New("the cluster is not healthy")
+		}
+		return err
 	})
 }
 

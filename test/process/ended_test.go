@@ -67,6 +67,25 @@ func TestRevocationsOutlastARestoreOfAllDirectories(t *testing.T) {
 	staysRevoked()
 }
 
+func TestARestoredClusterWithAProblemLetsItsKeysInAgain(t *testing.T) {
+	t.Parallel()
+	s, _ := startApart(t, local.Config{Nodes: 1})
+	key, operator, backup, dir := s.cli(t, "api-key", "create", "good", "*:read"), s.copyAuthority(t), t.TempDir(), s.Nodes()[0].Dir
+	s.cli(t, "table", "create", "accounts", "--shards", "1")
+	s.cli(t, "put", "accounts", "id=1", "email=a")
+	s.cli(t, "put", "accounts", "id=2", "email=a")
+	_, _ = s.http(s.TLS(), 0, "PUT /v1/tables/accounts/indexes/by_email", `{"partition": ["email"], "unique": true}`)
+	eventually(t, "the index to fail", func() bool { return strings.Contains(s.cli(t, "status"), "failed") })
+	s.PowerOff(0)
+	must(t, os.CopyFS(backup, os.DirFS(dir)))
+	must(t, local.RestoreAsNewFiles(dir, backup))
+	run(t, localtest.Binary(t), "adopt", dir).succeeds(t)
+	restart(t, s.Cluster, 0)
+	eventually(t, "the key to work in an unhealthy cluster", func() bool {
+		return run(t, s.command(t, "status", "--check", "--certs", operator)...).wait() != nil && s.codeOfKey(0, key) == http.StatusOK
+	})
+}
+
 func TestANodeThatIsOutOfTouchDeniesNoNewKey(t *testing.T) {
 	t.Parallel()
 	s, _ := startApart(t, local.Config{Args: localtest.BriefStops})

@@ -102,6 +102,8 @@ type column struct {
 	declaredNumber bool
 	held           []record.Kind
 	seen           [shapes]sightings
+	// guessed says that a unique index has the field, and that neither the user nor a definition names its kind.
+	guessed bool
 	// commas has the cells that are another number, or only then a number, if a comma is the decimal point.
 	commas sightings
 	// spellings is nil unless the column is a field of the key.
@@ -191,7 +193,8 @@ func (c *column) settleNotation(separator rune) error {
 // checkHeld refuses to give a field another kind than the table's records have. A unique index would take both 7 and "7".
 func (c *column) checkHeld() error {
 	kind := map[string]record.Kind{"text": record.KindText, "number": record.KindNumber, "bool": record.KindBool}[c.kind]
-	if len(c.held) == 0 || slices.Contains(c.held, kind) {
+	other := slices.IndexFunc(c.held, func(k record.Kind) bool { return k != kind })
+	if other < 0 || !c.guessed && slices.Contains(c.held, kind) {
 		return nil
 	}
 	var s sightings
@@ -201,7 +204,7 @@ func (c *column) checkHeld() error {
 		}
 	}
 	const text = "column %q looks like %v, since line %d has %.40q, but a record of the table has %v there; add --type %q to name its kind"
-	return fmt.Errorf(text, c.name, kind, s.line, s.first, c.held[0], c.name+"=KIND")
+	return fmt.Errorf(text, c.name, kind, s.line, s.first, c.held[other], c.name+"=KIND")
 }
 
 // infer goes by the column's cells alone.

@@ -36,7 +36,7 @@ func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOption
 		return nil, err
 	}
 	quotes := newQuoting(rows.parser.Comma, header)
-	if err := survey(rows, columns, &quotes); err != nil {
+	if err := survey(rows, columns, &quotes, len(options.Kinds) > 0); err != nil {
 		return nil, err
 	}
 	if err := quotes.settle(); err != nil && options.Quotes == nil {
@@ -51,7 +51,7 @@ func OpenCSV(open func() (io.Reader, error), table *api.Table, options CSVOption
 	if rows, _, err = openRows(open, table, quoted); err != nil {
 		return nil, err
 	}
-	items := &csvItems{rows: rows, columns: columns}
+	items := &csvItems{rows: rows, columns: columns, held: options.Held}
 	return items, skipItems(items, at)
 }
 
@@ -78,6 +78,9 @@ func columnsOf(header []string, table *api.Table, options CSVOptions) ([]*column
 	var columns []*column
 	for _, name := range header {
 		c := &column{name: name, kind: kindOf[name], held: held[name]}
+		c.guessed = c.kind == "" && slices.ContainsFunc(table.Indexes, func(x *api.Index) bool {
+			return x.Definition.GetUnique() && slices.Contains(x.Definition.Partition, name)
+		})
 		if c.declaredNumber = c.kind == "number" && named[name] == ""; c.declaredNumber {
 			c.kind = "" // A declaration says nothing of how numbers are written.
 		}
@@ -90,15 +93,19 @@ func columnsOf(header []string, table *api.Table, options CSVOptions) ([]*column
 }
 
 // survey shows every row to the columns, and to quotes.
-func survey(rows *csvRows, columns []*column, quotes *quoting) error {
+func survey(rows *csvRows, columns []*column, quotes *quoting, kindsNamed bool) error {
 	for {
 		r, err := rows.next()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
-		} else if namesFields(r.cells, rows.header) {
+		}
+		switch again := namesFields(r.cells, rows.header); {
+		case again && len(columns) > 1:
 			return fmt.Errorf("line %d names the fields again: remove it", r.line)
+		case again && !kindsNamed && strings.Contains(r.text, columns[0].name):
+			return fmt.Errorf("line %d names the fields again: remove it, or add --type %q if it is a value", r.line, columns[0].name+"=text")
 		}
 		if quotes.see(r); misfit(r.cells, columns) == nil {
 			for i, c := range columns[:min(len(columns), len(r.cells))] {
@@ -134,6 +141,9 @@ func misfit(cells []string, columns []*column) error {
 type csvItems struct {
 	rows    *csvRows
 	columns []*column
+	held    func(fields []string) (Held, error)
+	// confirmed has the columns whose first value has been given.
+	confirmed []*column
 	// The items so far stand for this much of the input.
 	given item
 	// The next row has been read ahead, unless its cells are nil.
@@ -150,11 +160,36 @@ func (c *csvItems) next() (it item, err error) {
 	}
 	if it.lines = c.line - 1 - c.given.lines; it.lines == 0 {
 		it = item{lines: 1, bytes: int64(len(c.text))}
-		it.doc, it.refusal = c.record()
+		if it.doc, it.refusal = c.record(); it.refusal == nil {
+			it.confirm = c.confirmGuesses()
+		}
 		c.cells = nil
 	}
 	c.given.extend(it)
 	return it, nil
+}
+
+// confirmGuesses looks at the table again after the first value of a unique field that no record had. Imports that run
+// side by side all find none at first. Each writes before it looks, so of two that differ, at least one sees that and stops.
+func (c *csvItems) confirmGuesses() func() error {
+	var first []column
+	var names []string
+	for i, cell := range c.cells {
+		if filled(cell) && c.columns[i].guessed && len(c.columns[i].held) == 0 && !slices.Contains(c.confirmed, c.columns[i]) {
+			c.confirmed, first, names = append(c.confirmed, c.columns[i]), append(first, *c.columns[i]), append(names, c.columns[i].name)
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return func() error {
+		held, err := c.held(names)
+		for _, column := range first {
+			column.held = held[column.name]
+			err = errors.Join(err, column.checkHeld())
+		}
+		return err
+	}
 }
 
 func (c *csvItems) record() (doc record.Doc, _ error) {

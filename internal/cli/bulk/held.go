@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A sample reads so many pages of a table, and one of each index.
+	// A sample reads so many pages of a table, and one of each unique index.
 	sampledPages = 64
 	// maxSoughtFields keeps a sample's filter within the limits of a condition.
 	maxSoughtFields = 32
@@ -21,9 +21,12 @@ const (
 type Held map[string][]record.Kind
 
 // Sample looks for records that have some fields. A table may be too large to read, so a rare field can be missed.
-// One that is indexed is not, since the index has only records with that field.
+// One in a unique index is not, since the index has only records with that field.
 func Sample(ctx context.Context, cluster Cluster, table *api.Table, format uint32, fields []string) (Held, error) {
 	held := Held{}
+	if len(fields) == 0 {
+		return held, nil
+	}
 	read := func(req *api.ScanRequest) error {
 		return persist(ctx, func() error {
 			page, err := cluster.Scan(ctx, req)
@@ -48,15 +51,17 @@ func Sample(ctx context.Context, cluster Cluster, table *api.Table, format uint3
 	}
 	req := &api.ScanRequest{Table: table.Name, Limit: 200}
 	for range sampledPages {
-		if err := read(req); err != nil || len(req.Cursor) == 0 || seek() == nil {
-			return held, err
+		if err := read(req); err != nil {
+			return nil, err
+		} else if len(req.Cursor) == 0 || seek() == nil {
+			break
 		}
 		if !version.Behind(format) {
 			req.Filter = seek()
 		}
 	}
-	for _, index := range slices.Concat(table.Indexes, table.LocalIndexes) {
-		if index.State == api.Index_READY && !version.Behind(format) {
+	for _, index := range table.Indexes {
+		if index.State == api.Index_READY && index.Definition.Unique && !version.Behind(format) {
 			if err := read(&api.ScanRequest{Table: table.Name, Index: index.Name, Limit: 10, Full: true}); err != nil {
 				return nil, err
 			}

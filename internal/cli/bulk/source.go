@@ -59,6 +59,8 @@ type item struct {
 	refusal      error
 	// parse, unless nil, has yet to work out those two. It may run on any goroutine, while the source goes on.
 	parse func() (record.Doc, error)
+	// confirm, unless nil, must pass once this item is written, before any later one is.
+	confirm func() error
 }
 
 // parsed returns the item with its record or its refusal.

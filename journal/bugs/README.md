@@ -300,3 +300,11 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`demo` left its nodes' markers behind](bug-demo-leaves-markers.md)
 - [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
 - [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)
+- [Two writes with equal hashes ended two nodes](bug-colliding-writes.md)
+- [A key could spend what it was not charged for](bug-uncharged-work.md)
+- [One byte locked the operator out](bug-bad-text-in-the-catalog.md)
+- [Revoked keys were served by waiting calls and restored nodes](bug-keys-outlive-their-end.md)
+- [An access key id and a disk gave the secret](bug-id-and-disk-give-the-secret.md)
+- [`import` chose one of two readings](bug-quotes-swallow-rows.md)
+- [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
+- [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)

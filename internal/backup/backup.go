@@ -49,12 +49,16 @@ const (
 	saveInterval = 2 * time.Second
 	// A round begins again so often, for tables that have come or gone, or whose changes were not kept for long enough.
 	maxRestarts = 8
+	// Follow looks for missing files after so many cuts, but spends at most one part in confirmPart of its time on that.
+	confirmCuts, confirmPart = 10, 100
 )
 
 // Options may be left zero.
 type Options struct {
 	// Keep is how long the cluster keeps changes for a backup that is slow or has stopped.
 	Keep time.Duration
+	// Follows says that Follow will be called.
+	Follows bool
 	// Every is the pause between the cuts of Follow.
 	Every time.Duration
 	// Workers is how many shards are read at a time.
@@ -212,6 +216,11 @@ func (b *Backup) round(ctx context.Context) error {
 // Confirm returns nil if every file that the manifest names is stored. If one is not it returns a *archive.Damage, but
 // first copies that table again, so that the last moment can be restored.
 func (b *Backup) Confirm(ctx context.Context) error {
+	defer b.keepHolds(ctx)()
+	return b.confirm(ctx)
+}
+
+func (b *Backup) confirm(ctx context.Context) error {
 	for {
 		b.stale = true
 		if err := b.reload(ctx); err != nil {
@@ -231,7 +240,7 @@ func (b *Backup) Confirm(ctx context.Context) error {
 			continue
 		}
 		if b.stale = err != nil; err == nil {
-			err = b.Cut(ctx)
+			err = b.cut(ctx)
 		}
 		return cmp.Or(err, faults)
 	}
@@ -277,8 +286,14 @@ func (b *Backup) read(ctx context.Context, untilUs int64) error {
 // Follow cuts again and again, until the context ends or the cluster refuses the caller.
 func (b *Backup) Follow(ctx context.Context) error {
 	defer b.keepHolds(ctx)()
+	confirmAt := time.Now().Add(confirmCuts * b.Every)
 	for sleep(ctx, b.Every); ctx.Err() == nil; sleep(ctx, b.Every) {
-		switch err := b.cut(ctx); {
+		err := b.cut(ctx)
+		if began := time.Now(); err == nil && began.After(confirmAt) {
+			err = b.confirm(ctx)
+			confirmAt = time.Now().Add(max(confirmCuts*b.Every, min(confirmPart*time.Since(began), b.Keep)))
+		}
+		switch {
 		case err == nil:
 		case errors.Is(err, client.ErrForbidden), errors.Is(err, client.ErrUnauthenticated):
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
@@ -47,6 +48,21 @@ func holdables(view *topology.View) (all []holdable) {
 
 func newTables(view *topology.View) *api.NewTables {
 	return view.Shard(api.CatalogShard).GetNewTables()
+}
+
+// A follower's holds have an id of their own, so that a single run to the same place does not end them. A manifest's id is odd.
+func (b *Backup) followerID() uint64 { return b.id + 1 }
+
+func (b *Backup) holdID() uint64 {
+	if b.Follows {
+		return b.followerID()
+	}
+	return b.id
+}
+
+// isHeld reports whether any run of this backup holds a table.
+func (b *Backup) isHeld(t *api.Table) bool {
+	return holdOf(t.GetBackups(), b.id) != nil || holdOf(t.GetBackups(), b.followerID()) != nil
 }
 
 // holdOf returns a backup's hold, or nil.
@@ -93,8 +109,8 @@ func (b *Backup) dueHolds(view *topology.View) (due []*api.SetChanges) {
 	keep := &api.ChangeRetention{KeepS: uint32(b.holdTime().Seconds())}
 	leastMs := b.client.Now().Add(b.holdTime() - b.Keep/8).UnixMilli()
 	for _, h := range holdables(view) {
-		if has := holdOf(h.holds, b.id); !h.dropped && (!keep.EqualVT(has.GetRetention()) || has.UntilMs < leastMs) {
-			due = append(due, h.change(b.id, keep))
+		if has := holdOf(h.holds, b.holdID()); !h.dropped && (!keep.EqualVT(has.GetRetention()) || has.UntilMs < leastMs) {
+			due = append(due, h.change(b.holdID(), keep))
 		}
 	}
 	return due
@@ -132,17 +148,20 @@ func (b *Backup) Grace(throughUs int64) time.Duration {
 // Release lets the cluster stop keeping changes for this backup. A later run then copies the records again, beside what
 // is there.
 func (b *Backup) Release(ctx context.Context) error {
-	var saved error
-	if !b.stale {
-		for _, t := range b.tables {
-			if t.listed.Changes == nil { // A feed keeps the changes anyway, so a later run may still be able to go on.
-				t.Cursors = nil
+	view, saved := readCatalog(ctx, b.client)
+	if saved == nil && !b.stale {
+		for _, c := range b.manifest.Copies {
+			// A feed or a follower keeps the changes anyway, so a later run may still be able to go on.
+			if t := view.Table(c.TableID); t.GetChanges() == nil && holdOf(t.GetBackups(), b.followerID()) == nil {
+				c.Cursors = nil
 			}
 		}
 		saved = b.manifest.Save(ctx, b.store)
-		b.stale = saved != nil
+		if b.stale = saved != nil; errors.Is(saved, store.ErrChanged) {
+			saved = nil // Another run goes on with the cursors.
+		}
 	}
-	_, err := release(ctx, b.client, func(backup uint64) bool { return backup == b.id })
+	_, err := release(ctx, b.client, func(backup uint64) bool { return backup == b.holdID() })
 	return errors.Join(saved, err)
 }
 

@@ -63,6 +63,7 @@ With --follow it then keeps adding changes, and "restore --at" reaches any momen
 		bar, total := progress.New(r.notes, "Backing up", "records"), r.records(ctx)
 		options.Progress = func(records int64) { bar.Set(records, total) }
 		options.Warn = func(err error) { fmt.Fprintln(r.notes, "ledgerline:", err) }
+		options.Follows = *follow
 		b, err := backup.Open(ctx, r.Client, place, options)
 		if err != nil {
 			return err

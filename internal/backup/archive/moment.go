@@ -34,7 +34,9 @@ func (m *Manifest) Choose(s store.Store, atUs int64, tables []string) (_ int64, 
 		if len(copies) == 0 {
 			return 0, nil, fmt.Errorf("the backup has no table %q; `ledgerline backup verify` lists those that it has", name)
 		}
-		latest = min(latest, copies[len(copies)-1].ThroughUs)
+		// A dropped table that is copied again comes after its successor in the list.
+		last := slices.MaxFunc(copies, func(a, b *Copy) int { return cmp.Compare(a.ThroughUs, b.ThroughUs) })
+		latest = min(latest, last.ThroughUs)
 	}
 	if atUs = cmp.Or(atUs, latest); atUs > m.ThroughUs {
 		return 0, nil, fmt.Errorf("the backup ends at %s, before %s", Moment(m.ThroughUs), Moment(atUs))

@@ -1,0 +1,69 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/internal/backup"
+	"github.com/ledgerline/ledgerline/internal/backup/archive"
+	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/lab/local"
+)
+
+func TestRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, local.Config{Nodes: 1})
+	ctx, table := t.Context(), r.createAccounts("accounts", 5)
+	open := func(place store.Store, options backup.Options) *backup.Backup {
+		if options.Warn == nil {
+			options.Warn = func(err error) { t.Errorf("a run warned: %v", err) }
+		}
+		b, err := backup.Open(ctx, r.Client, place, options)
+		r.check(err)
+		r.check(errors.Join(b.Cut(ctx), b.Confirm(ctx)))
+		return b
+	}
+
+	t.Log("A second nightly run has nothing to warn of.")
+	place := r.folder()
+	for range 2 {
+		r.check(open(place, backup.Options{}).Release(ctx))
+	}
+
+	t.Log("A follower copies a table again if a file has gone.")
+	place = r.folder()
+	following, stop := context.WithTimeout(ctx, time.Minute)
+	defer stop()
+	b := open(place, backup.Options{Follows: true, Every: time.Millisecond, Warn: func(err error) {
+		if _, damaged := errors.AsType[*archive.Damage](err); damaged {
+			stop()
+		}
+	}})
+	r.check(os.Remove(filepath.Join(place.String(), b.Manifest().Copies[0].Files[0].Name)))
+	r.check(errors.Join(b.Follow(following), b.Release(ctx)))
+	if err := r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}, As: "whole"}); err != nil {
+		t.Error(err)
+	}
+
+	t.Log("A single run leaves a follower its holds.")
+	place = r.folder()
+	b = open(place, backup.Options{Follows: true})
+	r.check(open(place, backup.Options{}).Release(ctx))
+	_, err := table.Put(ctx, account{9, "last@accounts", "last"})
+	want := r.read("accounts")
+	r.check(errors.Join(err, table.Drop(ctx), b.Cut(ctx)))
+	r.check(r.restore(place, backup.RestoreOptions{Tables: []string{"accounts"}}))
+	r.has("accounts", want)
+}
+
+func TestTheLatestTableOfANameIsChosenWhicheverWasCopiedLast(t *testing.T) {
+	live, dropped := &archive.Copy{Table: "t", FromUs: 9, ThroughUs: 9}, &archive.Copy{Table: "t", FromUs: 5, ThroughUs: 5}
+	m := &archive.Manifest{ThroughUs: 9, Copies: []*archive.Copy{live, dropped}}
+	if _, chosen, err := m.Choose(nil, 0, []string{"t"}); err != nil || chosen[0] != live {
+		t.Errorf("it chose the dropped table, or failed: %v", err)
+	}
+}

@@ -3,6 +3,38 @@
 One file for each bug: what was wrong, how we knew, and the fix. [How they were found](how-they-were-found.md) has
 tables of further bugs, by the kind of test that found each, with the test that now holds it.
 
+## What clients and protocols told their callers
+
+- [Adding a field to a change spoils the next](adding-a-field-to-a-change-spoils-the-next.md)
+- [Adding a field to a failed record spoils the others](adding-a-field-to-a-failed-record-spoils-the-others.md)
+- [Batch get of large items is throttled for good](batch-get-of-large-items-is-throttled-for-good.md)
+- [Batch of statements fails whole after writing](batch-of-statements-fails-whole-after-writing.md)
+- [Cut transaction says records were absent](cut-transaction-says-records-were-absent.md)
+- [A DynamoDB retry is made again in the next table](dynamodb-retry-is-made-again-in-the-next-table.md)
+- [A DynamoDB retry is refused by a new index](dynamodb-retry-is-refused-by-a-new-index.md)
+- [Empty Python set takes no member](empty-python-set-takes-no-member.md)
+- [Go client hangs up on a slow reply](go-client-hangs-up-on-a-slow-reply.md)
+- [Go put under a row's version revives a deleted record](go-put-under-a-rows-version-revives-a-deleted-record.md)
+- [gRPC calls a committed transaction exhausted](grpc-calls-a-committed-transaction-exhausted.md)
+- [gRPC refusal outgrows its trailers](grpc-refusal-outgrows-its-trailers.md)
+- [Late DeleteTable takes the next table](late-delete-table-takes-the-next-table.md)
+- [Late put lands in the next table](late-put-lands-in-the-next-table.md)
+- [Malformed retry of a transaction is never refused](malformed-retry-of-a-transaction-is-never-refused.md)
+- [Python async call swallows its cancellation](python-async-call-swallows-its-cancellation.md)
+- [Python async calls outlast their timeout](python-async-calls-outlast-their-timeout.md)
+- [Python batches stay with a cut off node](python-batches-stay-with-a-cut-off-node.md)
+- [Python get_all denies records at an old node](python-get-all-denies-records-at-an-old-node.md)
+- [Python timeout is wrong on a slow link](python-timeout-is-wrong-on-a-slow-link.md)
+- [Python transactions do not keep to their cluster](python-transactions-do-not-keep-to-their-cluster.md)
+- [Python wait takes an unconfirmed table for resharded](python-wait-takes-an-unconfirmed-table-for-resharded.md)
+- [Python write_all loses old records](python-write-all-loses-old-records.md)
+- [Python write loses its condition when sent again](python-write-loses-its-condition-when-sent-again.md)
+- [Refused transaction drops records without a mark](refused-transaction-drops-records-without-a-mark.md)
+- [Struct with a JSON method cannot be read back](struct-with-a-json-method-cannot-be-read-back.md)
+- [Struct with an unset JSON number cannot be put](struct-with-an-unset-json-number-cannot-be-put.md)
+- [Table is active before its first indexes](table-is-active-before-its-first-indexes.md)
+- [Two callers both enable a stream](two-callers-both-enable-a-stream.md)
+
 ## The numbered bugs of 9fffcf1, worst first
 
 - [Bug 1: `status --check` passed while a node was gone](bug-01-status-passes-while-a-node-is-gone.md)
@@ -257,6 +289,15 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
+- [One fast clock at a start made restores lack writes](bug-fast-clock-at-a-start.md)
+- [A mended clock still voted, and live records expired](bug-mended-clock-still-votes.md)
+- [A start deleted tables by a MANIFEST record that was not durable](bug-unsynced-manifest.md)
+- [Plain writes filled a small disk for good](bug-budgets-beyond-the-disk.md)
+- [Shelved and idle replicas held memory that nothing counted](bug-memory-of-resting-replicas.md)
+- [The engine's tables took every open file](bug-tables-take-every-file.md)
+- [One damaged block kept its node down for half an hour](bug-salvage-rereads-a-bad-block.md)
+- [`demo` left its nodes' markers behind](bug-demo-leaves-markers.md)
 - [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
 - [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)
 - [An absent field was not null in some tests](bug-absent-is-not-null.md)
@@ -306,3 +347,12 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`watch` saved a cursor beyond what was still in its pipe](bug-watch-cursor-passes-its-pipe.md)
 - [A comparison in --where made an empty unique index](bug-where-with-a-comparison.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
+- [Two writes with equal hashes ended two nodes](bug-colliding-writes.md)
+- [A key could spend what it was not charged for](bug-uncharged-work.md)
+- [One byte locked the operator out](bug-bad-text-in-the-catalog.md)
+- [Revoked keys were served by waiting calls and restored nodes](bug-keys-outlive-their-end.md)
+- [An access key id and a disk gave the secret](bug-id-and-disk-give-the-secret.md)
+- [`import` chose one of two readings](bug-quotes-swallow-rows.md)
+- [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
+- [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
+- [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)

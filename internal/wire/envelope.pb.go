@@ -633,6 +633,7 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_AwaitOrListIntents
 	//	*Request_Testify
 	//	*Request_Testimony
 	//	*Request_Reconcile
@@ -906,6 +907,15 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetAwaitOrListIntents() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AwaitOrListIntents); ok {
+			return x.AwaitOrListIntents
+		}
+	}
+	return false
+}
+
 func (x *Request) GetTestify() *Testify {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Testify); ok {
@@ -1122,6 +1132,11 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_AwaitOrListIntents struct {
+	// The same, but transactions are awaited only for a while. The reply's testimony has the values of those that are left.
+	AwaitOrListIntents bool `protobuf:"varint,187,opt,name=await_or_list_intents,json=awaitOrListIntents,proto3,oneof"`
+}
+
 type Request_Testify struct {
 	// From a unique index's shard to each replica of a source that has no leader, and back. Neither has a reply.
 	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
@@ -1225,6 +1240,8 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_AwaitOrListIntents) isRequest_Op() {}
 
 func (*Request_Testify) isRequest_Op() {}
 
@@ -1341,6 +1358,7 @@ type Reply struct {
 	//	*Reply_TransactGet
 	//	*Reply_TxnVote
 	//	*Reply_TxnAborted
+	//	*Reply_Testimony
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1618,6 +1636,15 @@ func (x *Reply) GetTxnAborted() bool {
 	return false
 }
 
+func (x *Reply) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1715,6 +1742,10 @@ type Reply_TxnAborted struct {
 	TxnAborted bool `protobuf:"varint,199,opt,name=txn_aborted,json=txnAborted,proto3,oneof"`
 }
 
+type Reply_Testimony struct {
+	Testimony *Testimony `protobuf:"bytes,187,opt,name=testimony,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1760,6 +1791,8 @@ func (*Reply_TransactGet) isReply_Result() {}
 func (*Reply_TxnVote) isReply_Result() {}
 
 func (*Reply_TxnAborted) isReply_Result() {}
+
+func (*Reply_Testimony) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1820,7 +1853,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xf0\x0f\n" +
+	"\x06ANSWER\x10\x03\"\xa6\x10\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1849,7 +1882,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x125\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x124\n" +
+	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x125\n" +
 	"\atestify\x18\xb9\x01 \x01(\v2\x18.ledgerline.wire.TestifyH\x00R\atestify\x12;\n" +
 	"\ttestimony\x18\xba\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimony\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
@@ -1869,7 +1903,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa1\v\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xde\v\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1902,7 +1936,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyH\x00R\vtransactGet\x126\n" +
 	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
 	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
-	"txnAbortedB\b\n" +
+	"txnAborted\x12;\n" +
+	"\ttestimony\x18\xbb\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimonyB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -2064,11 +2099,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	67, // 69: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
 	68, // 70: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
 	69, // 71: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	38, // 72: ledgerline.wire.Reply.testimony:type_name -> ledgerline.wire.Testimony
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2122,6 +2158,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_AwaitOrListIntents)(nil),
 		(*Request_Testify)(nil),
 		(*Request_Testimony)(nil),
 		(*Request_Reconcile)(nil),
@@ -2161,6 +2198,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_TransactGet)(nil),
 		(*Reply_TxnVote)(nil),
 		(*Reply_TxnAborted)(nil),
+		(*Reply_Testimony)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

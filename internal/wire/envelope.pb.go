@@ -1138,7 +1138,7 @@ type Request_AwaitOrListIntents struct {
 }
 
 type Request_Testify struct {
-	// From a unique index's shard to each replica of a source that has no leader, and back. Neither has a reply.
+	// From a unique index's shard to each replica of a source that it has yet to catch up with, and back. Neither has a reply.
 	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
 }
 

@@ -5,6 +5,7 @@
  * three replicas. Each of those may have applied it, if a majority has it, and may have trimmed its change log since.
  * Then the power fails. One replica of the source stays dark. The others return on their own disks, on copied files or
  * on block-exact snapshots, and so may the majority of the index shard, which then has forgotten the claim.
+ * One of the others may instead have stayed up as the leader, with a claim that it has yet to log.
  *
  * The index shard may give the value to another record only if no disk that is running knows of the first, and only if
  * a snapshot has hidden a commit that was acknowledged. Each -DNO_* removes one rule, and must fail.
@@ -13,7 +14,7 @@
 #define RUNNING 3
 
 /* Each is a set of the source's replicas. */
-byte logged, applied, trimmed, snapshots, copies;
+byte logged, applied, trimmed, snapshots, copies, claiming;
 byte clean;   /* has testified, and not named the value */
 
 inline some(s, among) { select (s : 0 .. 7); s = s & (among) }
@@ -29,7 +30,8 @@ init {
   atomic {
     some(snapshots, RUNNING);
     some(copies, RUNNING & ~snapshots);
-    logged = logged & ~(snapshots | copies); applied = applied & logged; trimmed = trimmed & logged
+    logged = logged & ~(snapshots | copies); applied = applied & logged; trimmed = trimmed & logged;
+    some(claiming, 1 & ~(snapshots | copies | logged))
   }
 
   clean = RUNNING & ~logged;
@@ -38,6 +40,9 @@ init {
 #endif
 #ifdef NO_TRIM_CHECK
   clean = clean | RUNNING & trimmed;
+#endif
+#ifndef NO_ATTEMPTS
+  clean = clean & ~claiming;
 #endif
 #ifndef NO_SILENT_COPIES
   clean = clean & ~copies;
@@ -48,5 +53,5 @@ init {
 #else
   clean == RUNNING;
 #endif
-  assert(!(logged & RUNNING) && (!committed || snapshots))
+  assert(!((logged | claiming) & RUNNING) && (!committed || snapshots))
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -103,80 +102,5 @@ func (w *world) cutPower(dark ...*machine) {
 	}
 	for _, m := range w.machines {
 		m.boot()
-	}
-}
-
-// The index's machines return on snapshots from before a sign-up, whose own shard is stalled by the dark machine.
-// The survivors of that shard have only logged the sign-up, or have applied it, or have trimmed it from their change log.
-func TestSignUpsGoOnBesideAStalledShardAndTakeNoneOfItsValues(t *testing.T) {
-	t.Parallel()
-	signUpBesideAStalledShard(t, 1, 0, 1200*time.Millisecond, time.Minute)
-}
-
-// The power cut comes soon after the index was made. In some seeds it sets a replica's state back to before that.
-func TestSignUpsGoOnThoughAStalledShardHasOnlyLoggedTheIndex(t *testing.T) {
-	t.Parallel()
-	for seed := uint64(2); seed <= 10; seed++ {
-		signUpBesideAStalledShard(t, seed, 0)
-	}
-}
-
-func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration) {
-	for _, age := range ages {
-		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(fleetSize) })
-		load := newWorkload(w)
-		load.byEmail.definition.Shards = 1
-		create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
-		w.operator.alter(&api.AlterRequest{Change: create}, func() { load.createIndex(load.byEmail) })
-		w.await("the table", func() bool { return w.altering == 0 })
-		w.rest()
-		table := w.view.TableNamed(users)
-		index := w.holders(table.Indexes[0].Ranges[0].Shard)
-		shardOf := func(id int64) api.ShardID {
-			return schema.RecordShard(table, must(schema.ExactKey(table, fields{"id": id}.Encode())))
-		}
-		holdersOf := func(id int64) []*machine { return w.holders(shardOf(id)) }
-		firstAwayFrom := func(machines []*machine) (id int64) {
-			for slices.ContainsFunc(holdersOf(id), func(m *machine) bool { return slices.Contains(machines, m) }) {
-				id++
-			}
-			return id
-		}
-		signsUp := func(id int64, email string) (done bool) {
-			c, ended := w.newClient("client"), false
-			c.timeout = 2 * time.Second
-			put := load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{"email": email})
-			c.write(put, func(reply *api.WriteReply) { done, ended = reply != nil, true })
-			w.await("the sign-up", func() bool { return ended })
-			return done
-		}
-		first := firstAwayFrom(index)
-		stalled := holdersOf(first)
-		dark := stalled[slices.IndexFunc(stalled, func(m *machine) bool { return slices.Contains(w.outsideCatalog(), m) })]
-		second := firstAwayFrom([]*machine{dark})
-
-		snapshots := w.copyDisks(index)
-		if !signsUp(first, "ada") {
-			w.fail("the first sign-up fails")
-		}
-		w.sleep(age)
-		w.putBack(snapshots)
-		// The machine runs just long enough to answer the catalog, and the other replicas of the shard never hear it.
-		dark.parted = shardOf(first)
-		w.cutPower()
-		w.await("the catalog", func() bool {
-			return slices.ContainsFunc(w.reports(), func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Term != 0 })
-		})
-		dark.crash(true)
-		dark.held++
-		if w.sleep(8 * time.Second); signsUp(second, "ada") {
-			w.fail("a value of the stalled shard was taken again, %v after its sign-up", age)
-		}
-		if !w.waitsFor(shardOf(first), dark) {
-			w.fail("the shard is not stalled")
-		}
-		if age < time.Minute && !signsUp(second, "bob") {
-			w.fail("a new value is refused, %v after the first sign-up", age)
-		}
 	}
 }

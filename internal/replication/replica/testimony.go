@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,31 +12,53 @@ import (
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
-// testify tells another shard what is in the log of a replica that cannot rejoin without a node that is down.
+// testify tells another shard what is in the log of a replica that may be unable to go on without a node that is down.
 // The asker counts on every acknowledged entry being in some testimony, so a copied or damaged disk gives none.
 func (r *replica) testify(req *shard.Request) {
 	defer req.Reply(&wire.Reply{})
 	machine, can := r.machine.(shard.Testifier)
-	if !can || r.normal() || r.meta.Damaged() || r.set.Origin != birthmark.Own {
+	if !can || r.meta.Damaged() || r.set.Origin != birthmark.Own {
 		return
 	}
-	var dark []api.NodeID
-	for _, node := range r.rejoin.ReportWaiting().GetWaitingFor() {
-		if r.set.Peer(node).Down {
-			dark = append(dark, node)
-		}
-	}
+	dark := r.darkNodes()
 	if len(dark) == 0 {
 		return
 	}
 	unapplied, ok := r.unappliedCommands()
-	if !ok {
+	unlogged, known := r.valuesOfAttempts(req)
+	if !ok || !known {
 		return
 	}
-	if values, ok := machine.Testify(req.From.Shard, req.GetTestify(), unapplied); ok {
-		testimony := &wire.Testimony{Inquest: req.GetTestify().Inquest, Values: values, Dark: dark}
+	// A joiner that is still empty does not know the index, but it has helped to commit nothing either.
+	if values, ok := machine.Testify(req.From.Shard, req.GetTestify(), unapplied); ok || r.rejoin.Empty() {
+		testimony := &wire.Testimony{Inquest: req.GetTestify().Inquest, Values: append(values, unlogged...), Dark: dark}
 		env{r: r}.Tell(req.From, &wire.Request{Op: &wire.Request_Testimony{Testimony: testimony}})
 	}
+}
+
+// valuesOfAttempts asks this replica's leader, if any, for the values that it has claimed and may yet log. A leader
+// stays in office although it has no majority.
+func (r *replica) valuesOfAttempts(req *shard.Request) (values [][]byte, known bool) {
+	if r.term == nil || r.term.leader == nil {
+		return nil, true
+	}
+	r.term.leader.Serve(shard.NewRequest(req.Request, req.From, req.Deadline, func(reply *wire.Reply) {
+		values, known = reply.GetTestimony().GetValues(), reply.Error == nil
+	}))
+	return values, known
+}
+
+// darkNodes returns the nodes that are down, and that the shard may be waiting for.
+func (r *replica) darkNodes() (nodes []api.NodeID) {
+	if !r.normal() {
+		nodes = r.rejoin.ReportWaiting().GetWaitingFor()
+	}
+	for _, m := range r.set.View().Shard(r.shard).GetMembers() {
+		if !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node api.NodeID) bool { return node == r.set.Self || !r.set.Peer(node).Down })
 }
 
 // unappliedCommands returns the machine's commands that are logged and not applied, unless they are too many to read.

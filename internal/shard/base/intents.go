@@ -20,6 +20,10 @@ const maxClaimsAtOnce = 32
 
 const awaitIntentsPause = 5 * time.Millisecond
 
+// listBranchesAfter is ample for a transaction whose shards all serve. A value that is listed stays out of use until
+// its index shard is confirmed.
+const listBranchesAfter = 2 * time.Second
+
 // placeIntents places all the marks at once, and meanwhile the claims, one index shard after another.
 // The attempt is decided only when all have ended, since a mark is counted until then (see removal).
 func (l *leader) placeIntents(w *write) {
@@ -142,18 +146,28 @@ func (l *leader) awaitIntents(req *shard.Request) {
 			open[w], w.pinned = w.commit.Attempt.CloneVT(), true
 		}
 	}
-	l.replyWhenApplied(req, open, branches)
+	l.replyWhenApplied(req, open, branches, l.term.Now()+listBranchesAfter)
 }
 
-func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt, branches []*branch) {
+func (l *leader) replyWhenApplied(
+	req *shard.Request, open map[*write]*wire.Attempt, branches []*branch, listAt time.Duration,
+) {
 	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool {
 		return !w.guard.Holds() || !w.commit.GetAttempt().EqualVT(attempt)
 	})
+	branches = slices.DeleteFunc(branches, func(b *branch) bool { return b.ended })
 	switch {
 	case req.Answered():
-	case len(open) == 0 && !slices.ContainsFunc(branches, func(b *branch) bool { return !b.ended }):
+	case len(open) == 0 && len(branches) == 0:
 		req.Reply(&wire.Reply{})
+	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
+		// The homes of these branches may be stalled, and each may have committed there.
+		undecided := &wire.Testimony{}
+		for _, b := range branches {
+			undecided.Values = appendTaken(undecided.Values, b.whole.commit.Mutations, req.From.Shard)
+		}
+		req.Reply(&wire.Reply{Result: &wire.Reply_Testimony{Testimony: undecided}})
 	default:
-		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches) })
+		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches, listAt) })
 	}
 }

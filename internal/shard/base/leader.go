@@ -151,8 +151,10 @@ func (l *leader) Serve(req *shard.Request) {
 		l.serveRead(req)
 	case *wire.Request_Fetch:
 		l.feeder.fetch(req, op.Fetch)
-	case *wire.Request_AwaitIntents:
+	case *wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
+	case *wire.Request_Testify:
+		l.listAttempts(req)
 	case *wire.Request_Aggregate:
 		l.aggregator.Add(l.term, req, op.Aggregate)
 	case *wire.Request_Refreshes:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -22,13 +23,7 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 		return nil, false
 	}
 	knowsBuild, version := b != nil, m.table.GetVersion()
-	list := func(mutations []*wire.Mutation) {
-		for _, e := range mutations {
-			if e.Shard == to && e.Op == wire.Mutation_PUT {
-				values = append(values, bytes.Clone(e.Key[:e.RecordAt]))
-			}
-		}
-	}
+	list := func(mutations []*wire.Mutation) { values = appendTaken(values, mutations, to) }
 	list(feed.Mutations)
 	for _, branch := range m.ledger.AllPrepared() { // Each may have committed at its home.
 		list(branch.Change.Mutations)
@@ -56,6 +51,28 @@ func (m *machine) Testify(to api.ShardID, q *wire.Testify, unapplied [][]byte) (
 		list(c.Txn.GetCommit().GetChange().GetMutations())
 	}
 	return values, knowsBuild
+}
+
+// listAttempts answers at once with the values that the attempts under way have claimed at the asking index shard.
+// The replica adds them to its testimony.
+func (l *leader) listAttempts(req *shard.Request) {
+	claimed := &wire.Testimony{}
+	for g := range l.locks.All() {
+		if w := writeOf(g); w != nil {
+			claimed.Values = appendTaken(claimed.Values, w.intended, req.From.Shard)
+		}
+	}
+	req.Reply(&wire.Reply{Result: &wire.Reply_Testimony{Testimony: claimed}})
+}
+
+// appendTaken adds the values that some mutations give to records, at one index shard.
+func appendTaken(values [][]byte, mutations []*wire.Mutation, index api.ShardID) [][]byte {
+	for _, e := range mutations {
+		if e.Shard == index && e.Op == wire.Mutation_PUT {
+			values = append(values, bytes.Clone(e.Key[:e.RecordAt]))
+		}
+	}
+	return values
 }
 
 // stillServesBy reports whether a definition, which may be nil, leaves this shard its records.

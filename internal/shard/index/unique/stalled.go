@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -18,6 +19,8 @@ import (
 // value that no testimony lists. It can be wrong about one only if most of its own replicas run on block-exact
 // snapshots, and no disk that is in reach knows better. It stays unconfirmed otherwise, and still trusts no entry.
 // model/testimony.pml checks this.
+//
+// A source that has a leader may hold branches of transactions whose homes are stalled. It lists their values likewise.
 
 // askInterval is also how long a shard is unconfirmed before its first question. Most are confirmed sooner.
 const askInterval = 500 * time.Millisecond
@@ -81,9 +84,16 @@ func (w *Witness) openInquest(q *inquest) {
 	q.open, q.unsettled = map[api.ShardID]map[api.NodeID]bool{}, map[string]bool{}
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
-		w.awaitIntents(source.Shard, func() {
+		w.awaitIntents(source.Shard, true, func(undecided *wire.Testimony) {
+			q.unsettle(undecided)
 			w.ingest.CatchUpWith(source.Shard, func() { delete(q.open, source.Shard) })
 		})
+	}
+}
+
+func (q *inquest) unsettle(testimony *wire.Testimony) {
+	for _, value := range testimony.GetValues() {
+		q.unsettled[string(value)] = true
 	}
 }
 
@@ -93,20 +103,17 @@ func (w *Witness) Hear(from shard.Address, testimony *wire.Testimony) {
 	if q == nil || q.id != testimony.Inquest || q.open[from.Shard] == nil {
 		return
 	}
-	for _, value := range testimony.Values {
-		q.unsettled[string(value)] = true
-	}
+	q.unsettle(testimony)
 	said := q.open[from.Shard]
 	said[from.Node] = true
-	members, heard := w.term.View().Shard(from.Shard).GetMembers(), 0
-	for _, m := range members {
-		if said[m.Node] {
-			heard++
-		} else if !slices.Contains(testimony.Dark, m.Node) {
+	plan := w.term.View().Shard(from.Shard)
+	silent := func(m *api.Member) bool { return !said[m.Node] }
+	for _, m := range plan.GetMembers() {
+		if silent(m) && !slices.Contains(testimony.Dark, m.Node) {
 			return
 		}
 	}
-	if heard > len(members)/2 {
+	if heard, meetsEveryMajority := topology.Survivors(plan, silent); heard > 0 && meetsEveryMajority {
 		delete(q.open, from.Shard)
 	}
 }

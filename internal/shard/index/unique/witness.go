@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -60,7 +61,7 @@ func (w *Witness) Tick() {
 	table := w.state.Table
 	left := len(table.Ranges)
 	for _, source := range table.Ranges {
-		w.awaitIntents(source.Shard, func() {
+		w.awaitIntents(source.Shard, false, func(*wire.Testimony) {
 			if left--; left > 0 {
 				return
 			}
@@ -74,12 +75,18 @@ func (w *Witness) Tick() {
 	}
 }
 
-func (w *Witness) awaitIntents(source api.ShardID, done func()) {
-	w.term.Call(source, &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}, awaitTimeout, func(reply *wire.Reply) {
+// awaitIntents takes the first step with one source. If that may list the values of its undecided transactions, done
+// gets those.
+func (w *Witness) awaitIntents(source api.ShardID, mayList bool, done func(undecided *wire.Testimony)) {
+	req := &wire.Request{Op: &wire.Request_AwaitIntents{AwaitIntents: true}}
+	if mayList && !version.Lacks(w.term.View().Format, version.Format5) {
+		req.Op = &wire.Request_AwaitOrListIntents{AwaitOrListIntents: true}
+	}
+	w.term.Call(source, req, awaitTimeout, func(reply *wire.Reply) {
 		if _, isSource := w.state.Source(source); reply.Error != nil && isSource {
-			w.term.After(awaitPause, func() { w.awaitIntents(source, done) })
+			w.term.After(awaitPause, func() { w.awaitIntents(source, mayList, done) })
 			return
 		}
-		done()
+		done(reply.GetTestimony())
 	})
 }

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/lab/history"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
+
+// signUps is a table with a unique index of one shard. A machine is to go dark, and stall a shard of the table.
+type signUps struct {
+	*world
+	load  *workload
+	table *api.Table
+	index []*machine
+	// dark holds neither the catalog nor the index. It holds the shard of the record first, and not that of second.
+	dark          *machine
+	first, second int64
+}
+
+func newSignUps(t *testing.T, seed uint64) *signUps {
+	w := &signUps{world: plainWorld(t, seed, func(s *settings) { s.aim = aimAt(fleetSize) })}
+	w.load = newWorkload(w.world)
+	w.load.byEmail.definition.Shards = 1
+	create := &api.AlterRequest_CreateTable{CreateTable: &api.CreateTable{Name: users, Key: []string{"id"}, Shards: 9}}
+	w.operator.alter(&api.AlterRequest{Change: create}, func() { w.load.createIndex(w.load.byEmail) })
+	w.await("the table", func() bool { return w.altering == 0 })
+	w.rest()
+	w.table = w.view.TableNamed(users)
+	w.index = w.holders(w.table.Indexes[0].Ranges[0].Shard)
+	w.first = w.firstAwayFrom(0, w.index...)
+	stalled := w.holders(w.shardOf(w.first))
+	w.dark = stalled[slices.IndexFunc(stalled, func(m *machine) bool { return slices.Contains(w.outsideCatalog(), m) })]
+	w.second = w.firstAwayFrom(0, append(w.index, w.dark)...)
+	return w
+}
+
+func (w *signUps) shardOf(id int64) api.ShardID {
+	return schema.RecordShard(w.table, must(schema.ExactKey(w.table, fields{"id": id}.Encode())))
+}
+
+func (w *signUps) firstAwayFrom(id int64, machines ...*machine) int64 {
+	for slices.ContainsFunc(w.holders(w.shardOf(id)), func(m *machine) bool { return slices.Contains(machines, m) }) {
+		id++
+	}
+	return id
+}
+
+func (w *signUps) put(id int64, email string) *api.WriteRequest {
+	return w.load.newWrite(api.WriteRequest_PUT, users, fields{"id": id}, fields{"email": email})
+}
+
+func (w *signUps) signsUp(id int64, email string) (done bool) {
+	c, ended := w.newClient("client"), false
+	c.timeout = 2 * time.Second
+	c.write(w.put(id, email), func(reply *api.WriteReply) { done, ended = reply != nil, true })
+	w.await("the sign-up", func() bool { return ended })
+	return done
+}
+
+// stallByPowerCut has the machine run just long enough to answer the catalog. The other replicas of the first record's
+// shard never hear it.
+func (w *signUps) stallByPowerCut() {
+	w.dark.parted = w.shardOf(w.first)
+	w.cutPower()
+	leadsCatalog := func(r *wire.Report) bool { return r.Shard == api.CatalogShard && r.Term != 0 }
+	w.await("the catalog", func() bool { return slices.ContainsFunc(w.reports(), leadsCatalog) })
+	w.stallBeside()
+}
+
+// stallBeside has the machine go dark while some others reboot.
+func (w *signUps) stallBeside(rebooted ...*machine) {
+	w.dark.crash(true)
+	w.dark.held++
+	for _, m := range rebooted {
+		m.reboot()
+	}
+	if w.sleep(8 * time.Second); !w.waitsFor(w.shardOf(w.first), w.dark) {
+		w.fail("the shard is not stalled")
+	}
+}
+
+// The index's machines return on snapshots from before a sign-up, whose own shard is stalled by the dark machine.
+// The survivors of that shard have only logged the sign-up, or have applied it, or have trimmed it from their change log.
+func TestSignUpsGoOnBesideAStalledShardAndTakeNoneOfItsValues(t *testing.T) {
+	t.Parallel()
+	signUpBesideAStalledShard(t, 1, 0, 1200*time.Millisecond, time.Minute)
+}
+
+// The power cut comes soon after the index was made. In some seeds it sets a replica's state back to before that.
+func TestSignUpsGoOnThoughAStalledShardHasOnlyLoggedTheIndex(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(2); seed <= 10; seed++ {
+		signUpBesideAStalledShard(t, seed, 0)
+	}
+}
+
+func signUpBesideAStalledShard(t *testing.T, seed uint64, ages ...time.Duration) {
+	for _, age := range ages {
+		w := newSignUps(t, seed)
+		w.forgetSignUp(age)
+		if w.stallByPowerCut(); w.signsUp(w.second, "ada") {
+			w.fail("a value of the stalled shard was taken again, %v after its sign-up", age)
+		}
+		if age < time.Minute && !w.signsUp(w.second, "bob") {
+			w.fail("a new value is refused, %v after the first sign-up", age)
+		}
+	}
+}
+
+// forgetSignUp gives "ada" to the first record, and later sets the index's machines back to before that.
+func (w *signUps) forgetSignUp(after time.Duration) {
+	snapshots := w.copyDisks(w.index)
+	if !w.signsUp(w.first, "ada") {
+		w.fail("the first sign-up fails")
+	}
+	w.sleep(after)
+	w.putBack(snapshots)
+}
+
+func (w *signUps) takesOnlyNewValues() {
+	id := w.firstAwayFrom(w.second+1, w.dark)
+	if w.signsUp(id, "ada") {
+		w.fail("a value was taken again")
+	}
+	if !w.signsUp(id, "bob") {
+		w.fail("a new value is refused")
+	}
+}
+
+func TestSignUpsGoOnThoughOneReplicaOfAStalledShardHasStayedUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		w := newSignUps(t, 1+seed/2)
+		partners := slices.DeleteFunc(w.holders(w.shardOf(w.first)), func(m *machine) bool { return m == w.dark })
+		w.forgetSignUp(0)
+		w.stallBeside(append(w.index, partners[seed%2])...)
+		w.takesOnlyNewValues()
+	}
+}
+
+func TestSignUpsGoOnThoughAStalledShardHasAnEmptyJoiner(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newSignUps(t, seed)
+		w.signsUp(w.first, "ada")
+		w.drain(w.dark, time.Hour)
+		w.await("a joiner", func() bool { return len(w.view.Shard(w.shardOf(w.first)).Joining) > 0 })
+		for _, m := range w.holders(w.shardOf(w.first))[3:] {
+			m.parted = w.shardOf(w.first)
+		}
+		w.stallByPowerCut()
+		w.takesOnlyNewValues()
+	}
+}
+
+// The transaction gives "ada" to the second record, whose shard serves. Its home is the stalled shard.
+func TestSignUpsGoOnBesideAnUndecidedTransactionAndTakeNoneOfItsValues(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 3; seed++ {
+		w := newSignUps(t, seed)
+		snapshots, c := w.copyDisks(w.index), w.newClient("client")
+		req := &api.TransactRequest{Writes: []*api.WriteRequest{w.put(w.first, "eve"), w.put(w.second, "ada")}}
+		for _, part := range req.Writes {
+			req.RequestId, req.Stamped, part.RequestId, part.Stamped = part.RequestId, part.Stamped, nil, false
+		}
+		c.homeKey = &api.GetRequest{Table: users, Key: fields{"id": w.first}.Encode()}
+		record := func(call history.Call, try *wire.Request, reply *wire.Reply, err error) []*history.Op {
+			return c.recordTransaction(call, try.GetTransact(), reply.GetTransact(), err)
+		}
+		c.recordedCall(w.shardOf(w.first), c.restampTransaction(req), record, func(history.Call, *wire.Reply, error) {})
+		branch := w.truths[w.shardOf(w.second)].leader().replicas[w.shardOf(w.second)].Machine
+		for until := w.now + time.Second; w.now < until && branch.(interface{ OpenTransactions() int }).OpenTransactions() == 0; {
+			w.sleep(100 * time.Microsecond)
+		}
+		w.putBack(snapshots)
+		w.stallByPowerCut()
+		w.takesOnlyNewValues()
+	}
+}

@@ -162,7 +162,7 @@ func (l *leader) replyWhenApplied(
 		req.Reply(&wire.Reply{})
 	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
 		// The homes of these branches may be stalled, and each may have committed there.
-		undecided := &wire.Testimony{}
+		undecided := &wire.Testimony{Through: l.state.Lsn}
 		for _, b := range branches {
 			undecided.Values = appendTaken(undecided.Values, b.whole.commit.Mutations, req.From.Shard)
 		}

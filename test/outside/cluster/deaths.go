@@ -51,6 +51,7 @@ func deathInAnOutage(nodes []*Node, away time.Duration) {
 	if away%(2*time.Millisecond) == 0 {
 		demoted, dead = dead, demoted
 	}
+	before, _ := c.status() // A shard that is made later may begin with the dead node demoted instead.
 	powerOff(demoted)
 	time.Sleep(16 * time.Second)
 	c.Log.Eventf("%v dies, and %v returns", dead, demoted)
@@ -59,7 +60,8 @@ func deathInAnOutage(nodes []*Node, away time.Duration) {
 	// With flags the cluster has by now moved some of the replicas.
 	if isPromised && c.Flags == nil {
 		c.demandWait(dead[0], func(s status, sh shard) bool {
-			return len(sh.Nodes) == 3 && s.isOn(sh, dead[0]) && s.isOn(sh, demoted[0])
+			isOld := slices.ContainsFunc(before.Shards, func(old shard) bool { return old.ID == sh.ID })
+			return isOld && len(sh.Nodes) == 3 && s.isOn(sh, dead[0]) && s.isOn(sh, demoted[0])
 		})
 	}
 	startAfter(dead, away)

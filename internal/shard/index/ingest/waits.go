@@ -174,6 +174,15 @@ func (in *Ingester) CatchUpWith(source api.ShardID, done func()) {
 	}
 }
 
+// CatchUpTo is like CatchUpWith, but awaits only the changes up to an LSN.
+func (in *Ingester) CatchUpTo(source api.ShardID, lsn api.LSN, done func()) {
+	if s := in.sourceAt(source); s != nil {
+		w := &wait{sources: 1, done: done}
+		in.awaitLSN(s, lsn, w)
+		w.arrive()
+	}
+}
+
 func (in *Ingester) awaitPresent(s *source, w *wait) {
 	s.stir()
 	s.catchUps = append(s.catchUps, catchUp{in.term.Now(), w})

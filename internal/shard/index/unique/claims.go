@@ -30,6 +30,8 @@ type Ingest interface {
 	CatchUpWithAll(done func())
 	// CatchUpWith does it for one. Done is never called if that is no longer a source.
 	CatchUpWith(source api.ShardID, done func())
+	// CatchUpTo is like CatchUpWith, but awaits only the changes up to an LSN.
+	CatchUpTo(source api.ShardID, lsn api.LSN, done func())
 	// Proposing reports whether a mutation of a value has been proposed and not yet applied.
 	Proposing(value []byte) bool
 }

@@ -85,8 +85,14 @@ func (w *Witness) openInquest(q *inquest) {
 	for _, source := range q.ranges {
 		q.open[source.Shard] = map[api.NodeID]bool{}
 		w.awaitIntents(source.Shard, true, func(undecided *wire.Testimony) {
+			accountFor := func() { delete(q.open, source.Shard) }
+			if undecided == nil {
+				w.ingest.CatchUpWith(source.Shard, accountFor)
+				return
+			}
+			// No feed of this source counts as current while it has those branches.
 			q.unsettle(undecided)
-			w.ingest.CatchUpWith(source.Shard, func() { delete(q.open, source.Shard) })
+			w.ingest.CatchUpTo(source.Shard, undecided.Through, accountFor)
 		})
 	}
 }

@@ -9,6 +9,7 @@
  * Among five even that is atomic, and every stop is long, or the search would take hours.
  *
  * -DCATALOG   the shard is the catalog. Its survivors get the give-up directly, and nobody confirms a node.
+ * -DACCUSER   a stale replica gives way to any node that runs without an absence, so none of those may be given up.
  * -DDEMOTED   the last replica is demoted, so that a reboot does not ask it.
  *
  * Each -DNO_* removes one rule, and must fail. So must -DBY_PARTNER and -DBY_MEMBERS, two cheaper ways to end an absence.
@@ -111,6 +112,9 @@ init {
     :: !(off & me) && (ALL & ~(off | absent | knows)) -> absent = absent & ~me
 #endif
 
+#ifdef ACCUSER
+    :: !((off | absent) & me) -> assert(!(lost & me))
+#else
     /* It leads, and commits a write with a set of voters. A leader that was absent counts no follower that was. */
     :: pick(set);
        if
@@ -119,6 +123,7 @@ init {
           assert(!wentOn && !within(set, lost))
        :: else
        fi
+#endif
     fi;
     me = 0; set = 0
   }

@@ -259,3 +259,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
 - [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
 - [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)
+- [One dark machine stopped all sign-ups, in three ways](bug-dark-machine-stops-all-sign-ups.md)
+- [An old disk never caught up beside a dead machine](bug-stale-catalog-beside-a-dead-machine.md)
+- [A new shard counted on a node that had long been dead](bug-new-shard-counts-on-a-dead-node.md)

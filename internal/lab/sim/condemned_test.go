@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -134,7 +132,7 @@ func TestTheLatestBackupCountsThoughItsNodeWasGivenUpForAWhile(t *testing.T) {
 	w.serves("after the restore")
 }
 
-// The dead machine is demoted, so the two others could go on. But the stale replica cannot rule out that it knows of a give-up.
+// The dead machine is demoted, and the current disk's node has stayed up, so nobody can know of its give-up.
 func TestAStaleReplicaOfTheCatalogIsRebuiltBesideADeadMachine(t *testing.T) {
 	t.Parallel()
 	w, _ := worldWithTables(t, 1, 3)
@@ -148,13 +146,10 @@ func TestAStaleReplicaOfTheCatalogIsRebuiltBesideADeadMachine(t *testing.T) {
 	w.sleep(shard.DefaultAbsentAfter + 3*time.Second)
 	w.putBack(backups)
 	w.bootAll(backups)
-	var waits error
 	if !w.wait(10*time.Second, func() bool { return restored.process.host.Stats().Rebuilds > 0 }) {
-		waits = errors.New("it waits for the dead machine")
+		w.fail("it waits for the dead machine")
 	}
-	xfail.Known(t, "a stale replica of the catalog waits for a dead machine", waits)
-	w.giveUp(dead)
-	w.serves("after the give-up")
+	w.serves("without the dead machine")
 }
 
 // The two had only crashed, and take a view that has dropped their replicas of the catalog. Were those to elect a leader, it would begin an era on that view.

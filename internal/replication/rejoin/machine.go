@@ -21,6 +21,8 @@ type Node interface {
 	Peer(node api.NodeID) liveness.Peer
 	// Copied reports whether the node's directory is a copy that has neither been adopted nor caught up.
 	Copied() bool
+	// WasAbsent reports whether the node may have been given up while it did not run (package absence).
+	WasAbsent() bool
 	Now() time.Duration
 	Wall() time.Time
 	Random() uint64

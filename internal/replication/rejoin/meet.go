@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -38,7 +39,7 @@ func (m *Machine) observe(other peer) meeting {
 		otherMisinformed:    misinformed(theirs, mine, GivesUp(other.vector, m.self)),
 		bringsUnsavedGiveUp: m.bringsUnsavedGiveUp(other.vector),
 		accused:             m.accuser != nil && !m.endsAccusation(other),
-		viewMayLackGiveUp:   !m.viewIsLatest() || m.hasUnsavedGiveUp(other),
+		viewMayLackGiveUp:   !m.viewIsLatest() && !m.isKnownToStay(theirs) || m.hasUnsavedGiveUp(other),
 		otherAbandoned:      !m.IsGivenUp(other.replica) && m.isAbandoned(other),
 		empty:               m.Empty(),
 		adopted:             len(m.record.stored.Restarts) > 0,
@@ -134,6 +135,12 @@ func (m *Machine) viewIsLatest() bool {
 	return standing.Confirmed || m.ofCatalog() && standing.Polled
 }
 
+// isKnownToStay reports whether another replica of the catalog cannot have been given up, so that no poll is needed. A
+// poll would wait for dead nodes. Any other shard just waits for the catalog.
+func (m *Machine) isKnownToStay(theirs *wire.Lineage) bool {
+	return m.ofCatalog() && theirs.GetTrusted() && theirs.GetPresent()
+}
+
 // isAbandoned reports whether the catalog has given another replica up and dropped it, and nobody would wait for its
 // node. If that node has returned since, it is asked as a former holder, and its backup may be the best copy left.
 func (m *Machine) isAbandoned(other peer) bool {
@@ -152,6 +159,7 @@ func (m *Machine) lineage() *wire.Lineage {
 	return &wire.Lineage{
 		Restarts: m.log.Applied().Group.Restarts, Nonces: stored.Nonces,
 		Trusted: m.disk().Current && listed, GivenUp: m.phase == GivenUp,
+		Present: m.ofCatalog() && m.node.View().Format >= version.Format5 && !m.node.WasAbsent(),
 	}
 }
 

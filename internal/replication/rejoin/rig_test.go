@@ -78,6 +78,7 @@ func (f *fake) View() *topology.View      { return f.view }
 func (f *fake) SavedView() *topology.View { return f.saved }
 func (f *fake) Standing() *shard.Standing { return &f.standing }
 func (f *fake) Copied() bool              { return false }
+func (f *fake) WasAbsent() bool           { return true }
 func (f *fake) Now() time.Duration        { return f.now }
 func (f *fake) Wall() time.Time           { return time.Time{} }
 func (f *fake) Random() uint64            { f.draws += 100; return f.draws }

@@ -116,6 +116,17 @@ func TestAShardIsFoundedWithALongAbsentNodeDemoted(t *testing.T) {
 	}
 }
 
+func TestAShardIsFoundedWithANodeDemotedThatTheTermHasNeverHeard(t *testing.T) {
+	w := newWorld(t, 3)
+	w.nodes[2].stop()
+	w.run(shard.DefaultAbsentAfter)
+	w.failOver()
+	w.do(w.createTable("orders", 1))
+	if s := w.view().Shard(w.view().TableNamed("orders").Ranges[0].Shard); s.AbsentFounder != member(s, 3).Replica {
+		t.Errorf("the table has the shard %v", s)
+	}
+}
+
 // Its leader was lost before it could say so, and a give-up would otherwise take the shard for one that has no copy left.
 func TestAJoinerThatVotesIsBelievedWithoutALeader(t *testing.T) {
 	w := worldWithOrders(t, 3)

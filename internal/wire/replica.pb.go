@@ -741,6 +741,8 @@ type Lineage struct {
 	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// The replica knows that it has been given up.
 	GivenUp bool `protobuf:"varint,60,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Its node has no absence, and so has not been given up without knowing.
+	Present bool `protobuf:"varint,187,opt,name=present,proto3" json:"present,omitempty"`
 	// Of one that holds nothing: the disk from which it has its crash vector, and the restarts by which it judges others.
 	Informant     *Informant `protobuf:"bytes,70,opt,name=informant,proto3" json:"informant,omitempty"`
 	Told          []*Restart `protobuf:"bytes,71,rep,name=told,proto3" json:"told,omitempty"`
@@ -802,6 +804,13 @@ func (x *Lineage) GetTrusted() bool {
 func (x *Lineage) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Lineage) GetPresent() bool {
+	if x != nil {
+		return x.Present
 	}
 	return false
 }
@@ -2918,12 +2927,13 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
 	"\x06vector\x18\x03 \x03(\v2\x1c.ledgerline.wire.IncarnationR\x06vector\x12\x1c\n" +
-	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\xfa\x01\n" +
+	"\x04term\x18\x04 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\"\x95\x02\n" +
 	"\aLineage\x124\n" +
 	"\brestarts\x18\x01 \x03(\v2\x18.ledgerline.wire.RestartR\brestarts\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x18\n" +
 	"\atrusted\x18\x03 \x01(\bR\atrusted\x12\x19\n" +
-	"\bgiven_up\x18< \x01(\bR\agivenUp\x128\n" +
+	"\bgiven_up\x18< \x01(\bR\agivenUp\x12\x19\n" +
+	"\apresent\x18\xbb\x01 \x01(\bR\apresent\x128\n" +
 	"\tinformant\x18F \x01(\v2\x1a.ledgerline.wire.InformantR\tinformant\x12,\n" +
 	"\x04told\x18G \x03(\v2\x18.ledgerline.wire.RestartR\x04toldJ\x04\bH\x10I\"h\n" +
 	"\tInformant\x12'\n" +

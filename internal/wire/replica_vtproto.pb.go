@@ -248,6 +248,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.Trusted = m.Trusted
 	r.GivenUp = m.GivenUp
+	r.Present = m.Present
 	r.Informant = m.Informant.CloneVT()
 	if rhs := m.Restarts; rhs != nil {
 		tmpContainer := make([]*Restart, len(rhs))
@@ -1332,6 +1333,9 @@ func (this *Lineage) EqualVT(that *Lineage) bool {
 				return false
 			}
 		}
+	}
+	if this.Present != that.Present {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3021,6 +3025,18 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Present {
+		i--
+		if m.Present {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.Told) > 0 {
 		for iNdEx := len(m.Told) - 1; iNdEx >= 0; iNdEx-- {
@@ -5407,6 +5423,9 @@ func (m *Lineage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Present {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7915,6 +7934,26 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 187:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Present", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Present = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

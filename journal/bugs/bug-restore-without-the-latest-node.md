@@ -8,8 +8,8 @@
 
 **Fix.** The canvass awaits every node that may know better (`catalog/agent/awaited.go`). A mark left by `adopt` would have kept power cuts as they were, but would not have covered snapshots.
 
-**A second bug there.** A node that was given up and held nothing was awaited again at every power cut, which stopped all shards. It is now treated like a drained one. That has a drained node's risk: it may return and take writes, after which all the others are restored to when it was empty. Its store is then set aside, and kept.
+**A fix that we undid.** A node that is given up and holds nothing is awaited again at every power cut, until it is drained. We stopped awaiting it, which ended that outage. But `TestARestoredPairWaitsForAListedNodeThatHasLaterWrites` then failed: the node returns and takes writes, and the others are restored to when it was empty. With snapshots, their disks are the same bytes as after a plain power cut, so no rule can tell the two apart, and waiting saves those writes. Draining the node unasked would have the same risk under another name. The wait stays, as a case of `TestAConnectedMajorityDoesNotWait`.
 
 **Cost.** One machine that does not come back from a power cut of the catalog's machines stops every shard until one `give-up`, in a cluster of any size.
 
-**Tests.** `TestACanvassHearsAMachineThatIsSlowToBoot`, `TestACanvassWaitsForEveryNode`, `TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp`, `TestAPowerCutNeedsNoAnswerFromANodeThatIsGivenUpAndEmpty`, S4 of `test/outside`, and `model/dark.pml`. They replace the tests that demanded the old rule. In the tests of sign-ups beside a stalled shard, the machine now goes dark just after it has answered the catalog.
+**Tests.** `TestACanvassHearsAMachineThatIsSlowToBoot`, `TestACanvassWaitsForEveryNode`, `TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp`, `TestACanvassWaitsForANodeThatIsGivenUpAndEmpty`, S4 of `test/outside`, and `model/dark.pml`. They replace the tests that demanded the old rule. In the tests of sign-ups beside a stalled shard, the machine now goes dark just after it has answered the catalog.

@@ -6,7 +6,9 @@
 
 **Cause.** Any two reboots log a restart, so the snapshot is stale. A stale replica of the catalog [polls every node](bug-given-up-disk-condemns-the-catalog.md) before it gives way, since the disk that accuses it may have been given up.
 
-**Fix.** That rule is older than [absences](../recovery/long-absence.md). A node without an absence has not been given up, unless it ran on behind a partition, which no rule covers. So a replica now says whether its node has one, and a stale replica of the catalog gives way to a current disk that has none. It needs format 5.
+**Fix.** That rule is older than [absences](../recovery/long-absence.md). A node without an absence has not been given up, unless it ran on behind a partition, which no rule covers. So a replica now says whether its node has one, and a stale replica of the catalog gives way to a current disk that has none, once its poll has lasted 5 s and lacks only nodes that seem down. It needs format 5.
+
+**A failed try.** At first it gave way at once. `TestTheCatalogAndTheIndexesKeepTheirStateBesideADiskThatWasGivenUp` failed, where a give-up leaves no absence, as behind a partition, and a slow node knows of it.
 
 **Rejected without a trial.** Leaving the demoted member out of the poll: it may be the one that went on alone after a give-up.
 

@@ -26,7 +26,7 @@ but a source does not know how far each has got, since followers and pushes feed
 
 **What remains.** All of this follows the loss of every copy of a write.
 - Until its first fetch is answered, an ordinary index shard goes by what it has. It trusts no row and reports no lag, but it may lack a row that a token names.
-  A unique one [now waits](forgetful-indexes.md).
+  A unique one [now waits](forgetful-indexes.md). [Eras](../bugs/bug-05-tokens-after-a-restore.md) have since mended the rest: in `TestALostChangeDoesNotPassForALaterWritesToken` such an index answers `not_current`.
 - A token of a lost write is `invalid` until its LSN is used again, and then stands for the new write. The same goes for a version in `if_version`. Both are [now mended](../bugs/bug-05-tokens-after-a-restore.md).
 - A catalog that is restored to another moment than its shards has [a rule of its own](restore-rule.md).
 

@@ -55,7 +55,8 @@ func TestACanvassWaitsForEveryNode(t *testing.T) {
 	}
 }
 
-func TestAPowerCutNeedsNoAnswerFromANodeThatIsGivenUpAndEmpty(t *testing.T) {
+// The others may run on backups, since which it has returned and taken writes.
+func TestACanvassWaitsForANodeThatIsGivenUpAndEmpty(t *testing.T) {
 	t.Parallel()
 	for size := 3; size <= 6; size++ {
 		w, _ := worldWithTables(t, uint64(size), size)
@@ -66,8 +67,9 @@ func TestAPowerCutNeedsNoAnswerFromANodeThatIsGivenUpAndEmpty(t *testing.T) {
 		w.giveUp(dead)
 		w.sleep(20 * time.Second)
 		w.cutPower()
-		w.sleep(3 * time.Second)
-		w.serves("after the power cut")
+		if w.sleep(6 * time.Second); !w.waitsFor(api.CatalogShard, dead) {
+			w.fail("the catalog goes on without the node that was given up")
+		}
 	}
 }
 

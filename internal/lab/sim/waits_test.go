@@ -48,9 +48,10 @@ func TestAConnectedMajorityDoesNotWait(t *testing.T) {
 			others[0].boot()
 			others[1].boot()
 		}},
-		"a power cut beside a dead node that is not given up": {4, func(w *world, dead *machine, others []*machine) {
+		"a power cut beside a dead node that holds nothing": {4, func(w *world, dead *machine, others []*machine) {
 			dead.crash(true)
-			w.sleep(long)
+			w.giveUp(dead)
+			w.await("its replicas to be rebuilt", func() bool { return !w.holds(dead) })
 			for _, m := range others {
 				m.reboot()
 			}

@@ -137,7 +137,7 @@ type Machine struct {
 	// otherHistory holds the nodes whose replicas are stale to this one, while this one is stale to them.
 	otherHistory []api.NodeID
 	// Until staleUntil the replica reports that it has been found stale, and waits for a view by which to give way.
-	staleUntil time.Duration
+	staleSince, staleUntil time.Duration
 	// accuser, unless nil, is a current disk that has found it stale. The replica is then silent, however long the view
 	// takes. Otherwise an empty replica could pass its new incarnation on, and the next restart would name that as part
 	// of the live history.

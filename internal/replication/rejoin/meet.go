@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
@@ -14,6 +15,9 @@ import (
 
 // reportStaleFor is how long a replica reports that it has been found stale, after it last was.
 const reportStaleFor = 5 * askInterval
+
+// pollFor is how long a stale replica of the catalog waits in any case for the nodes that its poll lacks.
+const pollFor = 5 * time.Second
 
 // peer is the sender of a message, as that message shows it.
 type peer struct {
@@ -103,6 +107,9 @@ func (m *Machine) carryOut(v verdict, other peer) {
 
 // awaitView is for a replica that is stale by another disk, and will give way once its view is known to be the latest.
 func (m *Machine) awaitView(other peer) {
+	if m.node.Now() >= m.staleUntil {
+		m.staleSince = m.node.Now()
+	}
 	m.staleUntil = m.node.Now() + reportStaleFor
 	if !other.lineage.Trusted {
 		return
@@ -135,10 +142,14 @@ func (m *Machine) viewIsLatest() bool {
 	return standing.Confirmed || m.ofCatalog() && standing.Polled
 }
 
-// isKnownToStay reports whether another replica of the catalog cannot have been given up, so that no poll is needed. A
-// poll would wait for dead nodes. Any other shard just waits for the catalog.
+// isKnownToStay reports whether another replica of the catalog cannot have been given up, so that the poll need
+// not wait for dead nodes. The others are still heard first, since a node may be given up while it runs behind a
+// partition. Any other shard just waits for the catalog.
 func (m *Machine) isKnownToStay(theirs *wire.Lineage) bool {
-	return m.ofCatalog() && theirs.GetTrusted() && theirs.GetPresent()
+	now, mayAnswer := m.node.Now(), func(node api.NodeID) bool { return !m.seemsDown(node) }
+	polled := now < m.staleUntil && now-m.staleSince >= pollFor &&
+		!slices.ContainsFunc(m.node.Standing().Unheard, mayAnswer)
+	return m.ofCatalog() && polled && theirs.GetTrusted() && theirs.GetPresent()
 }
 
 // isAbandoned reports whether the catalog has given another replica up and dropped it, and nobody would wait for its

@@ -176,3 +176,23 @@ func TestADamagedReplicaThatStartsAfreshRemembersWhoseEntriesItLost(t *testing.T
 		t.Error("another copy of a peer's disk may make up for what it has lost")
 	}
 }
+
+func TestWhenAStaleCatalogDoesWithoutTheRestOfItsPoll(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   func(*rig, *wire.Lineage)
+		givesWay bool
+	}{
+		"only a dead node is unheard": {func(*rig, *wire.Lineage) {}, true},
+		"the accuser was absent":      {func(_ *rig, l *wire.Lineage) { l.Present = false }, false},
+		"the accuser may be old":      {func(_ *rig, l *wire.Lineage) { l.Trusted = false }, false},
+		"a running node is unheard":   {func(r *rig, _ *wire.Lineage) { r.fake.down = 0 }, false},
+		"the poll has just begun":     {func(r *rig, _ *wire.Lineage) { r.staleSince = r.fake.now }, false},
+	} {
+		r, accuser := ofThree(), &wire.Lineage{Trusted: true, Present: true}
+		r.record.Shard, r.fake.now, r.staleUntil = api.CatalogShard, pollFor, 2*pollFor
+		r.fake.standing.Unheard, r.fake.down, r.fake.watched = []api.NodeID{3}, 3, true
+		if c.change(r, accuser); r.isKnownToStay(accuser) != c.givesWay {
+			t.Errorf("if %s, it gives way: %t", name, !c.givesWay)
+		}
+	}
+}

@@ -7,14 +7,14 @@ import (
 )
 
 // A canvass waits for every node that may know better, however large the cluster is. The nodes that have answered may
-// all run on older backups than the one that is still silent.
+// all run on older backups than the one that is still silent. That goes for a node that is given up and empty too: it
+// may have returned since the backups, and alone have the later writes.
 
 // awaited returns the nodes that may have a later view than this one: all but those that are out of use and empty.
 func (a *agent) awaited() (nodes []api.NodeID) {
 	view := a.env.View()
 	for _, n := range view.Nodes() {
-		gone := n.GivenUp && view.CountOn(n.Id) == 0
-		inUse := (n.State == api.Node_ACTIVE || n.State == api.Node_AWAY) && !gone
+		inUse := n.State == api.Node_ACTIVE || n.State == api.Node_AWAY
 		if view.Holds(n.Id) || inUse || slices.Contains(a.needed, n.Id) {
 			nodes = append(nodes, n.Id)
 		}

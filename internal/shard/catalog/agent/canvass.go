@@ -14,7 +14,7 @@ import (
 // A node's view may be an old copy, as the rest of its disk may be. So a shard most of whose voters may be old copies goes on
 // only once the catalog's leader has confirmed the view. The catalog's own replicas have no leader to ask, so their agents canvass the nodes.
 //
-// Every listed node must show the same copy, unless it is empty, and drained or given up: one that was away may have returned since, and
+// Every listed node must show the same copy, unless it is drained and empty: one that was away or given up may have returned since, and
 // taken writes. Only an operator's give-up stands in for that.
 // The rest get a moment to speak, since one that joined later is not even listed.
 // A last round then binds those that have spoken to heed nobody else until the era has begun. So a node that calls just too late

@@ -289,8 +289,25 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
+- [One fast clock at a start made restores lack writes](bug-fast-clock-at-a-start.md)
+- [A mended clock still voted, and live records expired](bug-mended-clock-still-votes.md)
+- [A start deleted tables by a MANIFEST record that was not durable](bug-unsynced-manifest.md)
+- [Plain writes filled a small disk for good](bug-budgets-beyond-the-disk.md)
+- [Shelved and idle replicas held memory that nothing counted](bug-memory-of-resting-replicas.md)
+- [The engine's tables took every open file](bug-tables-take-every-file.md)
+- [One damaged block kept its node down for half an hour](bug-salvage-rereads-a-bad-block.md)
+- [`demo` left its nodes' markers behind](bug-demo-leaves-markers.md)
 - [An old directory won a tie-break, and undid confirmed writes](bug-tie-break-for-an-old-disk.md)
 - [A restore went on without the node that had the latest backup](bug-restore-without-the-latest-node.md)
 - [One dark machine stopped all sign-ups, in three ways](bug-dark-machine-stops-all-sign-ups.md)
 - [An old disk never caught up beside a dead machine](bug-stale-catalog-beside-a-dead-machine.md)
 - [A new shard counted on a node that had long been dead](bug-new-shard-counts-on-a-dead-node.md)
+- [Two writes with equal hashes ended two nodes](bug-colliding-writes.md)
+- [A key could spend what it was not charged for](bug-uncharged-work.md)
+- [One byte locked the operator out](bug-bad-text-in-the-catalog.md)
+- [Revoked keys were served by waiting calls and restored nodes](bug-keys-outlive-their-end.md)
+- [An access key id and a disk gave the secret](bug-id-and-disk-give-the-secret.md)
+- [`import` chose one of two readings](bug-quotes-swallow-rows.md)
+- [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
+- [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)

@@ -32,6 +32,8 @@ func TestAMachineThatDiesInAPowerCutIsAwaitedUntilOneGiveUp(t *testing.T) {
 	}
 	w.giveUp(dark)
 	w.serves("after one give-up")
+	w.drain(dark, time.Hour)
+	w.sleep(20 * time.Second)
 	w.rest()
 	w.cutPower()
 	w.sleep(time.Second)

@@ -347,6 +347,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`watch` saved a cursor beyond what was still in its pipe](bug-watch-cursor-passes-its-pipe.md)
 - [A comparison in --where made an empty unique index](bug-where-with-a-comparison.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
+- [One dark machine stopped all sign-ups, in three ways](bug-dark-machine-stops-all-sign-ups.md)
+- [An old disk never caught up beside a dead machine](bug-stale-catalog-beside-a-dead-machine.md)
+- [A new shard counted on a node that had long been dead](bug-new-shard-counts-on-a-dead-node.md)
 - [Two writes with equal hashes ended two nodes](bug-colliding-writes.md)
 - [A key could spend what it was not charged for](bug-uncharged-work.md)
 - [One byte locked the operator out](bug-bad-text-in-the-catalog.md)

@@ -12,7 +12,7 @@ import (
 // That waits for data format 5, or during an upgrade an answer would depend on which node had taken the call.
 func (h httpBackend) absentAsNull(conditions ...*api.Condition) {
 	for _, c := range conditions {
-		if b := h.records.backend.Load(); c != nil && b != nil && !version.Lacks(b.Host.View().Format, version.Format5) {
+		if b := h.backend.Load(); c != nil && b != nil && !version.Lacks(b.Host.View().Format, version.Format5) {
 			expr.AbsentAsNull(c)
 		}
 	}

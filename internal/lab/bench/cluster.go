@@ -268,7 +268,7 @@ func (c *Cluster) hangUp() {
 }
 
 func (c *Cluster) prepare(ctx context.Context) error {
-	c.shop = quillmart.Shop{Cluster: c.client}
+	c.shop = quillmart.Shop{Cluster: c.client, Opened: time.Now()}
 	if !c.Loaded {
 		if err := c.create(ctx); err != nil {
 			return err

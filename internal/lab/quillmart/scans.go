@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +27,7 @@ var pagesRead atomic.Int64
 
 // EachListed visits all of a merchant's open orders as the index has them, oldest first.
 func (s Shop) EachListed(ctx context.Context, merchant int64, visit func(Order)) error {
-	return s.eachRow(ctx, openOrders(merchant), visit)
+	return s.eachRow(ctx, openOrders(merchant), s.Opened, visit)
 }
 
 // Period holds the orders that were created at From or later, and before To.
@@ -38,16 +39,21 @@ func (s Shop) EachWithStatus(ctx context.Context, status string, p Period, visit
 		Table: Orders, Index: ByStatus, Match: statusDoc(status),
 		Lower: &api.Bound{Fields: intDoc("created_at", p.From)},
 		Upper: &api.Bound{Fields: intDoc("created_at", p.To), Exclusive: true},
-	}, visit)
+	}, time.Time{}, visit)
 }
 
-func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, visit func(Order)) error {
+// eachRow visits the rows of a query. Unless since is zero, it takes only pages that have every write until then.
+func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, since time.Time, visit func(Order)) error {
 	for cursor := ""; ; {
 		var reply *api.QueryReply
 		err := persistAmong(ctx, &pagesRead, func() (err error) {
 			req := query.CloneVT()
 			req.Limit, req.Cursor = scanRows, cursor
+			allowed := time.Since(since).Milliseconds()
 			reply, err = s.Cluster.Query(ctx, req)
+			if err == nil && !since.IsZero() && (reply.LagMs == nil || int64(*reply.LagMs) > allowed) {
+				return api.Errorf(api.Error_UNAVAILABLE, "the index may still lack writes from before this run")
+			}
 			return err
 		})
 		pagesRead.Add(1)
@@ -62,7 +68,7 @@ func (s Shop) eachRow(ctx context.Context, query *api.QueryRequest, visit func(O
 
 // Order returns an order as the table has it, or one with id 0.
 func (s Shop) Order(ctx context.Context, id int64) (found Order, err error) {
-	err = s.eachRow(ctx, &api.QueryRequest{Table: Orders, Match: intDoc("id", id)}, func(o Order) { found = o })
+	err = s.eachRow(ctx, &api.QueryRequest{Table: Orders, Match: intDoc("id", id)}, time.Time{}, func(o Order) { found = o })
 	return found, err
 }
 

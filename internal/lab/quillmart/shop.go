@@ -42,7 +42,11 @@ type Cluster interface {
 }
 
 // Shop is Quillmart's application, written for Ledgerline.
-type Shop struct{ Cluster Cluster }
+type Shop struct {
+	Cluster Cluster
+	// Opened, unless zero, is a time whose writes EachListed must see. It reads a page again that may be older.
+	Opened time.Time
+}
 
 // PutAccount writes an account. It fails with DUPLICATE if another has the email.
 func (s Shop) PutAccount(ctx context.Context, a Account) error {

@@ -82,6 +82,7 @@ type Oracle struct {
 	// By merchant. The book of AnyMerchant is kept only after WatchAll.
 	books    []book
 	watchAll bool
+	loadedBy Time
 	accounts []account
 	active   quillmart.Zipf
 	lastID   atomic.Int64

@@ -104,7 +104,7 @@ func (b *book) pick(from int, random uint64) *entry {
 func (o *Oracle) WatchAll() { o.watchAll = true }
 
 // HasOrder tells of an order that is in the store, if it is this part's and open.
-// Tell of each merchant's in order of age.
+// Tell of each merchant's in order of age, and follow with LoadedBy.
 func (o *Oracle) HasOrder(order quillmart.Order) {
 	if order.Open && o.part.Owns(order.ID) {
 		b := &o.books[order.Merchant]
@@ -113,6 +113,10 @@ func (o *Oracle) HasOrder(order quillmart.Order) {
 		b.insert(entry{id: order.ID, opened: longAgo, closing: never, closed: never})
 	}
 }
+
+// LoadedBy tells of a time by which the store had taken every order of HasOrder. A page whose lag reaches back to
+// before it may lack them. Call it while nothing runs.
+func (o *Oracle) LoadedBy(now Time) { o.loadedBy = now }
 
 // BeginCreate makes up an order. Follow with EndCreate. If it is held, only BeginCloseHeld takes it.
 func (o *Oracle) BeginCreate(merchant int64, held bool, now Time) quillmart.Order {

@@ -39,9 +39,9 @@ func (o *Oracle) CheckPage(l Listing, page *quillmart.Page) {
 			case e.closing <= l.Replied:
 			case e.id == l.Follows:
 				o.Wrong(TokenIgnored, "order %d of merchant %d is missing just after its create", e.id, l.Merchant)
-			case e.opened < due:
+			case max(e.opened, o.loadedBy) < due:
 				o.Wrong(OpenMissing, "order %d of merchant %d, open for %v at the send, is missing at lag %v",
-					e.id, l.Merchant, l.Sent.Sub(e.opened), page.Lag)
+					e.id, l.Merchant, l.Sent.Sub(max(e.opened, o.loadedBy)), page.Lag)
 			}
 		}
 	}

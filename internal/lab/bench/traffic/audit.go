@@ -22,12 +22,16 @@ const (
 
 // Load writes this part's records.
 func (g *Generator) Load(ctx context.Context, progress func(done, total int64)) error {
-	g.NoteLoaded()
-	return quillmart.Load(ctx, g.Store, g.Data, g.Part, progress)
+	err := quillmart.Load(ctx, g.Store, g.Data, g.Part, progress)
+	if err == nil {
+		g.NoteLoaded()
+	}
+	return err
 }
 
 // NoteLoaded takes the store to have this part's records as they are first written.
 func (g *Generator) NoteLoaded() {
+	g.Oracle.LoadedBy(g.now())
 	for id := g.Part.After(0); id <= g.Data.Orders; id += g.Part.Count {
 		g.Oracle.HasOrder(g.Data.Order(id))
 	}
@@ -35,6 +39,7 @@ func (g *Generator) NoteLoaded() {
 
 // Resume learns this part's records from a store that earlier runs have loaded and changed.
 func (g *Generator) Resume(ctx context.Context) error {
+	g.Oracle.LoadedBy(g.now())
 	var accounts int64
 	err := g.Store.EachAccount(ctx, func(a quillmart.Account) {
 		g.Oracle.HasAccount(a)

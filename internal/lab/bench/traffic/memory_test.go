@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/quillmart"
@@ -24,6 +25,8 @@ type memory struct {
 	emails   map[string]int64
 	orders   map[int64]quillmart.Order
 	listings map[int64][]quillmart.Order
+	// indexedUntil, unless zero, is from before the first write. Pages are then empty, and say how far behind they are.
+	indexedUntil time.Time
 }
 
 func newMemory() *memory {
@@ -121,6 +124,8 @@ func (m *memory) List(_ context.Context, q quillmart.Query, page *quillmart.Page
 		}
 	}
 	switch {
+	case !m.indexedUntil.IsZero():
+		page.Rows, page.Lag = nil, time.Since(m.indexedUntil)
 	case m.bug == "sorts upwards":
 		slices.Reverse(page.Rows)
 	case m.bug == "short pages" && q.Until == 0:

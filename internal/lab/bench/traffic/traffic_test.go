@@ -70,6 +70,32 @@ func TestHonestStoresPass(t *testing.T) {
 	}
 }
 
+// A busy store's index may still be taking the load when the first page is read.
+func TestALoadedOrderIsDueOnlyOnceThePagesLagHasPassed(t *testing.T) {
+	store := newMemory()
+	store.indexedUntil = time.Now()
+	loader, later := load(t, store, quillmart.Whole), New(store, testData, quillmart.Whole, 1)
+	if err := later.Resume(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, g := range []*Generator{loader, later} {
+		l, page := oracle.Listing{Query: quillmart.Query{Merchant: 1}, Sent: g.now()}, &quillmart.Page{}
+		if err := store.List(t.Context(), l.Query, page); err != nil {
+			t.Fatal(err)
+		}
+		l.Replied = l.Sent.Add(time.Second)
+		g.Oracle.CheckPage(l, page)
+		if _, examples := g.Oracle.TakeWrong(); len(examples) > 0 {
+			t.Errorf("false alarms: %q", examples)
+		}
+		l.Sent, page.Lag = l.Sent.Add(time.Millisecond), 0
+		g.Oracle.CheckPage(l, page)
+		if counts, _ := g.Oracle.TakeWrong(); counts[oracle.OpenMissing] == 0 {
+			t.Error("an empty page passes that claims to be from after the load")
+		}
+	}
+}
+
 func TestBugsAreCaught(t *testing.T) {
 	for bug, kind := range map[string]string{
 		"lists closed":     oracle.ClosedListed,

@@ -23,6 +23,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/internal/backup/store"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 const accessKey, secretKey = "test-key", "test-secret"
@@ -46,9 +47,7 @@ func TestMain(m *testing.M) {
 // startS3 runs SeaweedFS on loopback, with a bucket called backups, and returns its URL. It checks signatures.
 func startS3(t testing.TB) string {
 	weed, err := exec.LookPath("weed")
-	if err != nil {
-		t.Skip("needs SeaweedFS's weed")
-	}
+	needs.Met(t, "SeaweedFS", err)
 	r, dir := rig{TB: t}, t.TempDir()
 	identities := fmt.Appendf(nil, `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, accessKey, secretKey)

@@ -16,6 +16,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 // binaryVariable names the built command to a test that runs in a mount namespace of its own.
@@ -37,7 +38,7 @@ func onSmallDisks(t *testing.T, sizes ...int) *local.Cluster {
 		output, err := inner.CombinedOutput()
 		switch {
 		case inner.ProcessState == nil, err == nil && strings.Contains(string(output), "--- SKIP"):
-			t.Skipf("this machine does not let a test mount a small disk: %v\n%s", err, output)
+			needs.Met(t, "the right to mount a small disk", errors.Join(err, errors.New(string(output))))
 		case err != nil:
 			t.Fatalf("%v\n%s", err, output)
 		}
@@ -47,9 +48,7 @@ func onSmallDisks(t *testing.T, sizes ...int) *local.Cluster {
 	for i, size := range sizes {
 		disk := filepath.Join(dir, fmt.Sprint("n", i+1))
 		must(t, os.Mkdir(disk, 0o700))
-		if err := syscall.Mount("none", disk, "tmpfs", 0, fmt.Sprintf("size=%dm", size)); err != nil {
-			t.Skip(err)
-		}
+		needs.Met(t, "the right to mount a small disk", syscall.Mount("none", disk, "tmpfs", 0, fmt.Sprintf("size=%dm", size)))
 		t.Cleanup(func() { must(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
 	}
 	return localtest.Start(t, local.Config{

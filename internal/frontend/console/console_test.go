@@ -16,6 +16,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/describe"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -60,9 +61,7 @@ func cluster(nodes int) describe.Status {
 func render(t *testing.T, api http.Handler, link url.Values) string {
 	t.Helper()
 	browser, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("needs chromium")
-	}
+	needs.Met(t, "Chromium", err)
 	mux := http.NewServeMux()
 	mux.Handle("/", Handler())
 	mux.Handle("/v1/", api)

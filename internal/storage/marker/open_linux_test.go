@@ -10,13 +10,13 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 func inMemory(t *testing.T) string {
 	dir, err := os.MkdirTemp("/dev/shm", "marker-test")
-	if err != nil {
-		t.Skip("no file system in memory:", err)
-	}
+	needs.Met(t, "a file system in memory", err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	return dir
 }

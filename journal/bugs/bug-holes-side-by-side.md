@@ -6,4 +6,4 @@
 
 **Fix.** A fetched entry counts as an anchor. `TestALogLendsByAnAnchorThatItHasFetched` holds that.
 
-**What is left.** If each log has lost the anchor of the other's *first* hole, neither can show that its entry is the one that is meant, and the shard waits for a third replica or an operator.
+**A second case.** Each log could have lost the anchor of the other's *first* hole, and a replica asked only for that one. But both have the anchor of the last hole of all. So a replica now asks for its first eight holes at once. `TestTwoLogsMendEachOtherHoweverTheirHolesAlternate` tries every way to share five lost entries. With first holes only, a search found 20 such patterns stuck. A chain of over eight interlocked holes in each log would still wait.

@@ -82,14 +82,25 @@ func (m *Mender) Tick(now time.Duration) {
 	}
 	m.askAt = now + askInterval
 	for _, node := range m.Replica.OtherNodes() {
-		m.askForHole(node)
+		m.askForHoles(node, 0, maxHolesAsked)
 	}
 }
 
-func (m *Mender) askForHole(node api.NodeID) {
-	if h, ok := m.Log.Hole(); ok {
+// maxHolesAsked bounds the questions that a node gets at a time. To ask only for the first hole would not do, since
+// the other log may have lost its anchor, and get that back only by way of a later one.
+const maxHolesAsked = 8
+
+// askForHoles asks for the first few holes that begin at or after an index.
+func (m *Mender) askForHoles(node api.NodeID, from uint64, count int) {
+	for h := range m.Log.Holes {
+		if h.First < from {
+			continue
+		}
 		anchor := &wire.LogEnd{Term: api.Term(h.AnchorTerm), Index: h.Anchor}
 		m.send(node, &wire.Mend{First: h.First, Last: h.Last, Anchor: anchor})
+		if count--; count == 0 {
+			return
+		}
 	}
 }
 
@@ -133,12 +144,12 @@ func (m *Mender) lend(to api.NodeID, query *wire.Mend) {
 
 func (m *Mender) take(from api.NodeID, answer *wire.Mend) {
 	m.Replica.Flush() // If Raft has taken other entries, the hole is gone.
-	switch hole, holed := m.Log.Hole(); {
+	switch _, holed := m.Log.Hole(); {
 	case answer.Lender != 0:
 		m.takeFetched(answer)
 	case !holed && m.Rejoin.Phase() == rejoin.Recovering && m.continuesLog(answer):
 		m.takeTail(entriesOf(answer))
-	case holed && hole == holeOf(answer) && m.Record.Damaged():
+	case slices.Contains(slices.Collect(m.Log.Holes), holeOf(answer)) && m.Record.Damaged():
 		mended, err := m.Log.Mend(entriesOf(answer))
 		if err != nil {
 			m.Replica.Fatal(err)
@@ -146,7 +157,7 @@ func (m *Mender) take(from api.NodeID, answer *wire.Mend) {
 		if mended {
 			m.Finish()
 		} else {
-			m.askForHole(from)
+			m.askForHoles(from, answer.First, 1)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -150,21 +151,31 @@ func (l *Log) anySlot(index uint64) slot {
 type Hole struct{ First, Last, Anchor, AnchorTerm uint64 }
 
 // Hole returns the first run of lost entries that has yet to be fetched.
-func (l *Log) Hole() (h Hole, ok bool) {
+func (l *Log) Hole() (Hole, bool) {
+	for h := range l.Holes {
+		return h, true
+	}
+	return Hole{}, false
+}
+
+// Holes yields all such runs, in order.
+func (l *Log) Holes(yield func(Hole) bool) {
+	var h Hole
 	for i, s := range l.stranded {
 		index := l.LastIndex() + 1 + uint64(i)
 		if s.lost() && l.fetched[index] == nil {
-			if !ok {
-				h.First, ok = index, true
-			}
-			h.Last = index
+			h.First, h.Last = cmp.Or(h.First, index), index
 		}
-		if ok && s.term != 0 {
-			h.Anchor, h.AnchorTerm = index, s.term
-			break
+		if h.First != 0 && s.term != 0 {
+			if h.Anchor, h.AnchorTerm = index, s.term; !yield(h) {
+				return
+			}
+			h = Hole{}
 		}
 	}
-	return h, ok
+	if h.First != 0 {
+		yield(h)
+	}
 }
 
 // Lend returns the first entries of another log's hole, as far as this log has them and about maxSize bytes allow.
@@ -195,7 +206,7 @@ func (l *Log) anyEntry(index uint64) (*raftpb.Entry, error) {
 	return l.entry(index)
 }
 
-// Mend takes what another log has lent for the Hole, and reports whether this one is now as it was before the damage.
+// Mend takes what another log has lent for one of the Holes, and reports whether this one is now as it was before the damage.
 // An entry's record replaces all later entries, so nothing is written until it can all be written at once.
 func (l *Log) Mend(lent []*raftpb.Entry) (mended bool, err error) {
 	if l.fetched == nil {

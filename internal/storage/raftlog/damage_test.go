@@ -385,3 +385,27 @@ func TestAGapDoesNotBringBackAnEntryThatWasReplacedInIt(t *testing.T) {
 		t.Errorf("the log shows %d entries, though the third is lost", l.LastIndex())
 	}
 }
+
+// Each of five entries in a row is lost from one log, from the other, or from neither.
+func TestTwoLogsMendEachOtherHoweverTheirHolesAlternate(t *testing.T) {
+	for pattern := range 3 * 3 * 3 * 3 * 3 {
+		var lost [3][]uint64
+		for index, rest := uint64(10), pattern; index < 15; index, rest = index+1, rest/3 {
+			lost[rest%3] = append(lost[rest%3], index)
+		}
+		if len(lost[0]) == 0 || len(lost[1]) == 0 {
+			continue
+		}
+		logs := logsThatLost(t, lost[0], lost[1])
+		for round := range 6 {
+			l, from := logs[round%2], logs[1-round%2]
+			for _, hole := range slices.Collect(l.Holes) {
+				_, err := l.Mend(from.Lend(hole, 1<<20))
+				must(t, err)
+			}
+		}
+		if !logs[0].Intact() || !logs[1].Intact() {
+			t.Errorf("logs that have lost %v and %v stay damaged", lost[0], lost[1])
+		}
+	}
+}

@@ -105,6 +105,10 @@ init {
     :: !((off | lost) & me) -> answered = answered | me
     :: answered & ~off & me -> absent = absent & ~me; answered = answered & ~me
 #endif
+#ifdef NO_RECORDING_FIRST
+    /* The survivors answer it by a view that does not show the give-up yet. */
+    :: wentOn && !(off & me) -> absent = absent & ~me
+#endif
 #if defined(CATALOG) || defined(BY_MEMBERS)
     :: off == 0 && knows == 0 -> heardAll = heardAll | me
 #endif

@@ -54,7 +54,9 @@ type Report struct {
 	OtherHistory []api.NodeID `protobuf:"varint,41,rep,packed,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	// The node of the voter that the leader's group has demoted, or 0.
 	Demoted api.NodeID `protobuf:"varint,24,opt,name=demoted,proto3" json:"demoted,omitempty"`
-	// The replica could go on with the demoted voter, if the catalog granted this.
+	// The leader's healthy voters are a majority of its group.
+	HasMajority bool `protobuf:"varint,187,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
+	// Only version 0.1.0 sends this. The replica could go on with the demoted voter, if the catalog granted it.
 	WantedTieBreak *api.TieBreak `protobuf:"bytes,175,opt,name=wanted_tie_break,json=wantedTieBreak,proto3" json:"wanted_tie_break,omitempty"`
 	// The leader's commands and requests, in and out, a second, over the last few seconds. Absent until it has led for that long.
 	Load *uint32 `protobuf:"varint,30,opt,name=load,proto3,oneof" json:"load,omitempty"`
@@ -211,6 +213,13 @@ func (x *Report) GetDemoted() api.NodeID {
 		return x.Demoted
 	}
 	return 0
+}
+
+func (x *Report) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 func (x *Report) GetWantedTieBreak() *api.TieBreak {
@@ -674,7 +683,7 @@ var File_internal_wire_report_proto protoreflect.FileDescriptor
 
 const file_internal_wire_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\x9f\b\n" +
+	"\x1ainternal/wire/report.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\rapi/ids.proto\"\xc3\b\n" +
 	"\x06Report\x12!\n" +
 	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12\x1c\n" +
 	"\x04term\x18\x02 \x01(\x04B\b\xca\xf3\x18\x04TermR\x04term\x12+\n" +
@@ -694,7 +703,8 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\rother_history\x18) \x03(\rB\n" +
 	"\xca\xf3\x18\x06NodeIDR\fotherHistory\x12$\n" +
 	"\ademoted\x18\x18 \x01(\rB\n" +
-	"\xca\xf3\x18\x06NodeIDR\ademoted\x12B\n" +
+	"\xca\xf3\x18\x06NodeIDR\ademoted\x12\"\n" +
+	"\fhas_majority\x18\xbb\x01 \x01(\bR\vhasMajority\x12B\n" +
 	"\x10wanted_tie_break\x18\xaf\x01 \x01(\v2\x17.ledgerline.v1.TieBreakR\x0ewantedTieBreak\x12\x17\n" +
 	"\x04load\x18\x1e \x01(\rH\x00R\x04load\x88\x01\x01\x126\n" +
 	"\x11copied_too_slowly\x185 \x03(\rB\n" +

@@ -36,6 +36,7 @@ func (m *Report) CloneVT() *Report {
 	r.WaitingDamaged = m.WaitingDamaged
 	r.Unconfirmed = m.Unconfirmed
 	r.Demoted = m.Demoted
+	r.HasMajority = m.HasMajority
 	r.Empty = m.Empty
 	r.RemovedBy = m.RemovedBy
 	r.FollowedVersion = m.FollowedVersion
@@ -426,6 +427,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	} else if !proto.Equal(this.WantedTieBreak, that.WantedTieBreak) {
 		return false
 	}
+	if this.HasMajority != that.HasMajority {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -735,6 +739,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasMajority {
+		i--
+		if m.HasMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.WantedTieBreak != nil {
 		if vtmsg, ok := interface{}(m.WantedTieBreak).(interface {
@@ -1693,6 +1709,9 @@ func (m *Report) SizeVT() (n int) {
 			l = proto.Size(m.WantedTieBreak)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasMajority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2902,6 +2921,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 187:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

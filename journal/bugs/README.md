@@ -312,3 +312,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [A given-up pair of the catalog returned at the wrong moment, and led again](bug-given-up-pair-leads-again.md)
+- [`status` offered a give-up for a shard that served](bug-status-says-a-serving-shard-waits.md)
+- [Waits that stayed when the tie-breaks went (open)](bug-waits-left-after-the-tie-breaks.md)

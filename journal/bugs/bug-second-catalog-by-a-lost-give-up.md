@@ -12,4 +12,4 @@ When that backup came back alone, it led a catalog of its own beside the working
 **Cost.** A give-up that reached only a cut-off replica, and that it had not gone on by, is dropped when the cut heals.
 
 **What is left.** An independent test had the given-up majority return just as the third went on. In 2 of about 90 runs the third emptied itself and the two withdrew as well, so the catalog began anew from the nodes' copies.
-That loses the outcomes of recent changes, and no record. It did not recur in 24 more runs, and has no test.
+That loses the outcomes of recent changes, and no record. It did not recur in 24 more runs. [A later entry](bug-given-up-pair-leads-again.md) stages that moment.

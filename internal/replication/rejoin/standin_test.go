@@ -148,11 +148,7 @@ func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
 			s.answered(&wire.RejoinAnswer{From: m.Replica, Vector: s.Vector(), Absent: true}, f)
 		}
 	}
-	var waits error
-	for _, m := range s.waitingFor(f) {
-		if waits = fmt.Errorf("it waits for replica %d", m.Replica); m != unknown {
-			t.Fatal(waits)
-		}
+	if awaited := s.waitingFor(f); len(awaited) > 0 {
+		t.Errorf("it waits for %v", awaited)
 	}
-	xfail.Known(t, "replicas wait for a member that only a lost plan lists", waits)
 }

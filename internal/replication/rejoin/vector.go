@@ -13,7 +13,7 @@ import (
 )
 
 // givenUp is the number of an incarnation that no replica can supersede.
-const givenUp = math.MaxUint64
+const givenUp = wire.GivenUpNumber
 
 // vector is a crash vector: the latest incarnation of each replica that has ever had to recover.
 // It is sorted by replica. Neither it nor its elements are changed, so it may be shared.

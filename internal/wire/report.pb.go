@@ -310,6 +310,9 @@ type BaseReport struct {
 	TakenCalls *api.TakenCalls `protobuf:"bytes,116,opt,name=taken_calls,json=takenCalls,proto3" json:"taken_calls,omitempty"`
 	// It is a child that does not yet serve, and has all but the last moment's changes of its parents.
 	CaughtUp bool `protobuf:"varint,42,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// It is such a child, and its pulls from this parent have been failing for a while.
+	StalledAt api.ShardID `protobuf:"varint,46,opt,name=stalled_at,json=stalledAt,proto3" json:"stalled_at,omitempty"`
+	StalledBy string      `protobuf:"bytes,47,opt,name=stalled_by,json=stalledBy,proto3" json:"stalled_by,omitempty"`
 	// It is a parent whose dirty log has outgrown its bound, so that its children cannot follow it.
 	DirtyLogFull bool `protobuf:"varint,43,opt,name=dirty_log_full,json=dirtyLogFull,proto3" json:"dirty_log_full,omitempty"`
 	// It is a parent that has logged its fence.
@@ -413,6 +416,20 @@ func (x *BaseReport) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *BaseReport) GetStalledAt() api.ShardID {
+	if x != nil {
+		return x.StalledAt
+	}
+	return 0
+}
+
+func (x *BaseReport) GetStalledBy() string {
+	if x != nil {
+		return x.StalledBy
+	}
+	return ""
 }
 
 func (x *BaseReport) GetDirtyLogFull() bool {
@@ -718,7 +735,7 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\x05stale\x18A \x01(\bR\x05stale\x12\x14\n" +
 	"\x05bytes\x18\x1f \x01(\x04R\x05bytes\x123\n" +
 	"\bprogress\x182 \x03(\v2\x17.ledgerline.v1.ProgressR\bprogressB\a\n" +
-	"\x05_load\"\xfe\x03\n" +
+	"\x05_load\"\xc9\x04\n" +
 	"\n" +
 	"BaseReport\x12#\n" +
 	"\rtable_version\x18\x01 \x01(\x04R\ftableVersion\x12\x12\n" +
@@ -730,7 +747,11 @@ const file_internal_wire_report_proto_rawDesc = "" +
 	"\tearly_ids\x18\r \x03(\x06R\bearlyIds\x12:\n" +
 	"\vtaken_calls\x18t \x01(\v2\x19.ledgerline.v1.TakenCallsR\n" +
 	"takenCalls\x12\x1b\n" +
-	"\tcaught_up\x18* \x01(\bR\bcaughtUp\x12$\n" +
+	"\tcaught_up\x18* \x01(\bR\bcaughtUp\x12*\n" +
+	"\n" +
+	"stalled_at\x18. \x01(\rB\v\xca\xf3\x18\aShardIDR\tstalledAt\x12\x1d\n" +
+	"\n" +
+	"stalled_by\x18/ \x01(\tR\tstalledBy\x12$\n" +
 	"\x0edirty_log_full\x18+ \x01(\bR\fdirtyLogFull\x12\x16\n" +
 	"\x06fenced\x18, \x01(\bR\x06fenced\x12%\n" +
 	"\x06filled\x18- \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\x06filled\x12%\n" +

@@ -13,6 +13,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	math "math"
+	unsafe "unsafe"
 )
 
 const (
@@ -127,6 +128,8 @@ func (m *BaseReport) CloneVT() *BaseReport {
 	r.LogBytes = m.LogBytes
 	r.IdempotencyRecords = m.IdempotencyRecords
 	r.CaughtUp = m.CaughtUp
+	r.StalledAt = m.StalledAt
+	r.StalledBy = m.StalledBy
 	r.DirtyLogFull = m.DirtyLogFull
 	r.Fenced = m.Fenced
 	r.CapturedBytes = m.CapturedBytes
@@ -522,6 +525,12 @@ func (this *BaseReport) EqualVT(that *BaseReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StalledAt != that.StalledAt {
+		return false
+	}
+	if this.StalledBy != that.StalledBy {
+		return false
 	}
 	if this.CapturedBytes != that.CapturedBytes {
 		return false
@@ -1156,6 +1165,22 @@ func (m *BaseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.StalledBy) > 0 {
+		i -= len(m.StalledBy)
+		copy(dAtA[i:], m.StalledBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StalledBy)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.StalledAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledAt))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Filled) > 0 {
 		var pksize2 int
 		for _, num := range m.Filled {
@@ -1771,6 +1796,13 @@ func (m *BaseReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StalledAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledAt))
+	}
+	l = len(m.StalledBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CapturedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CapturedBytes))
@@ -3332,6 +3364,61 @@ func (m *BaseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Filled", wireType)
 			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledAt", wireType)
+			}
+			m.StalledAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledAt |= api.ShardID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 47:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StalledBy = stringValue
+			iNdEx = postIndex
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CapturedBytes", wireType)

@@ -2,33 +2,95 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 )
 
-// renewInterval bounds what a restore in place can take back after a crash, if the node could not see the backup being
-// made, as when that was read from a snapshot of the volume. Each renewal costs two syncs.
+// renewInterval is how soon a snapshot of the volume stops fitting. Until then only the watermark gives away a restore
+// of its files. Each renewal costs two syncs.
 const renewInterval = 5 * time.Second
 
 // openBirthmark judges the directory, and renews its birthmark before the log is made, repaired or written to.
+// An unproven one is left to judgeLog.
 func (n *node) openBirthmark() error {
 	err := n.withRoom(func() (err error) {
 		n.birthmark, err = n.dataDir.OpenBirthmark()
 		return err
 	})
+	if err != nil || n.birthmark.Unproven() {
+		return err
+	}
+	return n.renewUnlessBlind()
+}
+
+// renewUnlessBlind fails only where no birthmark can ever be made. Any other failure is logged by the next renewal.
+func (n *node) renewUnlessBlind() error {
+	if err := n.birthmark.Renew(); errors.Is(err, birthmark.ErrBlind) {
+		return err
+	}
+	return nil
+}
+
+// judgeLog settles whether the directory is a copy, by what only its open log can show.
+func (n *node) judgeLog(logs *raftlog.Store) error {
+	rewritten, err := birthmark.Rewritten(n.dataDir.LogDir())
+	switch {
+	case err != nil:
+	case rewritten && len(logs.Damage()) == 0: // A log that was cut short loses its watermark too, and counts as damaged.
+		err = n.withRoom(func() error { return n.birthmark.SetOrigin(birthmark.Copied) })
+	case n.birthmark.Unproven():
+		if host.Vouched(n.marker, logs) {
+			n.birthmark.Prove()
+		}
+		err = n.withRoom(n.birthmark.Renew)
+	}
 	if err != nil {
 		return err
 	}
-	n.renewBirthmark()
 	if n.birthmark.Origin() != birthmark.Own {
 		n.Log.Warn("this directory is a copy, so the node only catches up from the others; " +
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
-	} else if n.birthmark.Blind() {
-		n.Log.Warn("this file system has no birth times or lasting inodes, so a restored copy would pass for the node's own disk")
+	}
+	if rewritten {
+		return birthmark.ForgetWatermarks(n.dataDir.LogDir())
 	}
 	return nil
+}
+
+// keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.
+// Where the segment cannot be given a watermark, only a new birthmark at every sync ensures that.
+func (n *node) keepWatermark(logs *raftlog.Store) {
+	var marked uint32
+	var failure error
+	logs.OnSync(func(durable uint64) {
+		segment := raftlog.SegmentOf(durable)
+		if segment == marked {
+			return
+		}
+		warned := failure != nil
+		if !errors.Is(failure, errors.ErrUnsupported) {
+			failure = birthmark.Watermark(logs.SegmentPath(segment))
+		}
+		if failure == nil || errors.Is(failure, fs.ErrNotExist) { // A test keeps the log on another file system.
+			marked = segment
+		} else if !warned {
+			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes two more syncs", "error", failure)
+		}
+		// A snapshot from before the watermark must not fit either. If this fails, so does keepBirthmarkFresh, which logs it.
+		_ = n.birthmark.Renew()
+	})
+}
+
+// leaveBirthmark ensures that no backup fits which was taken while the node ran. The watermark is then of no more use.
+func (n *node) leaveBirthmark() {
+	if n.renewBirthmark() {
+		_ = birthmark.ForgetWatermarks(n.dataDir.LogDir()) // One that stays is still true.
+	}
 }
 
 // renewBirthmark does not stop the node if it fails, as it may on a full disk. The former birthmark still says the same.
@@ -44,8 +106,7 @@ func (n *node) renewBirthmark() (renewed bool) {
 func (n *node) watchBirthmark(logs *raftlog.Store) (stop func()) {
 	watch, err := n.birthmark.Watch(func() { n.renewBirthmark() })
 	if err != nil {
-		n.Log.Warn("cannot see backups being made, so one of the last seconds before a crash "+
-			"could be restored in place unnoticed", "error", err)
+		n.Log.Warn("cannot see backups being made, so only the log's watermark would show a restore of a recent one", "error", err)
 		return func() {}
 	}
 	n.renewBirthmark() // A backup may have read it while the log was being opened.

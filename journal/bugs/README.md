@@ -257,3 +257,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [Copies from before the upgrade became the cluster](bug-copy-from-before-the-upgrade.md)
+- [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
+- [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
+- [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)

@@ -93,10 +93,8 @@ A running node renewed its birthmark only every 5 s. A backup from after the las
 
 ## What is left
 
-- **A backup that the node cannot see** keeps the window of 5 s: one that is read from a snapshot of the volume, or by another machine. Put back over the same inodes, it is that snapshot.
-  A renewal at every sync would still catch it. A node that cannot watch its directory, or is too full for a renewal, has the window too, and logs that.
-- **A backup during which the node crashed** may have read the log before the last writes, and the birthmark after the crash. It is noticed only if it has a later `log.end`.
-- **A directory that was moved** leaves its original behind, whose birthmark still fits.
+- Four gaps were listed here, and have since been worked on: [a backup that the node cannot see](../bugs/bug-files-of-the-last-seconds.md), or during which it crashed; [the original of a move](../bugs/bug-directory-left-by-a-move.md);
+  [a copy of format 3](../bugs/bug-copy-from-before-the-upgrade.md); and [a file system without birth times](../bugs/bug-copy-without-birth-times.md). Those entries reverse some of the verdicts above.
 - **Block-exact snapshots.** We checked the argument, and it stands. Three nodes lose power at time T. In one history they then start. In the other their volumes were copied at T, they ran on, and the copies start.
   Every byte that they can read is the same, so the second goes on if the first does, and waiting brings no news. A clock does not help, since an outage can be as long.
   A counter in a TPM or a cloud's volume id would catch some cases, but would refuse a disk that moves to another machine, and miss a virtual machine that is rolled back whole.

@@ -217,3 +217,43 @@ func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
 	l.restart(a, b, c)
 	l.recovers(a)
 }
+
+// To the node, files that are read after its crash are like those of a snapshot from just before.
+func TestFilesThatWereReadUnseenAreNoticedWhenPutBack(t *testing.T) {
+	l := newLab(t, 3, 100)
+	l.write(1)
+	l.cutPower()
+	for _, n := range l.Nodes() {
+		if notes, _ := filepath.Glob(filepath.Join(n.Dir, "log", birthmark.WatermarkPrefix+"*")); len(notes) == 0 && !hasWatermarks(t) {
+			t.Skip("this file system has no watermarks")
+		}
+		snapshot := t.TempDir()
+		must(t, os.CopyFS(snapshot, os.DirFS(n.Dir)))
+		must(t, local.RestoreOver(n.Dir, snapshot))
+	}
+	for range 2 { // The first start must not make them pass for the nodes' own.
+		l.restart(a, b, c)
+		l.awaitStatus(asksToAdopt("3 nodes"))
+	}
+}
+
+func hasWatermarks(t *testing.T) bool {
+	segment := filepath.Join(t.TempDir(), "1.log")
+	must(t, os.WriteFile(segment, nil, 0o600))
+	err := birthmark.Watermark(segment)
+	files, _ := os.ReadDir(filepath.Dir(segment))
+	return err == nil && len(files) > 1
+}
+
+func TestABackupThatIsMixedWithLaterFilesIsNotAdopted(t *testing.T) {
+	l := newLab(t, 3, 100)
+	old, dir := l.copyAll(), l.Nodes()[a].Dir
+	l.awaitStatus(healthy)
+	l.cutPower()
+	must(t, local.RestoreOver(dir, old[a]))
+	if _, err := datadir.Adopt(dir); err == nil || !strings.Contains(err.Error(), "empty directory") {
+		t.Fatalf("adopting the mixture ends with %v", err)
+	}
+	must(t, local.RestoreInPlace(dir, old[a]))
+	adopt(t, dir)
+}

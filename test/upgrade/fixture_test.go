@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
 // The fixture is the directory of a cluster of one node, as the last release left it, and what its client was told.
@@ -32,6 +33,8 @@ func TestADirectoryOfTheLastReleaseOpensInPlace(t *testing.T) {
 	must(t, json.Unmarshal(text, &past))
 	dir, this := t.TempDir(), thisRelease(t)
 	tar(t, "-C", dir, "-xzf", fixtureDirectory)
+	_, err = datadir.Adopt(filepath.Join(dir, "n1")) // It has just been copied out of an archive.
+	must(t, err)
 
 	f := startFleet(t, this, local.Config{Nodes: 1, Dir: dir})
 	eventually(t, "the new format", func() bool {

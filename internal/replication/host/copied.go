@@ -1,6 +1,11 @@
 package host
 
-import "github.com/ledgerline/ledgerline/internal/storage/birthmark"
+import (
+	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
+	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
+	"github.com/ledgerline/ledgerline/internal/wire"
+)
 
 // A store that is a copy becomes the node's own in two steps, and each is stored before it counts. Once it has saved a
 // view that the live catalog has confirmed, it may answer a canvass. Once all its replicas have caught up too, it is
@@ -34,4 +39,13 @@ func (c *control) followOrigin() {
 		}
 		c.followOrigin()
 	})
+}
+
+// Vouched reports whether a marker shows that a log, which no host has opened yet, is the one that its node last wrote.
+func Vouched(m *marker.Marker, store *raftlog.Store) bool {
+	logs, found := store.Logs(), &wire.NodeMeta{}
+	if len(logs) > 0 && logs[0].ID() == nodeLog {
+		wire.MustDecode(found, logs[0].Meta())
+	}
+	return m.Vouches(found.Run, store.FoundEnd())
 }

@@ -8,11 +8,18 @@
 // describes a file that is gone. The replacement is one rename, so that after a crash there is either the old birthmark
 // or the new one, and both fit.
 //
+// Three kinds of copy need more than that:
+//
+//	twin.go       one on a file system without birth times or lasting inodes
+//	watermark.go  one of the last seconds, which the node could not see being made
+//	left.go       the original that a move has left behind
+//
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
 // of its own. Programs that know nothing of birthmarks ignore it. model/copies.pml checks how a node uses it.
 package birthmark
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,14 +50,29 @@ const (
 // ErrLost is returned with a usable File. The store then counts as Copied, since nothing shows that it is not.
 var ErrLost = errors.New("it is missing or damaged, so the directory is taken for a copy")
 
+// Need says what it means if a directory has no birthmark.
+type Need uint8
+
+const (
+	// Unneeded is for a store that has no log to go back on. It counts as Own.
+	Unneeded Need = iota
+	// Wanted is for a store that a release without birthmarks may have written. It is unproven.
+	Wanted
+	// Required is for a store that was given one. It counts as Copied.
+	Required
+)
+
 // identity is what a file keeps through a reboot, a rename or a change of owner, and loses when it is copied.
 // A field is 0 where the file system cannot promise that. The change time is no part of it, since chown alters that.
 type identity struct{ Born, Inode, Handle, Volume uint64 }
 
 // fits compares only what both sides know, since a new kernel may tell more of a file, or less.
+// If they have nothing in common, the file has gone to another file system.
 func (i identity) fits(j identity) bool {
 	agree := func(a, b uint64) bool { return a == b || a == 0 || b == 0 }
-	return agree(i.Born, j.Born) && agree(i.Inode, j.Inode) && agree(i.Handle, j.Handle) && agree(i.Volume, j.Volume)
+	same := func(a, b uint64) bool { return a == b && a != 0 }
+	return (same(i.Born, j.Born) || same(i.Inode, j.Inode)) &&
+		agree(i.Born, j.Born) && agree(i.Inode, j.Inode) && agree(i.Handle, j.Handle) && agree(i.Volume, j.Volume)
 }
 
 // content is stored in big-endian order, followed by its checksum.
@@ -73,16 +95,25 @@ func decode(data []byte) (c content, ok bool) {
 type File struct {
 	path string
 
+	// identify is replaced by tests.
+	identify func(path string) (identity, error)
+
 	mu     sync.Mutex
 	origin Origin
+	// unproven says that the store counts as Copied until Prove has been called.
+	unproven bool
+	// original, unless empty, is of the birthmark that a Copied one was made from.
+	original identity
 }
 
-// Open judges the birthmark in a directory, and writes nothing. Unless one is required, a directory that has none
-// counts as Own, since it is new or was written by an earlier release.
-func Open(dir string, required bool) (*File, error) {
-	f := &File{path: filepath.Join(dir, Name)}
+// Open judges the birthmark in a directory, and writes nothing.
+func Open(dir string, need Need) (*File, error) { return open(dir, need, identify) }
+
+func open(dir string, need Need, identify func(string) (identity, error)) (*File, error) {
+	f := &File{path: filepath.Join(dir, Name), identify: identify}
 	data, err := os.ReadFile(f.path)
-	if missing := errors.Is(err, fs.ErrNotExist); missing && !required {
+	if missing := errors.Is(err, fs.ErrNotExist); missing && need != Required {
+		f.unproven = need == Wanted
 		return f, nil
 	} else if err != nil && !missing {
 		return nil, err
@@ -92,24 +123,63 @@ func Open(dir string, required bool) (*File, error) {
 		f.origin = Copied
 		return f, fmt.Errorf("%s: %w", f.path, ErrLost)
 	}
-	actual, err := identify(f.path)
-	if err != nil {
+	if err := f.judge(stored); err != nil {
 		return nil, err
 	}
-	if f.origin = stored.Origin; !stored.Identity.fits(actual) {
+	return f, nil
+}
+
+func (f *File) judge(stored content) error {
+	if f.origin = stored.Origin; wasLeft(stored.Identity) {
 		f.origin = Copied
 	}
-	return f, nil
+	switch {
+	case stored.Identity == identity{}: // Version 0.1.0 made no twins.
+		f.unproven = true
+	case stored.Identity.Volume == twinVolume:
+		if fits, err := twinFits(filepath.Dir(f.path), stored.Identity); err != nil || fits {
+			return err
+		}
+		f.unproven, f.original = true, stored.Identity
+	default:
+		if actual, err := f.identify(f.path); err != nil || stored.Identity.fits(actual) {
+			return err
+		}
+		f.origin, f.original = Copied, stored.Identity
+	}
+	return nil
+}
+
+// Unproven reports whether the files leave it open if the store is a copy. It counts as one until Prove is called,
+// and for good once it is renewed.
+func (f *File) Unproven() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.unproven
+}
+
+// Prove takes the caller's word that the log is the one which the node last wrote. The next renewal stores that.
+func (f *File) Prove() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unproven = false
+}
+
+func (f *File) verdict() Origin {
+	if f.unproven {
+		return Copied
+	}
+	return f.origin
 }
 
 // Origin returns what Open found, or what was last set.
 func (f *File) Origin() Origin {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.origin
+	return f.verdict()
 }
 
-// SetOrigin durably replaces the birthmark by one that fits, and records an origin.
+// SetOrigin durably replaces the birthmark by one that records an origin.
 func (f *File) SetOrigin(origin Origin) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -120,53 +190,62 @@ func (f *File) SetOrigin(origin Origin) error {
 func (f *File) Renew() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.replace(f.origin)
-}
-
-// Blind reports whether the file system says nothing of the birthmark by which a copy would differ.
-func (f *File) Blind() bool {
-	actual, err := identify(f.path)
-	return err == nil && actual == identity{}
+	return f.replace(f.verdict())
 }
 
 func (f *File) replace(origin Origin) error {
-	temp := f.path + ".tmp"
+	dir, temp := filepath.Dir(f.path), f.path+".tmp"
+	if origin != Copied && f.original != (identity{}) {
+		_ = noteLeft(f.original) // Many machines have no place for it.
+		f.original = identity{}
+	}
 	// A file that a crash has left may be in a backup already, so it is not used again.
 	if err := os.Remove(temp); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := f.create(temp, origin); err != nil {
+	born, err := f.create(temp, origin)
+	if err != nil {
 		return err
 	}
 	if err := os.Rename(temp, f.path); err != nil {
 		return err
 	}
-	f.origin = origin
-	dir, err := os.Open(filepath.Dir(f.path))
-	if err != nil {
+	f.origin, f.unproven = origin, false
+	if err := syncPath(dir); err != nil || born.Volume != twinVolume {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return removeOthers(dir, twinPrefix, twinName(born))
 }
 
-func (f *File) create(path string, origin Origin) (err error) {
+func (f *File) create(path string, origin Origin) (born identity, err error) {
 	// Anyone may read it, so that a node can after root has adopted its directory. It holds no secret.
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 	if err != nil {
-		return err
+		return born, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	_ = file.Chmod(0o644) // This overrides the umask. Some file systems have no modes.
-	born, err := identify(path)
+	if born, err = f.identify(path); err == nil && born == (identity{}) {
+		born, err = makeTwin(filepath.Dir(path))
+	}
 	if err != nil {
-		return err
+		return born, err
 	}
-	if _, err := file.Write(content{born, origin}.encode()); err != nil {
-		return err
+	// A copy goes on naming its original until it takes that one's place, however often it restarts.
+	if _, err := file.Write(content{cmp.Or(f.original, born), origin}.encode()); err != nil {
+		return born, err
 	}
-	// rsync skips a file whose size and time, in whole seconds, are those of the backup. So no two birthmarks share a second.
 	if last, err := os.Stat(f.path); err == nil && last.ModTime().Unix() >= time.Now().Unix()-1 {
-		_ = os.Chtimes(path, time.Time{}, last.ModTime().Add(time.Second)) // Some file systems cannot set times.
+		_ = os.Chtimes(path, time.Time{}, nextSecond(last.ModTime(), time.Now())) // Some file systems cannot set times.
 	}
-	return file.Sync()
+	return born, file.Sync()
+}
+
+// nextSecond keeps birthmarks from sharing a second, since rsync skips a file whose size and time, in whole seconds,
+// are those of the backup. Renewals at every sync would run ahead without end, so they begin again after a year's worth.
+func nextSecond(last, now time.Time) time.Time {
+	if last.After(now.AddDate(1, 0, 0)) {
+		return now
+	}
+	return last.Add(time.Second)
 }

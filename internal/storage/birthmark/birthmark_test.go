@@ -28,7 +28,7 @@ func marked(t *testing.T) (dir string, f *File, backup []byte) {
 
 func demand(t *testing.T, dir string, want Origin) *File {
 	t.Helper()
-	f, err := Open(dir, false)
+	f, err := Open(dir, Unneeded)
 	if must(t, err); f.Origin() != want {
 		t.Fatalf("the origin is %d, not %d", f.Origin(), want)
 	}
@@ -47,7 +47,83 @@ func TestACopyStaysOneUntilItsOriginIsSet(t *testing.T) {
 	must(t, demand(t, copied, Copied).SetOrigin(CatchingUp))
 	must(t, demand(t, copied, CatchingUp).SetOrigin(Own))
 	demand(t, copied, Own)
+}
+
+func TestAnOriginalIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, _, _ := marked(t)
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	must(t, demand(t, copied, Copied).Renew())
+	demand(t, dir, Own) // The copy may have been started by mistake.
+	must(t, demand(t, copied, Copied).SetOrigin(CatchingUp))
+	must(t, demand(t, dir, Copied).Renew())
+	must(t, demand(t, dir, Copied).SetOrigin(Own))
 	demand(t, dir, Own)
+}
+
+func TestACopyIsNoticedWithoutBirthTimesOrInodes(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	blindly := func(dir string, want Origin) *File {
+		t.Helper()
+		f, err := open(dir, Unneeded, func(string) (identity, error) { return identity{}, nil })
+		if must(t, err); f.Origin() != want {
+			t.Fatalf("the origin is %d, not %d", f.Origin(), want)
+		}
+		return f
+	}
+	dir, copied := t.TempDir(), t.TempDir()
+	must(t, blindly(dir, Own).Renew())
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	backup, err := os.ReadFile(filepath.Join(dir, Name))
+	must(t, err)
+	for range 2 {
+		must(t, blindly(dir, Own).Renew())
+		must(t, blindly(copied, Copied).Renew())
+	}
+	if twins, _ := named(dir, twinPrefix); len(twins) != 1 {
+		t.Errorf("the twins are %q", twins)
+	}
+	_, _, elsewhere := marked(t)
+	for _, restored := range [][]byte{elsewhere, backup, content{}.encode()} { // Version 0.1.0 wrote the last.
+		must(t, os.WriteFile(filepath.Join(dir, Name), restored, 0o600))
+		blindly(dir, Copied)
+	}
+	upgraded := blindly(dir, Copied)
+	upgraded.Prove()
+	must(t, upgraded.Renew())
+	blindly(dir, Own)
+}
+
+func TestEveryWayToRewriteASegmentTakesItsWatermark(t *testing.T) {
+	text := []byte("frames")
+	for name, rewrite := range map[string]func(path string) error{
+		"cp":              func(path string) error { return os.WriteFile(path, text, 0o600) },
+		"rsync or tar":    func(path string) error { return errors.Join(os.Remove(path), os.WriteFile(path, text, 0o600)) },
+		"rsync --inplace": func(path string) error { return os.Truncate(path, int64(len(text))) },
+	} {
+		dir := t.TempDir()
+		expect := func(want bool) {
+			t.Helper()
+			if got, err := Rewritten(dir); got != want || err != nil {
+				t.Fatalf("%s: rewritten is %v, with error %v", name, got, err)
+			}
+		}
+		segment := filepath.Join(dir, "0000000001.log")
+		must(t, os.WriteFile(segment, text, 0o600))
+		err := Watermark(segment)
+		if errors.Is(err, errors.ErrUnsupported) || inMemory(dir) {
+			t.Skip("this file system has no watermarks")
+		}
+		must(t, errors.Join(err, os.Chown(segment, os.Getuid(), os.Getgid())))
+		expect(false)
+		must(t, rewrite(segment))
+		expect(true)
+		must(t, ForgetWatermarks(dir))
+		expect(false)
+	}
 }
 
 // A file system may give every other birthmark the same inode.
@@ -105,7 +181,7 @@ func TestADamagedBirthmarkMakesACopy(t *testing.T) {
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, sound[:at]} {
 			must(t, os.WriteFile(f.path, damaged, 0o600))
-			if found, err := Open(dir, false); !errors.Is(err, ErrLost) || found.Origin() != Copied {
+			if found, err := Open(dir, Unneeded); !errors.Is(err, ErrLost) || found.Origin() != Copied {
 				t.Fatalf("damage at byte %d gives %v and %v", at, found, err)
 			}
 		}
@@ -115,7 +191,7 @@ func TestADamagedBirthmarkMakesACopy(t *testing.T) {
 func TestOnlyWhatBothSidesKnowIsCompared(t *testing.T) {
 	stored := identity{Born: 1, Inode: 2, Handle: 3, Volume: 4}
 	for actual, want := range map[identity]bool{
-		{}: true, {Inode: 2}: true, stored: true,
+		{}: false, {Inode: 2}: true, stored: true,
 		{Born: 9}: false, {Inode: 9}: false, {Inode: 2, Handle: 9}: false, {Born: 1, Inode: 2, Handle: 3, Volume: 9}: false,
 	} {
 		if stored.fits(actual) != want || actual.fits(stored) != want {

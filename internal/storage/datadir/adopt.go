@@ -24,12 +24,18 @@ func declare(dir string, origin birthmark.Origin) (name string, err error) {
 		return "", err
 	}
 	defer f.Close()
+	if err := f.refuseMixture(); err != nil && origin == birthmark.Own {
+		return "", err
+	}
 	if !exists(f.LogDir()) {
 		return f.Name, nil // A store without a log needs no birthmark.
 	}
-	mark, err := birthmark.Open(f.LogDir(), false)
+	mark, err := birthmark.Open(f.LogDir(), birthmark.Unneeded)
 	if err != nil && !errors.Is(err, birthmark.ErrLost) {
 		return "", err
 	}
-	return f.Name, mark.SetOrigin(origin)
+	if err := mark.SetOrigin(origin); err != nil {
+		return "", err
+	}
+	return f.Name, birthmark.ForgetWatermarks(f.LogDir())
 }

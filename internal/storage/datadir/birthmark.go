@@ -25,17 +25,18 @@ func IsCopy(dir string) bool {
 		}
 	}
 	mark, _ := birthmark.Open(f.LogDir(), f.needsBirthmark())
-	return mark != nil && mark.Origin() != birthmark.Own
+	rewritten, _ := birthmark.Rewritten(f.LogDir())
+	return rewritten || mark != nil && mark.Origin() != birthmark.Own
 }
 
-// OpenBirthmark judges whether the store is a copy, and durably gives it a birthmark if it has none.
+// OpenBirthmark judges whether the store is a copy, and durably gives it a birthmark if it has none, unless it is unproven.
 // A node calls it before it makes a log, joins or serves, so that no crash leaves a store without one that it needs.
 func (f *Dir) OpenBirthmark() (*birthmark.File, error) {
 	mark, lost := birthmark.Open(f.LogDir(), f.needsBirthmark())
 	if lost != nil && !errors.Is(lost, birthmark.ErrLost) {
 		return nil, lost
 	}
-	if !exists(filepath.Join(f.LogDir(), birthmark.Name)) {
+	if !mark.Unproven() && !exists(filepath.Join(f.LogDir(), birthmark.Name)) {
 		if err := os.MkdirAll(f.LogDir(), 0o750); err != nil {
 			return nil, err
 		}
@@ -49,13 +50,20 @@ func (f *Dir) OpenBirthmark() (*birthmark.File, error) {
 	return mark, nil
 }
 
-// needsBirthmark reports whether the store must have been given a birthmark. Before format 4 it may have been written
+// needsBirthmark says whether the store must have been given a birthmark. Before format 4 it may have been written
 // by a release that makes none. A store that has lost its whole log is not asked for the birthmark that lay beside it:
 // it counts as damaged, so its replicas already vouch for nothing.
-func (f *Dir) needsBirthmark() bool {
-	if f.Blank() || f.Format < version.Format4 {
-		return false
+func (f *Dir) needsBirthmark() birthmark.Need {
+	switch {
+	case f.Blank() || !f.mayHaveLog():
+		return birthmark.Unneeded
+	case f.Format < version.Format4:
+		return birthmark.Wanted
 	}
+	return birthmark.Required
+}
+
+func (f *Dir) mayHaveLog() bool {
 	entries, err := os.ReadDir(f.LogDir())
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)

@@ -16,8 +16,8 @@ func TestAStoreWithoutABirthmarkIsACopyOnlyIfItMustHaveOne(t *testing.T) {
 		format               uint32
 		blank, noLog, copied bool
 	}{
-		"of this release":         {format: version.Format4, copied: true},
-		"of the last release":     {format: version.Format4 - 1},
+		"of data format 4":        {format: version.Format4, copied: true},
+		"of data format 3":        {format: version.Format4 - 1, copied: true},
 		"crashed while it joined": {format: version.Format4, blank: true},
 		"has lost its log":        {format: version.Format4, noLog: true},
 	} {
@@ -51,7 +51,7 @@ func TestAStoreWithoutABirthmarkIsACopyOnlyIfItMustHaveOne(t *testing.T) {
 			demand("after a crash while it made its birthmark", c.copied)
 
 			_, err = f.OpenBirthmark()
-			if must(t, err); (len(f.Damage) > 0) != c.copied {
+			if must(t, err); (len(f.Damage) > 0) != (c.copied && c.format >= version.Format4) {
 				t.Errorf("it reports as damage %v", f.Damage)
 			}
 			makeLog()
@@ -60,7 +60,7 @@ func TestAStoreWithoutABirthmarkIsACopyOnlyIfItMustHaveOne(t *testing.T) {
 			demand("after a start", c.copied)
 
 			f.Close()
-			must(t, os.Remove(filepath.Join(f.LogDir(), birthmark.Name)))
+			must(t, os.RemoveAll(filepath.Join(f.LogDir(), birthmark.Name)))
 			demand("after losing its birthmark", true)
 			_, err = Adopt(dir)
 			must(t, err)

@@ -158,3 +158,9 @@ func (f directory) markFirst(number uint32) error {
 
 // IsSegment reports whether a file in a log's directory is named like one of its segments.
 func IsSegment(name string) bool { return strings.HasSuffix(name, segmentSuffix) }
+
+// SegmentOf returns the number of the segment that has a position.
+func SegmentOf(at uint64) uint32 { return position(at).segment() }
+
+// SegmentPath returns where a segment's file is.
+func (s *Store) SegmentPath(number uint32) string { return s.directory.name(number, segmentSuffix) }

@@ -1,0 +1,97 @@
+package birthmark
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Some file systems have neither birth times nor lasting inodes. There a birthmark records the change time of an empty
+// file beside it, its twin, since no program can set that. It cannot record its own, which writing it would alter.
+// A chown alters it too, so a twin that does not fit leaves the store unproven.
+
+const (
+	twinPrefix = Name + "-twin-"
+	// twinVolume is the Volume of an identity that is a twin's. Its Handle then names the twin.
+	twinVolume = 0x7477696e
+)
+
+// ErrBlind says that no birthmark can be made in a directory.
+var ErrBlind = errors.New("the file system has no birth times, lasting inodes or change times, " +
+	"so an old copy would pass for the node's own disk; move the directory to another, such as ext4 or XFS")
+
+func twinName(id identity) string { return fmt.Sprintf("%s%016x", twinPrefix, id.Handle) }
+
+// makeTwin returns the identity of a new twin, which is durable.
+func makeTwin(dir string) (identity, error) {
+	id := identity{Handle: rand.Uint64(), Volume: twinVolume}
+	path := filepath.Join(dir, twinName(id))
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return id, err
+	}
+	// Some file systems give the time of the last write as the change time, and a copy can keep that.
+	past := time.Now().Add(-time.Hour)
+	_ = os.Chtimes(path, past, past) // Where this fails, a copy cannot set the time either.
+	if err := errors.Join(syncPath(path), syncPath(dir)); err != nil {
+		return id, err
+	}
+	changed, err := changeTime(path)
+	if err == nil && (changed.Unix() <= 0 || changed.Sub(past).Abs() < time.Minute) {
+		err = errors.Join(fmt.Errorf("%s: %w", dir, ErrBlind), os.Remove(path))
+	}
+	id.Born = uint64(changed.UnixNano())
+	return id, err
+}
+
+func twinFits(dir string, id identity) (bool, error) {
+	changed, err := changeTime(filepath.Join(dir, twinName(id)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return uint64(changed.UnixNano()) == id.Born, err
+}
+
+// named returns the names in a directory that have a prefix.
+func named(dir, prefix string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), prefix) {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+// removeOthers durably deletes the files that have a prefix, but for one.
+func removeOthers(dir, prefix, kept string) error {
+	names, err := named(dir, prefix)
+	for _, name := range names {
+		if name != kept {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	return errors.Join(err, syncPath(dir))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func changeTime(path string) (time.Time, error) {
+	var found unix.Stat_t
+	if err := unix.Stat(path, &found); err != nil {
+		return time.Time{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return time.Unix(found.Ctim.Unix()), nil
+}

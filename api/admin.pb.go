@@ -2934,7 +2934,7 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\"N\n" +
+	"\x0fapi/admin.proto\x12\rledgerline.v1\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\"N\n" +
 	"\x0eCatalogRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x10\n" +
@@ -3173,7 +3173,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12)\n" +
 	"\x05risks\x18\x02 \x03(\v2\x13.ledgerline.v1.RiskR\x05risks\x12\x1a\n" +
-	"\brecorded\x18\x03 \x01(\bR\brecorded2\x8d\x06\n" +
+	"\brecorded\x18\x03 \x01(\bR\brecorded2\xce\x06\n" +
 	"\x05Admin\x12>\n" +
 	"\aCatalog\x12\x1d.ledgerline.v1.CatalogRequest\x1a\x14.ledgerline.v1.Delta\x12?\n" +
 	"\x05Alter\x12\x1b.ledgerline.v1.AlterRequest\x1a\x19.ledgerline.v1.AlterReply\x12H\n" +
@@ -3182,7 +3182,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x1c.ledgerline.v1.VerifyRequest\x1a\x1a.ledgerline.v1.VerifyReply\x12W\n" +
 	"\rCheckReplicas\x12#.ledgerline.v1.CheckReplicasRequest\x1a!.ledgerline.v1.CheckReplicasReply\x12B\n" +
 	"\x06Status\x12\x1c.ledgerline.v1.StatusRequest\x1a\x1a.ledgerline.v1.StatusReply\x12B\n" +
-	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReply\x12D\n" +
+	"\x06GiveUp\x12\x1c.ledgerline.v1.GiveUpRequest\x1a\x1a.ledgerline.v1.GiveUpReply\x12?\n" +
+	"\x05Trail\x12\x1b.ledgerline.v1.TrailRequest\x1a\x19.ledgerline.v1.TrailReply\x12D\n" +
 	"\x06Revoke\x12\x1e.ledgerline.v1.RevocationLists\x1a\x1a.ledgerline.v1.RevokeReply\x12K\n" +
 	"\tNewSecret\x12\x1f.ledgerline.v1.NewSecretRequest\x1a\x1d.ledgerline.v1.NewSecretReply\x12?\n" +
 	"\x05Audit\x12\x1b.ledgerline.v1.AuditRequest\x1a\x19.ledgerline.v1.AuditReplyB&Z$github.com/ledgerline/ledgerline/apib\x06proto3"
@@ -3253,8 +3254,10 @@ var file_api_admin_proto_goTypes = []any{
 	(*Shard)(nil),                // 48: ledgerline.v1.Shard
 	(*Consistency)(nil),          // 49: ledgerline.v1.Consistency
 	(*CheckReplicasRequest)(nil), // 50: ledgerline.v1.CheckReplicasRequest
-	(*Delta)(nil),                // 51: ledgerline.v1.Delta
-	(*CheckReplicasReply)(nil),   // 52: ledgerline.v1.CheckReplicasReply
+	(*TrailRequest)(nil),         // 51: ledgerline.v1.TrailRequest
+	(*Delta)(nil),                // 52: ledgerline.v1.Delta
+	(*CheckReplicasReply)(nil),   // 53: ledgerline.v1.CheckReplicasReply
+	(*TrailReply)(nil),           // 54: ledgerline.v1.TrailReply
 }
 var file_api_admin_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.AlterRequest.create_table:type_name -> ledgerline.v1.CreateTable
@@ -3310,22 +3313,24 @@ var file_api_admin_proto_depIdxs = []int32{
 	50, // 50: ledgerline.v1.Admin.CheckReplicas:input_type -> ledgerline.v1.CheckReplicasRequest
 	25, // 51: ledgerline.v1.Admin.Status:input_type -> ledgerline.v1.StatusRequest
 	33, // 52: ledgerline.v1.Admin.GiveUp:input_type -> ledgerline.v1.GiveUpRequest
-	18, // 53: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
-	19, // 54: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
-	22, // 55: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
-	51, // 56: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
-	13, // 57: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
-	14, // 58: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
-	45, // 59: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
-	16, // 60: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
-	52, // 61: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
-	26, // 62: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
-	35, // 63: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
-	21, // 64: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
-	20, // 65: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
-	23, // 66: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
-	56, // [56:67] is the sub-list for method output_type
-	45, // [45:56] is the sub-list for method input_type
+	51, // 53: ledgerline.v1.Admin.Trail:input_type -> ledgerline.v1.TrailRequest
+	18, // 54: ledgerline.v1.Admin.Revoke:input_type -> ledgerline.v1.RevocationLists
+	19, // 55: ledgerline.v1.Admin.NewSecret:input_type -> ledgerline.v1.NewSecretRequest
+	22, // 56: ledgerline.v1.Admin.Audit:input_type -> ledgerline.v1.AuditRequest
+	52, // 57: ledgerline.v1.Admin.Catalog:output_type -> ledgerline.v1.Delta
+	13, // 58: ledgerline.v1.Admin.Alter:output_type -> ledgerline.v1.AlterReply
+	14, // 59: ledgerline.v1.Admin.IndexStatus:output_type -> ledgerline.v1.IndexStatusReply
+	45, // 60: ledgerline.v1.Admin.NoteProgress:output_type -> ledgerline.v1.Progress
+	16, // 61: ledgerline.v1.Admin.Verify:output_type -> ledgerline.v1.VerifyReply
+	53, // 62: ledgerline.v1.Admin.CheckReplicas:output_type -> ledgerline.v1.CheckReplicasReply
+	26, // 63: ledgerline.v1.Admin.Status:output_type -> ledgerline.v1.StatusReply
+	35, // 64: ledgerline.v1.Admin.GiveUp:output_type -> ledgerline.v1.GiveUpReply
+	54, // 65: ledgerline.v1.Admin.Trail:output_type -> ledgerline.v1.TrailReply
+	21, // 66: ledgerline.v1.Admin.Revoke:output_type -> ledgerline.v1.RevokeReply
+	20, // 67: ledgerline.v1.Admin.NewSecret:output_type -> ledgerline.v1.NewSecretReply
+	23, // 68: ledgerline.v1.Admin.Audit:output_type -> ledgerline.v1.AuditReply
+	57, // [57:69] is the sub-list for method output_type
+	45, // [45:57] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name
@@ -3341,6 +3346,7 @@ func file_api_admin_proto_init() {
 	file_api_consistency_proto_init()
 	file_api_data_proto_init()
 	file_api_ids_proto_init()
+	file_api_trail_proto_init()
 	file_api_admin_proto_msgTypes[1].OneofWrappers = []any{
 		(*AlterRequest_CreateTable)(nil),
 		(*AlterRequest_DropTable)(nil),

@@ -27,6 +27,7 @@ const (
 	Admin_CheckReplicas_FullMethodName = "/ledgerline.v1.Admin/CheckReplicas"
 	Admin_Status_FullMethodName        = "/ledgerline.v1.Admin/Status"
 	Admin_GiveUp_FullMethodName        = "/ledgerline.v1.Admin/GiveUp"
+	Admin_Trail_FullMethodName         = "/ledgerline.v1.Admin/Trail"
 	Admin_Revoke_FullMethodName        = "/ledgerline.v1.Admin/Revoke"
 	Admin_NewSecret_FullMethodName     = "/ledgerline.v1.Admin/NewSecret"
 	Admin_Audit_FullMethodName         = "/ledgerline.v1.Admin/Audit"
@@ -54,6 +55,8 @@ type AdminClient interface {
 	// GiveUp declares nodes lost for good, so that their shards go on with the copies that
 	// are left, even if that is one. The operator accepts that writes may be lost with them.
 	GiveUp(ctx context.Context, in *GiveUpRequest, opts ...grpc.CallOption) (*GiveUpReply, error)
+	// Trail reads the transactions that a shard remembers, by which those are found that a loss has left in part.
+	Trail(ctx context.Context, in *TrailRequest, opts ...grpc.CallOption) (*TrailReply, error)
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.
 	Revoke(ctx context.Context, in *RevocationLists, opts ...grpc.CallOption) (*RevokeReply, error)
@@ -151,6 +154,16 @@ func (c *adminClient) GiveUp(ctx context.Context, in *GiveUpRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) Trail(ctx context.Context, in *TrailRequest, opts ...grpc.CallOption) (*TrailReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrailReply)
+	err := c.cc.Invoke(ctx, Admin_Trail_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Revoke(ctx context.Context, in *RevocationLists, opts ...grpc.CallOption) (*RevokeReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeReply)
@@ -203,6 +216,8 @@ type AdminServer interface {
 	// GiveUp declares nodes lost for good, so that their shards go on with the copies that
 	// are left, even if that is one. The operator accepts that writes may be lost with them.
 	GiveUp(context.Context, *GiveUpRequest) (*GiveUpReply, error)
+	// Trail reads the transactions that a shard remembers, by which those are found that a loss has left in part.
+	Trail(context.Context, *TrailRequest) (*TrailReply, error)
 	// Revoke gives every reachable node a list of revoked certificates. It works
 	// while the catalog is down, and the other nodes get the list when they return.
 	Revoke(context.Context, *RevocationLists) (*RevokeReply, error)
@@ -243,6 +258,9 @@ func (UnimplementedAdminServer) Status(context.Context, *StatusRequest) (*Status
 }
 func (UnimplementedAdminServer) GiveUp(context.Context, *GiveUpRequest) (*GiveUpReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method GiveUp not implemented")
+}
+func (UnimplementedAdminServer) Trail(context.Context, *TrailRequest) (*TrailReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Trail not implemented")
 }
 func (UnimplementedAdminServer) Revoke(context.Context, *RevocationLists) (*RevokeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -418,6 +436,24 @@ func _Admin_GiveUp_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Trail_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrailRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Trail(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Trail_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Trail(ctx, req.(*TrailRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevocationLists)
 	if err := dec(in); err != nil {
@@ -510,6 +546,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GiveUp",
 			Handler:    _Admin_GiveUp_Handler,
+		},
+		{
+			MethodName: "Trail",
+			Handler:    _Admin_Trail_Handler,
 		},
 		{
 			MethodName: "Revoke",

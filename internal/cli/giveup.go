@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,16 +60,31 @@ func giveUpCommand() *cobra.Command {
 		for _, risk := range reply.Risks {
 			risks = append(risks, describeRisk(risk)...)
 		}
-		return r.show(map[string]any{"nodes_told": reply.NodesTold, "recorded": reply.Recorded, "risks": risks}, func() {
+		var partial *partialTransactions
+		if slices.ContainsFunc(reply.Risks, losesWrites) {
+			risks = append(risks, "Other shards keep their writes of the transactions that were lost. `ledgerline partial-transactions` lists them.")
+			if reply.Recorded {
+				partial, _ = r.findPartial(ctx, false) // The give-up is made, also if some shard does not serve yet.
+			}
+		}
+		shown := map[string]any{"nodes_told": reply.NodesTold, "recorded": reply.Recorded, "risks": risks, "partial": partial}
+		return r.show(shown, func() {
 			r.say("Told %d nodes to go on without %s.", reply.NodesTold, strings.Join(args, " and "))
 			for _, risk := range risks {
 				r.say("%s", risk)
+			}
+			if partial != nil {
+				r.partial(partial)
 			}
 			if !reply.Recorded {
 				r.say("The catalog is still down, so the other shards have not heard. `ledgerline status` says what it lacks.")
 			}
 		})
 	})
+}
+
+func losesWrites(risk *api.Risk) bool {
+	return risk.Table != "" && risk.Index == "" && len(risk.MinorityLeft) > 0
 }
 
 func describeRisk(risk *api.Risk) (lines []string) {

@@ -57,6 +57,7 @@ func rootCommand() *cobra.Command {
 		replicasCommand(),
 		drainCommand(),
 		giveUpCommand(),
+		partialTransactionsCommand(),
 		apiKeyCommand(),
 		auditLogCommand(),
 	)

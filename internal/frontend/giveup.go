@@ -13,6 +13,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
@@ -92,6 +93,22 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	all := catalog.WithUnrecorded(view, lost, heard)
 	all.Replicas = append(all.Replicas, recorded.GetGivenUp()...)
 	return &api.GiveUpReply{NodesTold: uint32(len(told)), Risks: catalog.Risks(view, all, damaged...), Recorded: err == nil}, nil
+}
+
+// Trail is for the cluster's operators, since an entry has keys of any table.
+func (a admin) Trail(ctx context.Context, req *api.TrailRequest) (*api.TrailReply, error) {
+	b, _, err := a.authorize(ctx, auth.AllTables, api.Grant_ADMIN)
+	if err != nil {
+		return nil, err
+	}
+	if err := version.Require(b.Host.View().Format, version.Format5, "listing partial transactions"); err != nil {
+		return nil, err
+	}
+	if s := b.Host.View().Shard(req.Shard); s == nil || s.Kind != api.Shard_BASE {
+		return nil, api.Errorf(api.Error_NOT_FOUND, "no table has shard %d; if it was just split or merged, run this again", req.Shard)
+	}
+	reply, err := onBehalf{whileListed{b.Host}, ctx}.ask(req.Shard, &wire.Request{Op: &wire.Request_Trail{Trail: req}}, giveUpTimeout)
+	return reply.GetTrail(), err
 }
 
 // checkNotRevoked has the catalog judge the caller, since this node may be cut off and have missed a revocation.

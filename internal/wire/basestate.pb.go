@@ -1331,6 +1331,8 @@ type BaseState struct {
 	EraDue bool `protobuf:"varint,125,opt,name=era_due,json=eraDue,proto3" json:"era_due,omitempty"`
 	// How many eras the shard's ancestors had begun, along the line that has the most.
 	EarlierEras uint32 `protobuf:"varint,126,opt,name=earlier_eras,json=earlierEras,proto3" json:"earlier_eras,omitempty"`
+	// How many bytes of entries the trail of transactions has ever had.
+	TrailEnd uint64 `protobuf:"varint,310,opt,name=trail_end,json=trailEnd,proto3" json:"trail_end,omitempty"`
 	// nil unless changes have ever been captured.
 	Captured *Captured `protobuf:"bytes,50,opt,name=captured,proto3" json:"captured,omitempty"`
 	// The latest results of the newest epoch, in the form of a pack, until there are enough to store.
@@ -1507,6 +1509,13 @@ func (x *BaseState) GetEraDue() bool {
 func (x *BaseState) GetEarlierEras() uint32 {
 	if x != nil {
 		return x.EarlierEras
+	}
+	return 0
+}
+
+func (x *BaseState) GetTrailEnd() uint64 {
+	if x != nil {
+		return x.TrailEnd
 	}
 	return 0
 }
@@ -2660,7 +2669,9 @@ type TxnBranch struct {
 	// The attempt, and the mutations of all the parts. It has no record.
 	Change *Commit `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// One for each record, without an attempt or mutations. That of a check has only a result.
-	Parts         []*Commit `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Commit `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// As in TxnStep.
+	Trail         *api.TrailEntry `protobuf:"bytes,10,opt,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2730,11 +2741,18 @@ func (x *TxnBranch) GetParts() []*Commit {
 	return nil
 }
 
+func (x *TxnBranch) GetTrail() *api.TrailEntry {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
+}
+
 var File_internal_wire_basestate_proto protoreflect.FileDescriptor
 
 const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xd2\x04\n" +
+	"\x1dinternal/wire/basestate.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\"\xd2\x04\n" +
 	"\vBaseCommand\x12/\n" +
 	"\x06commit\x18\x01 \x01(\v2\x17.ledgerline.wire.CommitR\x06commit\x12,\n" +
 	"\x06define\x18\x02 \x01(\v2\x14.ledgerline.v1.TableR\x06define\x12/\n" +
@@ -2851,7 +2869,7 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aminutes\x18\x02 \x01(\rR\aminutes\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12-\n" +
-	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\x85\a\n" +
+	"\x05spans\x18\x05 \x03(\v2\x17.ledgerline.v1.TimeSpanR\x05spans\"\xa3\a\n" +
 	"\tBaseState\x12\x19\n" +
 	"\x03lsn\x18\x01 \x01(\x04B\a\xca\xf3\x18\x03LSNR\x03lsn\x124\n" +
 	"\bresolved\x18\x02 \x01(\v2\x18.ledgerline.wire.AttemptR\bresolved\x12\x12\n" +
@@ -2876,7 +2894,8 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x05dirty\x18* \x01(\v2\x19.ledgerline.wire.DirtyLogR\x05dirty\x12-\n" +
 	"\x06copies\x18+ \x03(\v2\x15.ledgerline.wire.CopyR\x06copies\x12\x17\n" +
 	"\aera_due\x18} \x01(\bR\x06eraDue\x12!\n" +
-	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x125\n" +
+	"\fearlier_eras\x18~ \x01(\rR\vearlierEras\x12\x1c\n" +
+	"\ttrail_end\x18\xb6\x02 \x01(\x04R\btrailEnd\x125\n" +
 	"\bcaptured\x182 \x01(\v2\x19.ledgerline.wire.CapturedR\bcaptured\x12\x1b\n" +
 	"\bgathered\x18\xa0\x01 \x01(\fR\bgathered\x120\n" +
 	"\x06lapses\x18\xa5\x01 \x01(\v2\x17.ledgerline.wire.LapsesR\x06lapses\"W\n" +
@@ -2967,13 +2986,15 @@ const file_internal_wire_basestate_proto_rawDesc = "" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.ledgerline.wire.TxnBranchR\x06commit\x128\n" +
 	"\bdecision\x18\x04 \x01(\v2\x1c.ledgerline.wire.TxnDecisionR\bdecision\x12.\n" +
 	"\x06forget\x18\x05 \x03(\v2\x16.ledgerline.wire.TxnIDR\x06forget\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xd5\x01\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x86\x02\n" +
 	"\tTxnBranch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x17\n" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12/\n" +
 	"\x06change\x18\x04 \x01(\v2\x17.ledgerline.wire.CommitR\x06change\x12-\n" +
-	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.wire.CommitR\x05partsB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
+	"\x05parts\x18\x05 \x03(\v2\x17.ledgerline.wire.CommitR\x05parts\x12/\n" +
+	"\x05trail\x18\n" +
+	" \x01(\v2\x19.ledgerline.v1.TrailEntryR\x05trailB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_basestate_proto_rawDescOnce sync.Once
@@ -3035,6 +3056,7 @@ var file_internal_wire_basestate_proto_goTypes = []any{
 	(*TxnResolution)(nil),     // 42: ledgerline.wire.TxnResolution
 	(*TxnDecision)(nil),       // 43: ledgerline.wire.TxnDecision
 	(*TxnID)(nil),             // 44: ledgerline.wire.TxnID
+	(*api.TrailEntry)(nil),    // 45: ledgerline.v1.TrailEntry
 }
 var file_internal_wire_basestate_proto_depIdxs = []int32{
 	4,  // 0: ledgerline.wire.BaseCommand.commit:type_name -> ledgerline.wire.Commit
@@ -3099,11 +3121,12 @@ var file_internal_wire_basestate_proto_depIdxs = []int32{
 	44, // 59: ledgerline.wire.TxnBranch.id:type_name -> ledgerline.wire.TxnID
 	4,  // 60: ledgerline.wire.TxnBranch.change:type_name -> ledgerline.wire.Commit
 	4,  // 61: ledgerline.wire.TxnBranch.parts:type_name -> ledgerline.wire.Commit
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	45, // 62: ledgerline.wire.TxnBranch.trail:type_name -> ledgerline.v1.TrailEntry
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_basestate_proto_init() }

@@ -502,6 +502,7 @@ func (m *BaseState) CloneVT() *BaseState {
 	r.Dirty = m.Dirty.CloneVT()
 	r.EraDue = m.EraDue
 	r.EarlierEras = m.EarlierEras
+	r.TrailEnd = m.TrailEnd
 	r.Captured = m.Captured.CloneVT()
 	r.Lapses = m.Lapses.CloneVT()
 	if rhs := m.Scans; rhs != nil {
@@ -995,6 +996,13 @@ func (m *TxnBranch) CloneVT() *TxnBranch {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Parts = tmpContainer
+	}
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailEntry }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailEntry)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1816,6 +1824,9 @@ func (this *BaseState) EqualVT(that *BaseState) bool {
 	if !this.Lapses.EqualVT(that.Lapses) {
 		return false
 	}
+	if this.TrailEnd != that.TrailEnd {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2462,6 +2473,13 @@ func (this *TxnBranch) EqualVT(that *TxnBranch) bool {
 				return false
 			}
 		}
+	}
+	if equal, ok := interface{}(this.Trail).(interface{ EqualVT(*api.TrailEntry) bool }); ok {
+		if !equal.EqualVT(that.Trail) {
+			return false
+		}
+	} else if !proto.Equal(this.Trail, that.Trail) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3763,6 +3781,13 @@ func (m *BaseState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrailEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrailEnd))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Lapses != nil {
 		size, err := m.Lapses.MarshalToSizedBufferVT(dAtA[:i])
@@ -5133,6 +5158,28 @@ func (m *TxnBranch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
+	}
 	if len(m.Parts) > 0 {
 		for iNdEx := len(m.Parts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Parts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5776,6 +5823,9 @@ func (m *BaseState) SizeVT() (n int) {
 		l = m.Lapses.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrailEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrailEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6248,6 +6298,16 @@ func (m *TxnBranch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10018,6 +10078,25 @@ func (m *BaseState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrailEnd", wireType)
+			}
+			m.TrailEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrailEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12743,6 +12822,50 @@ func (m *TxnBranch) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Parts = append(m.Parts, &Commit{})
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trail == nil {
+				m.Trail = &api.TrailEntry{}
+			}
+			if unmarshal, ok := interface{}(m.Trail).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trail); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

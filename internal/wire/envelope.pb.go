@@ -645,6 +645,7 @@ type Request struct {
 	//	*Request_TxnStep
 	//	*Request_TxnResolution
 	//	*Request_TxnInquiry
+	//	*Request_Trail
 	//	*Request_Invalidated
 	//	*Request_Wake
 	Op            isRequest_Op `protobuf_oneof:"op"`
@@ -1014,6 +1015,15 @@ func (x *Request) GetTxnInquiry() *TxnID {
 	return nil
 }
 
+func (x *Request) GetTrail() *api.TrailRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Trail); ok {
+			return x.Trail
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetInvalidated() *Position {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Invalidated); ok {
@@ -1174,6 +1184,10 @@ type Request_TxnInquiry struct {
 	TxnInquiry *TxnID `protobuf:"bytes,199,opt,name=txn_inquiry,json=txnInquiry,proto3,oneof"`
 }
 
+type Request_Trail struct {
+	Trail *api.TrailRequest `protobuf:"bytes,310,opt,name=trail,proto3,oneof"`
+}
+
 type Request_Invalidated struct {
 	// From an index shard to a source, in answer to a push that asked for it: this change need be hidden no longer.
 	Invalidated *Position `protobuf:"bytes,165,opt,name=invalidated,proto3,oneof"`
@@ -1249,6 +1263,8 @@ func (*Request_TxnStep) isRequest_Op() {}
 func (*Request_TxnResolution) isRequest_Op() {}
 
 func (*Request_TxnInquiry) isRequest_Op() {}
+
+func (*Request_Trail) isRequest_Op() {}
 
 func (*Request_Invalidated) isRequest_Op() {}
 
@@ -1341,6 +1357,7 @@ type Reply struct {
 	//	*Reply_TransactGet
 	//	*Reply_TxnVote
 	//	*Reply_TxnAborted
+	//	*Reply_Trail
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1618,6 +1635,15 @@ func (x *Reply) GetTxnAborted() bool {
 	return false
 }
 
+func (x *Reply) GetTrail() *api.TrailReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Trail); ok {
+			return x.Trail
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1715,6 +1741,10 @@ type Reply_TxnAborted struct {
 	TxnAborted bool `protobuf:"varint,199,opt,name=txn_aborted,json=txnAborted,proto3,oneof"`
 }
 
+type Reply_Trail struct {
+	Trail *api.TrailReply `protobuf:"bytes,310,opt,name=trail,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1761,11 +1791,13 @@ func (*Reply_TxnVote) isReply_Result() {}
 
 func (*Reply_TxnAborted) isReply_Result() {}
 
+func (*Reply_Trail) isReply_Result() {}
+
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x93\x01\n" +
+	"\x1cinternal/wire/envelope.proto\x12\x0fledgerline.wire\x1a\x11api/catalog.proto\x1a\x11api/changes.proto\x1a\x15api/consistency.proto\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x1dinternal/wire/basestate.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1finternal/wire/consistency.proto\x1a\x19internal/wire/index.proto\x1a\x1binternal/wire/replica.proto\x1a\x17internal/wire/txn.proto\x1a\x1ainternal/wire/verify.proto\"\x93\x01\n" +
 	"\x05Frame\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.ledgerline.wire.EnvelopeR\tenvelopes\x12\x1f\n" +
 	"\vcatalog_era\x18\x02 \x01(\x06R\n" +
@@ -1820,7 +1852,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xf0\x0f\n" +
+	"\x06ANSWER\x10\x03\"\xa6\x10\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1863,13 +1895,14 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\btxn_step\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnStepH\x00R\atxnStep\x12H\n" +
 	"\x0etxn_resolution\x18\xc6\x01 \x01(\v2\x1e.ledgerline.wire.TxnResolutionH\x00R\rtxnResolution\x12:\n" +
 	"\vtxn_inquiry\x18\xc7\x01 \x01(\v2\x16.ledgerline.wire.TxnIDH\x00R\n" +
-	"txnInquiry\x12>\n" +
+	"txnInquiry\x124\n" +
+	"\x05trail\x18\xb6\x02 \x01(\v2\x1b.ledgerline.v1.TrailRequestH\x00R\x05trail\x12>\n" +
 	"\vinvalidated\x18\xa5\x01 \x01(\v2\x19.ledgerline.wire.PositionH\x00R\vinvalidated\x12\x15\n" +
 	"\x04wake\x18\xa6\x01 \x01(\bH\x00R\x04wakeB\x04\n" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xa1\v\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xd5\v\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1902,7 +1935,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ftransact_get\x18\xc4\x01 \x01(\v2\x1f.ledgerline.v1.TransactGetReplyH\x00R\vtransactGet\x126\n" +
 	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
 	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
-	"txnAbortedB\b\n" +
+	"txnAborted\x122\n" +
+	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trailB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -1968,28 +2002,30 @@ var file_internal_wire_envelope_proto_goTypes = []any{
 	(*TxnStep)(nil),                  // 45: ledgerline.wire.TxnStep
 	(*TxnResolution)(nil),            // 46: ledgerline.wire.TxnResolution
 	(*TxnID)(nil),                    // 47: ledgerline.wire.TxnID
-	(*Position)(nil),                 // 48: ledgerline.wire.Position
-	(*api.Error)(nil),                // 49: ledgerline.v1.Error
-	(*api.WriteReply)(nil),           // 50: ledgerline.v1.WriteReply
-	(*api.GetReply)(nil),             // 51: ledgerline.v1.GetReply
-	(*api.ScanReply)(nil),            // 52: ledgerline.v1.ScanReply
-	(*api.QueryReply)(nil),           // 53: ledgerline.v1.QueryReply
-	(*ReadReply)(nil),                // 54: ledgerline.wire.ReadReply
-	(*RefreshesReply)(nil),           // 55: ledgerline.wire.RefreshesReply
-	(*BucketReply)(nil),              // 56: ledgerline.wire.BucketReply
-	(*SampleReply)(nil),              // 57: ledgerline.wire.SampleReply
-	(*CatalogReply)(nil),             // 58: ledgerline.wire.CatalogReply
-	(*ExpectReply)(nil),              // 59: ledgerline.wire.ExpectReply
-	(*InspectReply)(nil),             // 60: ledgerline.wire.InspectReply
-	(*api.CheckReplicasReply)(nil),   // 61: ledgerline.v1.CheckReplicasReply
-	(*ChunkReply)(nil),               // 62: ledgerline.wire.ChunkReply
-	(*ReconcileReply)(nil),           // 63: ledgerline.wire.ReconcileReply
-	(*Pulled)(nil),                   // 64: ledgerline.wire.Pulled
-	(*api.ShardChangesReply)(nil),    // 65: ledgerline.v1.ShardChangesReply
-	(*api.BatchWriteReply)(nil),      // 66: ledgerline.v1.BatchWriteReply
-	(*api.TransactReply)(nil),        // 67: ledgerline.v1.TransactReply
-	(*api.TransactGetReply)(nil),     // 68: ledgerline.v1.TransactGetReply
-	(*TxnVote)(nil),                  // 69: ledgerline.wire.TxnVote
+	(*api.TrailRequest)(nil),         // 48: ledgerline.v1.TrailRequest
+	(*Position)(nil),                 // 49: ledgerline.wire.Position
+	(*api.Error)(nil),                // 50: ledgerline.v1.Error
+	(*api.WriteReply)(nil),           // 51: ledgerline.v1.WriteReply
+	(*api.GetReply)(nil),             // 52: ledgerline.v1.GetReply
+	(*api.ScanReply)(nil),            // 53: ledgerline.v1.ScanReply
+	(*api.QueryReply)(nil),           // 54: ledgerline.v1.QueryReply
+	(*ReadReply)(nil),                // 55: ledgerline.wire.ReadReply
+	(*RefreshesReply)(nil),           // 56: ledgerline.wire.RefreshesReply
+	(*BucketReply)(nil),              // 57: ledgerline.wire.BucketReply
+	(*SampleReply)(nil),              // 58: ledgerline.wire.SampleReply
+	(*CatalogReply)(nil),             // 59: ledgerline.wire.CatalogReply
+	(*ExpectReply)(nil),              // 60: ledgerline.wire.ExpectReply
+	(*InspectReply)(nil),             // 61: ledgerline.wire.InspectReply
+	(*api.CheckReplicasReply)(nil),   // 62: ledgerline.v1.CheckReplicasReply
+	(*ChunkReply)(nil),               // 63: ledgerline.wire.ChunkReply
+	(*ReconcileReply)(nil),           // 64: ledgerline.wire.ReconcileReply
+	(*Pulled)(nil),                   // 65: ledgerline.wire.Pulled
+	(*api.ShardChangesReply)(nil),    // 66: ledgerline.v1.ShardChangesReply
+	(*api.BatchWriteReply)(nil),      // 67: ledgerline.v1.BatchWriteReply
+	(*api.TransactReply)(nil),        // 68: ledgerline.v1.TransactReply
+	(*api.TransactGetReply)(nil),     // 69: ledgerline.v1.TransactGetReply
+	(*TxnVote)(nil),                  // 70: ledgerline.wire.TxnVote
+	(*api.TrailReply)(nil),           // 71: ledgerline.v1.TrailReply
 }
 var file_internal_wire_envelope_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.Frame.envelopes:type_name -> ledgerline.wire.Envelope
@@ -2040,35 +2076,37 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	45, // 45: ledgerline.wire.Request.txn_step:type_name -> ledgerline.wire.TxnStep
 	46, // 46: ledgerline.wire.Request.txn_resolution:type_name -> ledgerline.wire.TxnResolution
 	47, // 47: ledgerline.wire.Request.txn_inquiry:type_name -> ledgerline.wire.TxnID
-	48, // 48: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
-	22, // 49: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
-	49, // 50: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
-	50, // 51: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
-	51, // 52: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
-	52, // 53: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
-	53, // 54: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
-	54, // 55: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
-	26, // 56: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
-	55, // 57: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
-	56, // 58: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
-	57, // 59: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
-	58, // 60: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
-	59, // 61: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
-	60, // 62: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
-	61, // 63: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
-	62, // 64: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
-	63, // 65: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
-	64, // 66: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
-	65, // 67: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	66, // 68: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	67, // 69: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
-	68, // 70: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	69, // 71: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	48, // 48: ledgerline.wire.Request.trail:type_name -> ledgerline.v1.TrailRequest
+	49, // 49: ledgerline.wire.Request.invalidated:type_name -> ledgerline.wire.Position
+	22, // 50: ledgerline.wire.Relay.query:type_name -> ledgerline.v1.QueryRequest
+	50, // 51: ledgerline.wire.Reply.error:type_name -> ledgerline.v1.Error
+	51, // 52: ledgerline.wire.Reply.write:type_name -> ledgerline.v1.WriteReply
+	52, // 53: ledgerline.wire.Reply.get:type_name -> ledgerline.v1.GetReply
+	53, // 54: ledgerline.wire.Reply.scan:type_name -> ledgerline.v1.ScanReply
+	54, // 55: ledgerline.wire.Reply.query:type_name -> ledgerline.v1.QueryReply
+	55, // 56: ledgerline.wire.Reply.read:type_name -> ledgerline.wire.ReadReply
+	26, // 57: ledgerline.wire.Reply.feed:type_name -> ledgerline.wire.Feed
+	56, // 58: ledgerline.wire.Reply.refreshes:type_name -> ledgerline.wire.RefreshesReply
+	57, // 59: ledgerline.wire.Reply.bucket:type_name -> ledgerline.wire.BucketReply
+	58, // 60: ledgerline.wire.Reply.sample:type_name -> ledgerline.wire.SampleReply
+	59, // 61: ledgerline.wire.Reply.catalog:type_name -> ledgerline.wire.CatalogReply
+	60, // 62: ledgerline.wire.Reply.expect:type_name -> ledgerline.wire.ExpectReply
+	61, // 63: ledgerline.wire.Reply.inspect:type_name -> ledgerline.wire.InspectReply
+	62, // 64: ledgerline.wire.Reply.check_replicas:type_name -> ledgerline.v1.CheckReplicasReply
+	63, // 65: ledgerline.wire.Reply.chunk:type_name -> ledgerline.wire.ChunkReply
+	64, // 66: ledgerline.wire.Reply.reconcile:type_name -> ledgerline.wire.ReconcileReply
+	65, // 67: ledgerline.wire.Reply.pulled:type_name -> ledgerline.wire.Pulled
+	66, // 68: ledgerline.wire.Reply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	67, // 69: ledgerline.wire.Reply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	68, // 70: ledgerline.wire.Reply.transact:type_name -> ledgerline.v1.TransactReply
+	69, // 71: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	70, // 72: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
+	71, // 73: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2134,6 +2172,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_TxnStep)(nil),
 		(*Request_TxnResolution)(nil),
 		(*Request_TxnInquiry)(nil),
+		(*Request_Trail)(nil),
 		(*Request_Invalidated)(nil),
 		(*Request_Wake)(nil),
 	}
@@ -2161,6 +2200,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_TransactGet)(nil),
 		(*Reply_TxnVote)(nil),
 		(*Reply_TxnAborted)(nil),
+		(*Reply_Trail)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -634,6 +634,21 @@ func (m *Request_TxnInquiry) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Trail) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Trail)(nil)
+	}
+	r := new(Request_Trail)
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailRequest }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailRequest)
+		}
+	}
+	return r
+}
+
 func (m *Request_Invalidated) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Invalidated)(nil)
@@ -965,6 +980,21 @@ func (m *Reply_TxnAborted) CloneVT() isReply_Result {
 	}
 	r := new(Reply_TxnAborted)
 	r.TxnAborted = m.TxnAborted
+	return r
+}
+
+func (m *Reply_Trail) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Trail)(nil)
+	}
+	r := new(Reply_Trail)
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailReply }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailReply)
+		}
+	}
 	return r
 }
 
@@ -2410,6 +2440,35 @@ func (this *Request_BulkWrite) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Trail) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Trail)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Trail, that.Trail; p != q {
+		if p == nil {
+			p = &api.TrailRequest{}
+		}
+		if q == nil {
+			q = &api.TrailRequest{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.TrailRequest) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Relay) EqualVT(that *Relay) bool {
 	if this == that {
 		return true
@@ -3071,6 +3130,35 @@ func (this *Reply_BulkWrite) EqualVT(thatIface isReply_Result) bool {
 		if equal, ok := interface{}(p).(interface {
 			EqualVT(*api.BatchWriteReply) bool
 		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Trail) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Trail)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Trail, that.Trail; p != q {
+		if p == nil {
+			p = &api.TrailReply{}
+		}
+		if q == nil {
+			q = &api.TrailReply{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.TrailReply) bool }); ok {
 			if !equal.EqualVT(q) {
 				return false
 			}
@@ -4529,6 +4617,39 @@ func (m *Request_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Trail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Trail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5235,6 +5356,39 @@ func (m *Reply_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Trail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Trail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6013,6 +6167,24 @@ func (m *Request_BulkWrite) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Trail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Relay) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6387,6 +6559,24 @@ func (m *Reply_BulkWrite) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.BulkWrite)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Trail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -9207,6 +9397,63 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_BulkWrite{BulkWrite: v}
 			}
 			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Trail); ok {
+				if unmarshal, ok := interface{}(oneof.Trail).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Trail); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TrailRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_Trail{Trail: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10509,6 +10756,63 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_BulkWrite{BulkWrite: v}
+			}
+			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Trail); ok {
+				if unmarshal, ok := interface{}(oneof.Trail).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Trail); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TrailReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_Trail{Trail: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -215,6 +215,8 @@ type TxnStep struct {
 	Others *TxnSize `protobuf:"bytes,290,opt,name=others,proto3" json:"others,omitempty"`
 	// It is the same in all the attempts that a home makes for one request, whose memory counts as that of one job.
 	Job uint64 `protobuf:"fixed64,291,opt,name=job,proto3" json:"job,omitempty"`
+	// What the shard is to remember if the branch commits. It begins with data format 5.
+	Trail *api.TrailEntry `protobuf:"bytes,310,opt,name=trail,proto3" json:"trail,omitempty"`
 	// A later step names the branch that answered the first, since another may have read other records.
 	Branch uint64 `protobuf:"fixed64,8,opt,name=branch,proto3" json:"branch,omitempty"`
 	// With ANNOUNCED: the unique values that the transaction lets go, each as its entry.
@@ -349,6 +351,13 @@ func (x *TxnStep) GetJob() uint64 {
 		return x.Job
 	}
 	return 0
+}
+
+func (x *TxnStep) GetTrail() *api.TrailEntry {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
 }
 
 func (x *TxnStep) GetBranch() uint64 {
@@ -823,11 +832,11 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x19internal/wire/index.proto\"\\\n" +
+	"\x17internal/wire/txn.proto\x12\x0fledgerline.wire\x1a\x0eapi/data.proto\x1a\rapi/ids.proto\x1a\x0fapi/trail.proto\x1a\x19internal/wire/index.proto\"\\\n" +
 	"\x05TxnID\x12\x1f\n" +
 	"\x04home\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x04home\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x06R\x06leader\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x81\x05\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xb3\x05\n" +
 	"\aTxnStep\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.ledgerline.wire.TxnIDR\x02id\x122\n" +
 	"\x04goal\x18\x02 \x01(\x0e2\x1e.ledgerline.wire.TxnStep.StageR\x04goal\x12.\n" +
@@ -845,7 +854,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\bmay_move\x18\n" +
 	" \x01(\bR\amayMove\x121\n" +
 	"\x06others\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.TxnSizeR\x06others\x12\x11\n" +
-	"\x03job\x18\xa3\x02 \x01(\x06R\x03job\x12\x16\n" +
+	"\x03job\x18\xa3\x02 \x01(\x06R\x03job\x120\n" +
+	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailEntryR\x05trail\x12\x16\n" +
 	"\x06branch\x18\b \x01(\x06R\x06branch\x125\n" +
 	"\breleased\x18\t \x03(\v2\x19.ledgerline.wire.MutationR\breleased\">\n" +
 	"\x05Stage\x12\t\n" +
@@ -918,32 +928,34 @@ var file_internal_wire_txn_proto_goTypes = []any{
 	(*TxnOutcome)(nil),       // 7: ledgerline.wire.TxnOutcome
 	(*TxnResolution)(nil),    // 8: ledgerline.wire.TxnResolution
 	(*TxnDecision)(nil),      // 9: ledgerline.wire.TxnDecision
-	(*Mutation)(nil),         // 10: ledgerline.wire.Mutation
-	(*api.WriteRequest)(nil), // 11: ledgerline.v1.WriteRequest
-	(*api.WriteReply)(nil),   // 12: ledgerline.v1.WriteReply
-	(*api.Error)(nil),        // 13: ledgerline.v1.Error
+	(*api.TrailEntry)(nil),   // 10: ledgerline.v1.TrailEntry
+	(*Mutation)(nil),         // 11: ledgerline.wire.Mutation
+	(*api.WriteRequest)(nil), // 12: ledgerline.v1.WriteRequest
+	(*api.WriteReply)(nil),   // 13: ledgerline.v1.WriteReply
+	(*api.Error)(nil),        // 14: ledgerline.v1.Error
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
 	2,  // 0: ledgerline.wire.TxnStep.id:type_name -> ledgerline.wire.TxnID
 	0,  // 1: ledgerline.wire.TxnStep.goal:type_name -> ledgerline.wire.TxnStep.Stage
 	4,  // 2: ledgerline.wire.TxnStep.parts:type_name -> ledgerline.wire.TxnPart
 	6,  // 3: ledgerline.wire.TxnStep.others:type_name -> ledgerline.wire.TxnSize
-	10, // 4: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
-	11, // 5: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
-	1,  // 6: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
-	7,  // 7: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
-	10, // 8: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
-	10, // 9: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
-	6,  // 10: ledgerline.wire.TxnVote.size:type_name -> ledgerline.wire.TxnSize
-	12, // 11: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
-	13, // 12: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
-	2,  // 13: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
-	2,  // 14: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 4: ledgerline.wire.TxnStep.trail:type_name -> ledgerline.v1.TrailEntry
+	11, // 5: ledgerline.wire.TxnStep.released:type_name -> ledgerline.wire.Mutation
+	12, // 6: ledgerline.wire.TxnPart.write:type_name -> ledgerline.v1.WriteRequest
+	1,  // 7: ledgerline.wire.TxnVote.retreat:type_name -> ledgerline.wire.TxnVote.Retreat
+	7,  // 8: ledgerline.wire.TxnVote.outcomes:type_name -> ledgerline.wire.TxnOutcome
+	11, // 9: ledgerline.wire.TxnVote.gained:type_name -> ledgerline.wire.Mutation
+	11, // 10: ledgerline.wire.TxnVote.released:type_name -> ledgerline.wire.Mutation
+	6,  // 11: ledgerline.wire.TxnVote.size:type_name -> ledgerline.wire.TxnSize
+	13, // 12: ledgerline.wire.TxnOutcome.result:type_name -> ledgerline.v1.WriteReply
+	14, // 13: ledgerline.wire.TxnOutcome.refusal:type_name -> ledgerline.v1.Error
+	2,  // 14: ledgerline.wire.TxnResolution.id:type_name -> ledgerline.wire.TxnID
+	2,  // 15: ledgerline.wire.TxnDecision.id:type_name -> ledgerline.wire.TxnID
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }

@@ -74,6 +74,13 @@ func (m *TxnStep) CloneVT() *TxnStep {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailEntry }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailEntry)
+		}
+	}
 	if rhs := m.Released; rhs != nil {
 		tmpContainer := make([]*Mutation, len(rhs))
 		for k, v := range rhs {
@@ -368,6 +375,13 @@ func (this *TxnStep) EqualVT(that *TxnStep) bool {
 		return false
 	}
 	if this.Job != that.Job {
+		return false
+	}
+	if equal, ok := interface{}(this.Trail).(interface{ EqualVT(*api.TrailEntry) bool }); ok {
+		if !equal.EqualVT(that.Trail) {
+			return false
+		}
+	} else if !proto.Equal(this.Trail, that.Trail) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -701,6 +715,30 @@ func (m *TxnStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Job != 0 {
 		i -= 8
@@ -1405,6 +1443,16 @@ func (m *TxnStep) SizeVT() (n int) {
 	if m.Job != 0 {
 		n += 10
 	}
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2090,6 +2138,50 @@ func (m *TxnStep) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Job = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trail == nil {
+				m.Trail = &api.TrailEntry{}
+			}
+			if unmarshal, ok := interface{}(m.Trail).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Trail); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

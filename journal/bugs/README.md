@@ -261,3 +261,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
 - [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
 - [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
+- [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)

@@ -271,6 +271,7 @@ func (b *branch) hasIntentsAt(index api.ShardID) bool {
 func (b *branch) close(timeUs int64) *wire.TxnBranch {
 	b.closeAttempt(b.whole)
 	logged := &wire.TxnBranch{Change: b.whole.commit, TimeUs: timeUs, Parts: make([]*wire.Commit, len(b.writes))}
+	logged.Trail = b.step.Trail
 	for i, w := range b.writes {
 		w.commit.Attempt = nil
 		logged.Parts[i], logged.TimeUs = w.commit, max(logged.TimeUs, w.commit.Capture.GetTimeUs())

@@ -159,6 +159,8 @@ func (l *leader) Serve(req *shard.Request) {
 		l.term.Barrier(req, func() { l.feeder.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
 		l.term.Barrier(req, func() { l.reads.expect(req, op.Expect) })
+	case *wire.Request_Trail:
+		l.term.Barrier(req, func() { l.readTrail(req, op.Trail.GetFrom()) })
 	case *wire.Request_Repair:
 		l.repair(req, op.Repair)
 	case *wire.Request_Sample:

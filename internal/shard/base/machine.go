@@ -35,6 +35,7 @@ const (
 	tombstonePrefix   = layout.TombstonePrefix // + key → wire.Tombstone
 	undoPrefix        = 'u'                    // + epoch + key + version → wire.Undo
 	localPrefix       = 'x'                    // + a local index's position (1 byte) + entry key → 1
+	trailPrefix       = 'y'                    // + the bytes of all earlier entries → api.TrailEntry
 	ledgerPrefix      = 'z'                    // + what package txn adds → prepared branches and decisions
 )
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/base/locks"
+	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/shard/base/txn"
 	"github.com/ledgerline/ledgerline/internal/sys/invariant"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -63,6 +64,9 @@ func (m *machine) fixLeastTime(b *wire.TxnBranch) {
 // applyBranch gives all of a branch's records one LSN, and the transaction's commit time.
 func (m *machine) applyBranch(b *wire.TxnBranch, timeline uint64) *wire.TxnBranch {
 	m.takeLSN(timeline)
+	if b.Trail != nil { // The trail stays behind at a split, so the dirty log must not have it.
+		m.state.TrailEnd = trail.Rows(trailPrefix).Append(m.space, m.state.TrailEnd, b.Trail)
+	}
 	if m.state.Dirty != nil {
 		defer m.logDirtyRows()()
 	}
@@ -176,4 +180,11 @@ func (l *leader) afterPrepared(req *shard.Request, then func()) {
 	if !l.txns.DelaysRead(req, showsAll, again) {
 		then()
 	}
+}
+
+// readTrail answers with every transaction that any shard had shown before the request came.
+func (l *leader) readTrail(req *shard.Request, from uint64) {
+	l.afterPrepared(req, func() {
+		req.Reply(&wire.Reply{Result: &wire.Reply_Trail{Trail: trail.Rows(trailPrefix).Read(l.space, from)}})
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/shard/base/trail"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -37,6 +38,8 @@ type attempt struct {
 	sites       []*site
 	fingerprint uint64
 	digest      []byte
+	// entry is for the shards' trails. It is nil before data format 5.
+	entry *api.TrailEntry
 	// onlyChecks says that the attempt is served as a transactional get is. It logs nothing, since its caller may only read.
 	onlyChecks bool
 	// giveUpAt is 0 unless a round is under way.
@@ -68,7 +71,7 @@ func (t *transaction) begin(sites []*site) {
 	}
 	if t.writes != nil && !version.Lacks(h.term.View().Format, version.Format5) {
 		digest := schema.TransactionDigest(t.writes)
-		a.digest = digest[:]
+		a.digest, a.entry = digest[:], a.trailEntry()
 		a.onlyChecks = !slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
 	}
 	switch {
@@ -81,6 +84,19 @@ func (t *transaction) begin(sites []*site) {
 	default:
 		a.round(a.others(), wire.TxnStep_PREPARED, func() { a.round(a.own(), wire.TxnStep_ANNOUNCED, a.commit) })
 	}
+}
+
+func (a *attempt) trailEntry() *api.TrailEntry {
+	entry := &api.TrailEntry{Leader: a.id.Leader, Sequence: a.id.Sequence, RequestId: a.writes.RequestId}
+	entry.TimeMs = a.home.term.Wall().UnixMilli()
+	for _, s := range a.sites {
+		for _, part := range s.parts {
+			if part.Write.Op != api.WriteRequest_CHECK {
+				entry.Writes = append(entry.Writes, &api.TrailWrite{Shard: s.shard, Table: s.table, Key: part.Key})
+			}
+		}
+	}
+	return entry
 }
 
 func (a *attempt) others() []*site { return a.sites[:len(a.sites)-1] }
@@ -217,6 +233,7 @@ func (a *attempt) step(s *site, goal wire.TxnStep_Stage, released []*wire.Mutati
 		step.RequestId, step.Stamped, step.Fingerprint = a.writes.GetRequestId(), a.writes.GetStamped(), a.fingerprint
 		step.StampedRetry = step.Stamped && a.writes.Retry && !version.Lacks(a.home.term.View().Format, version.Format5)
 		step.Digest, step.OnlyChecks = a.digest, a.onlyChecks
+		step.Trail = trail.EntryFor(s.shard, a.entry)
 		step.MaxReplyBytes = a.writes.GetMaxReplyBytes()
 		step.MayMove = a.writes.GetMayMove() && !a.writes.Retry && !a.committed && s.shard != a.home.shard
 	}

@@ -1702,9 +1702,11 @@ type RevocationLists struct {
 	// credentials again from then on. It takes a rescue certificate.
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// A node says that it may lack revocations, since its directory is new or was restored.
-	InDoubt       bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InDoubt bool `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// A node gives the SHA-256 of its derivation key.
+	DerivationHash []byte `protobuf:"bytes,4,opt,name=derivation_hash,json=derivationHash,proto3" json:"derivation_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevocationLists) Reset() {
@@ -1758,6 +1760,13 @@ func (x *RevocationLists) GetInDoubt() bool {
 	return false
 }
 
+func (x *RevocationLists) GetDerivationHash() []byte {
+	if x != nil {
+		return x.DerivationHash
+	}
+	return nil
+}
+
 type NewSecretRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1795,8 +1804,11 @@ func (*NewSecretRequest) Descriptor() ([]byte, []int) {
 }
 
 type NewSecretReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Secret string                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The key must be created with this, for nodes to check its signatures in DynamoDB's protocol.
+	// It is empty unless all nodes have one derivation key.
+	Seed          []byte `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1848,13 @@ func (x *NewSecretReply) GetSecret() string {
 		return x.Secret
 	}
 	return ""
+}
+
+func (x *NewSecretReply) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
 }
 
 type RevokeReply struct {
@@ -3076,14 +3095,16 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aMISSING\x10\x00\x12\t\n" +
 	"\x05EXTRA\x10\x01\x12\x10\n" +
 	"\fWRONG_FIELDS\x10\x02\x12\x0f\n" +
-	"\vUNINDEXABLE\x10\x03\"Z\n" +
+	"\vUNINDEXABLE\x10\x03\"\x83\x01\n" +
 	"\x0fRevocationLists\x12\x10\n" +
 	"\x03pem\x18\x01 \x01(\fR\x03pem\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x19\n" +
-	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"\x12\n" +
-	"\x10NewSecretRequest\"(\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\x12'\n" +
+	"\x0fderivation_hash\x18\x04 \x01(\fR\x0ederivationHash\"\x12\n" +
+	"\x10NewSecretRequest\"<\n" +
 	"\x0eNewSecretReply\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\tR\x06secret\"J\n" +
+	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"J\n" +
 	"\vRevokeReply\x12\x1d\n" +
 	"\n" +
 	"nodes_told\x18\x01 \x01(\rR\tnodesTold\x12\x1c\n" +

@@ -52,6 +52,7 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 	if err != nil {
 		return err
 	}
+	n.noteOriginal()
 	if n.birthmark.Origin() != birthmark.Own {
 		n.Log.Warn("this directory is a copy, so the node only catches up from the others; " +
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
@@ -60,6 +61,17 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 		return birthmark.ForgetWatermarks(n.dataDir.LogDir())
 	}
 	return nil
+}
+
+func (n *node) storeOrigin(origin birthmark.Origin) error {
+	defer n.noteOriginal()
+	return n.birthmark.SetOrigin(origin)
+}
+
+func (n *node) noteOriginal() {
+	if err := n.birthmark.NoteOriginal(); err != nil {
+		n.Log.Warn("cannot note which directory this one was copied from; run `ledgerline disown` on that, or delete it", "error", err)
+	}
 }
 
 // keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.

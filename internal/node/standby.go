@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// standByMisses is how many times in a row the other process must fail to answer.
-	standByMisses = 3
+	// A process that stands by looks for the other every standByLook, until that has not answered for standByFor.
+	standByLook, standByFor = 200 * time.Millisecond, 5 * time.Second
 	// originalLook is how long a start is held up by a former address of the node that is silent.
 	originalLook = time.Second
 	// maxLooksAtOthers bounds the looks at peers that a node does not work with. Each takes two new connections, and
@@ -119,6 +119,8 @@ type superseded struct {
 	self    *wire.Identity
 	address string
 	dialer  *transport.Dialer
+	// copied says that this run began on a copy of the node's files, so that the other may be the original.
+	copied bool
 }
 
 func (s superseded) Error() string {
@@ -127,21 +129,27 @@ func (s superseded) Error() string {
 
 // standBy waits, with its ports closed, for as long as the other process runs, and reports whether to start again.
 // Starting would be safe at any time, since it supersedes the other in turn. But the two would then take turns for ever.
+//
+// The other may have given way at the same moment. The birthmark then decides: an original starts again as soon as the
+// other's port is closed, and a copy leaves it the time for that.
 func (s superseded) standBy(ctx context.Context, log *slog.Logger) bool {
 	log.Error("a copy of this node's disk has been started elsewhere, so this process stands by; stop one of the two", "at", s.address)
-	for misses := 0; misses < standByMisses; misses++ {
-		if !sleep(ctx, time.Second) {
+	for answeredAt := time.Now(); time.Since(answeredAt) < standByFor; {
+		if !sleep(ctx, standByLook) {
 			return false
 		}
-		if s.otherRuns(ctx) {
-			misses = -1
+		runs, closed := s.lookAtOther(ctx)
+		if runs {
+			answeredAt = time.Now()
+		} else if closed && !s.copied {
+			break
 		}
 	}
 	log.Warn("the copy does not answer, so this process starts again")
 	return true
 }
 
-func (s superseded) otherRuns(ctx context.Context) bool {
+func (s superseded) lookAtOther(ctx context.Context) (runs, closed bool) {
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	var found *wire.Identity
@@ -149,5 +157,5 @@ func (s superseded) otherRuns(ctx context.Context) bool {
 		found, err = peer.Identify(ctx, &emptypb.Empty{})
 		return err
 	})
-	return err == nil && found.GetNode().GetStore() == s.self.Node.Store
+	return err == nil && found.GetNode().GetStore() == s.self.Node.Store, err != nil && ctx.Err() == nil
 }

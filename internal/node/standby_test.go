@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/network/grpcutil"
 	"github.com/ledgerline/ledgerline/internal/network/transport"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -63,15 +61,15 @@ func TestANodeAndItsCopyDoNotBothGiveWay(t *testing.T) {
 		_ = copied.lookAgain(view, func(err error) { ended = err })(t.Context(), &api.Node{Id: 2})
 	}
 
-	var broken error
-	if ended != nil {
-		gone, began := servePeer(t, wire.UnimplementedPeerServer{}), time.Now() // Every call to it fails at once.
-		if !(superseded{identity(1), gone, dialer}).standBy(t.Context(), log) {
-			t.Fatal("the original does not start again")
-		}
-		if away := time.Since(began); away > 2*time.Second {
-			broken = fmt.Errorf("the original stood by for %v after its copy had ended: %w", away, ended)
-		}
+	gone := servePeer(t, wire.UnimplementedPeerServer{}) // Every call to it fails at once.
+	ctx, cancel := context.WithCancel(t.Context())
+	copyStarts := make(chan bool)
+	go func() { copyStarts <- superseded{identity(2), gone, dialer, true}.standBy(ctx, log) }()
+	time.Sleep(standByLook) // The copy has a head start.
+	if !(superseded{identity(1), gone, dialer, false}).standBy(ctx, log) {
+		t.Error("the original does not start again")
 	}
-	xfail.Known(t, "a node and its copy both give way", broken)
+	if cancel(); ended == nil || <-copyStarts {
+		t.Errorf("the original does not start again before its copy, which has ended with %v", ended)
+	}
 }

@@ -313,3 +313,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import` chose one of two readings](bug-quotes-swallow-rows.md)
 - [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
+- [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)

@@ -41,8 +41,9 @@ var (
 	inTheEndFile  = moment{`log\.end$`, 4}
 	inATable      = moment{`\.sst$`, 20}
 	inTheManifest = moment{`MANIFEST|syncdir data$`, 12}
+	inARenewal    = moment{`^birthmark$`, 24}
 	inAStart      = moment{`.`, 60}
-	moments       = []moment{inTheLog, inASegment, inAReclaim, inTheEndFile, inATable, inTheManifest}
+	moments       = []moment{inTheLog, inASegment, inAReclaim, inTheEndFile, inATable, inTheManifest, inARenewal}
 )
 
 // A trap waits for a call to the disk of one of some nodes. That call gets the error, or, without one, all those disks lose power.
@@ -67,6 +68,8 @@ type hall struct {
 
 	mu   sync.Mutex
 	trap *trap
+	// renewing has the nodes whose last call in log/ was for the birthmark.
+	renewing map[int]bool
 }
 
 // newHall mounts the disks, and starts nothing.
@@ -74,7 +77,7 @@ func newHall(t *testing.T, nodes int) *hall {
 	cfg := local.Config{Nodes: nodes, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Args: func(int) []string {
 		return append([]string{"--cores", "2", "--memory", "512MiB", "--snapshot-table-size", "16KiB"}, smallLog...)
 	}}
-	h := &hall{lab: lab{ledger: &ledger{t: t}}, cfg: cfg}
+	h := &hall{lab: lab{ledger: &ledger{t: t}}, cfg: cfg, renewing: map[int]bool{}}
 	for i := range nodes {
 		dir := filepath.Join(cfg.Dir, fmt.Sprint("n", i+1))
 		must(t, os.Mkdir(dir, 0o700))
@@ -112,7 +115,16 @@ func (h *hall) whole(status *api.StatusReply) error {
 func (h *hall) fault(node int, call string) syscall.Errno {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// On these disks the birthmark is renewed at every sync. Its calls are a moment of their own, or they would crowd out the others.
+	if strings.Contains(call, " log/") {
+		h.renewing[node] = strings.Contains(call, "birthmark")
+	}
 	t := h.trap
+	if h.renewing[node] && (strings.Contains(call, " log/") || call == "syncdir log") {
+		if call = "birthmark"; t == nil || t.pattern.String() != inARenewal.pattern {
+			return 0
+		}
+	}
 	if t == nil || !slices.Contains(t.nodes, node) || !t.pattern.MatchString(call) {
 		return 0
 	}

@@ -196,7 +196,9 @@ func (f *File) Renew() error {
 func (f *File) replace(origin Origin) error {
 	dir, temp := filepath.Dir(f.path), f.path+".tmp"
 	if origin != Copied && f.original != (identity{}) {
-		_ = noteLeft(f.original) // Many machines have no place for it.
+		if err := os.WriteFile(filepath.Join(dir, leftName(f.original)), nil, 0o600); err != nil {
+			return err
+		}
 		f.original = identity{}
 	}
 	// A file that a crash has left may be in a backup already, so it is not used again.

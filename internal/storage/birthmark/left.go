@@ -17,32 +17,50 @@ import (
 // original counts as a copy if the machine mounts it again. A note only ever adds doubt. Where none can be kept, as in
 // a container or in a move to another machine, the operator has to disown the original.
 
-// maxLeftNotes bounds the notes of one user. The oldest go first.
-const maxLeftNotes = 1024
+const (
+	// leftPrefix begins a note's name. It waits in the copy until a node runs there, since a copy may be adopted and never used.
+	leftPrefix = Name + "-left-"
+	// maxLeftNotes bounds the notes of one user. The oldest go first.
+	maxLeftNotes = 1024
+)
 
-// leftNote returns where the note about a birthmark would be, or "".
-func leftNote(id identity) string {
+// leftDir returns where the machine keeps its notes, or "".
+func leftDir() string {
 	state := os.Getenv("XDG_STATE_HOME")
 	if home, err := os.UserHomeDir(); err == nil {
 		state = cmp.Or(state, filepath.Join(home, ".local", "state"))
 	}
-	if state == "" || id.Born == 0 && id.Handle == 0 { // A later birthmark may get the same inode.
+	if state == "" {
 		return ""
 	}
-	return filepath.Join(state, "ledgerline-left", fmt.Sprintf("%016x", xxhash.Sum64(content{Identity: id}.encode())))
+	return filepath.Join(state, "ledgerline-left")
 }
 
+func leftName(id identity) string {
+	return fmt.Sprintf("%s%016x", leftPrefix, xxhash.Sum64(content{Identity: id}.encode()))
+}
+
+// wasLeft passes over an identity that is only an inode, which a later birthmark may get again.
 func wasLeft(id identity) bool {
-	_, err := os.Stat(leftNote(id))
-	return err == nil
+	_, err := os.Stat(filepath.Join(leftDir(), leftName(id)))
+	return err == nil && (id.Born != 0 || id.Handle != 0)
 }
 
-func noteLeft(id identity) error {
-	note := leftNote(id)
-	if note == "" {
-		return nil
+// NoteOriginal has the machine remember the directory whose place this one has taken, if any.
+func (f *File) NoteOriginal() error {
+	dir := filepath.Dir(f.path)
+	notes, err := named(dir, leftPrefix)
+	for _, note := range notes {
+		if machines := leftDir(); machines != "" {
+			err = errors.Join(err, noteLeft(machines, note))
+		}
+		err = errors.Join(err, os.Remove(filepath.Join(dir, note)))
 	}
-	dir := filepath.Dir(note)
+	return err
+}
+
+func noteLeft(dir, name string) error {
+	note := filepath.Join(dir, name)
 	if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(note, nil, 0o600)); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
@@ -19,6 +20,10 @@ const claimTimeout = 3 * time.Second
 const maxClaimsAtOnce = 32
 
 const awaitIntentsPause = 5 * time.Millisecond
+
+// listBranchesAfter is ample for a transaction whose shards all serve. A value that is listed stays out of use until
+// its index shard is confirmed.
+const listBranchesAfter = 2 * time.Second
 
 // placeIntents places all the marks at once, and meanwhile the claims, one index shard after another.
 // The attempt is decided only when all have ended, since a mark is counted until then (see removal).
@@ -54,8 +59,8 @@ func deadlinePassed() *api.Error { return api.Errorf(api.Error_UNAVAILABLE, "the
 
 // claim calls done once all the claims are granted, one is refused, or the caller has gone.
 //
-// The elements of a list that lie on one index shard are claimed together, and share a commit there. They arrive in
-// order, so two writes seldom each get a value that the other waits for. If they do, claimTimeout ends that.
+// The elements of a list that lie on one index shard are claimed together, and share a commit there. So two writes
+// may each get a value that the other waits for. One of them then gives way (index/unique/claims.go).
 func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 	if len(w.claims) == 0 || w.req.Answered() {
 		done(nil)
@@ -86,10 +91,13 @@ func (l *leader) claim(w *write, done func(refusal *api.Error)) {
 		}
 	}
 	timeout := min(w.req.Deadline-l.term.Now(), claimTimeout)
+	several := (count > 1 || w.inTransaction) && !version.Lacks(l.term.View().Format, version.Format5)
 	for _, claim := range w.claims[:count] {
 		w.intend(claim)
 		failpoint.Hit("claim-sending")
-		l.term.Call(claim.Shard, l.intentFor(claim, w, false), timeout, answered)
+		req := l.intentFor(claim, w, false)
+		req.GetIntent().Several = several
+		l.term.Call(claim.Shard, req, timeout, answered)
 	}
 }
 
@@ -142,18 +150,28 @@ func (l *leader) awaitIntents(req *shard.Request) {
 			open[w], w.pinned = w.commit.Attempt.CloneVT(), true
 		}
 	}
-	l.replyWhenApplied(req, open, branches)
+	l.replyWhenApplied(req, open, branches, l.term.Now()+listBranchesAfter)
 }
 
-func (l *leader) replyWhenApplied(req *shard.Request, open map[*write]*wire.Attempt, branches []*branch) {
+func (l *leader) replyWhenApplied(
+	req *shard.Request, open map[*write]*wire.Attempt, branches []*branch, listAt time.Duration,
+) {
 	maps.DeleteFunc(open, func(w *write, attempt *wire.Attempt) bool {
 		return !w.guard.Holds() || !w.commit.GetAttempt().EqualVT(attempt)
 	})
+	branches = slices.DeleteFunc(branches, func(b *branch) bool { return b.ended })
 	switch {
 	case req.Answered():
-	case len(open) == 0 && !slices.ContainsFunc(branches, func(b *branch) bool { return !b.ended }):
+	case len(open) == 0 && len(branches) == 0:
 		req.Reply(&wire.Reply{})
+	case len(open) == 0 && req.GetAwaitOrListIntents() && l.term.Now() >= listAt:
+		// The homes of these branches may be stalled, and each may have committed there.
+		undecided := &wire.Testimony{Through: l.state.Lsn}
+		for _, b := range branches {
+			undecided.Values = appendTaken(undecided.Values, b.whole.commit.Mutations, req.From.Shard)
+		}
+		req.Reply(&wire.Reply{Result: &wire.Reply_Testimony{Testimony: undecided}})
 	default:
-		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches) })
+		l.term.After(awaitIntentsPause, func() { l.replyWhenApplied(req, open, branches, listAt) })
 	}
 }

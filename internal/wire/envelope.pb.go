@@ -633,6 +633,7 @@ type Request struct {
 	//	*Request_CheckReplicas
 	//	*Request_Repair
 	//	*Request_AwaitIntents
+	//	*Request_AwaitOrListIntents
 	//	*Request_Testify
 	//	*Request_Testimony
 	//	*Request_Reconcile
@@ -907,6 +908,15 @@ func (x *Request) GetAwaitIntents() bool {
 	return false
 }
 
+func (x *Request) GetAwaitOrListIntents() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AwaitOrListIntents); ok {
+			return x.AwaitOrListIntents
+		}
+	}
+	return false
+}
+
 func (x *Request) GetTestify() *Testify {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Testify); ok {
@@ -1132,8 +1142,13 @@ type Request_AwaitIntents struct {
 	AwaitIntents bool `protobuf:"varint,57,opt,name=await_intents,json=awaitIntents,proto3,oneof"`
 }
 
+type Request_AwaitOrListIntents struct {
+	// The same, but transactions are awaited only for a while. The reply's testimony has the values of those that are left.
+	AwaitOrListIntents bool `protobuf:"varint,187,opt,name=await_or_list_intents,json=awaitOrListIntents,proto3,oneof"`
+}
+
 type Request_Testify struct {
-	// From a unique index's shard to each replica of a source that has no leader, and back. Neither has a reply.
+	// From a unique index's shard to each replica of a source that it has yet to catch up with, and back. Neither has a reply.
 	Testify *Testify `protobuf:"bytes,185,opt,name=testify,proto3,oneof"`
 }
 
@@ -1239,6 +1254,8 @@ func (*Request_CheckReplicas) isRequest_Op() {}
 func (*Request_Repair) isRequest_Op() {}
 
 func (*Request_AwaitIntents) isRequest_Op() {}
+
+func (*Request_AwaitOrListIntents) isRequest_Op() {}
 
 func (*Request_Testify) isRequest_Op() {}
 
@@ -1358,6 +1375,7 @@ type Reply struct {
 	//	*Reply_TxnVote
 	//	*Reply_TxnAborted
 	//	*Reply_Trail
+	//	*Reply_Testimony
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1644,6 +1662,15 @@ func (x *Reply) GetTrail() *api.TrailReply {
 	return nil
 }
 
+func (x *Reply) GetTestimony() *Testimony {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_Testimony); ok {
+			return x.Testimony
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -1745,6 +1772,10 @@ type Reply_Trail struct {
 	Trail *api.TrailReply `protobuf:"bytes,310,opt,name=trail,proto3,oneof"`
 }
 
+type Reply_Testimony struct {
+	Testimony *Testimony `protobuf:"bytes,187,opt,name=testimony,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -1792,6 +1823,8 @@ func (*Reply_TxnVote) isReply_Result() {}
 func (*Reply_TxnAborted) isReply_Result() {}
 
 func (*Reply_Trail) isReply_Result() {}
+
+func (*Reply_Testimony) isReply_Result() {}
 
 var File_internal_wire_envelope_proto protoreflect.FileDescriptor
 
@@ -1852,7 +1885,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEARCH\x10\x02\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x03\"\xa6\x10\n" +
+	"\x06ANSWER\x10\x03\"\xdc\x10\n" +
 	"\aRequest\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1d\n" +
 	"\n" +
@@ -1881,7 +1914,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\ainspect\x18\x15 \x01(\v2\x18.ledgerline.wire.InspectH\x00R\ainspect\x12L\n" +
 	"\x0echeck_replicas\x18- \x01(\v2#.ledgerline.v1.CheckReplicasRequestH\x00R\rcheckReplicas\x121\n" +
 	"\x06repair\x18\x16 \x01(\v2\x17.ledgerline.wire.RepairH\x00R\x06repair\x12%\n" +
-	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x125\n" +
+	"\rawait_intents\x189 \x01(\bH\x00R\fawaitIntents\x124\n" +
+	"\x15await_or_list_intents\x18\xbb\x01 \x01(\bH\x00R\x12awaitOrListIntents\x125\n" +
 	"\atestify\x18\xb9\x01 \x01(\v2\x18.ledgerline.wire.TestifyH\x00R\atestify\x12;\n" +
 	"\ttestimony\x18\xba\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimony\x12\x1e\n" +
 	"\treconcile\x18G \x01(\bH\x00R\treconcile\x12+\n" +
@@ -1902,7 +1936,7 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\x02op\"T\n" +
 	"\x05Relay\x121\n" +
 	"\x05query\x18\x01 \x01(\v2\x1b.ledgerline.v1.QueryRequestR\x05query\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\rR\aqueries\"\xd5\v\n" +
+	"\aqueries\x18\x02 \x01(\rR\aqueries\"\x92\f\n" +
 	"\x05Reply\x12*\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.ledgerline.v1.ErrorR\x05error\x12\x1a\n" +
 	"\bfollower\x18\x02 \x01(\bR\bfollower\x12\"\n" +
@@ -1936,7 +1970,8 @@ const file_internal_wire_envelope_proto_rawDesc = "" +
 	"\btxn_vote\x18\xc5\x01 \x01(\v2\x18.ledgerline.wire.TxnVoteH\x00R\atxnVote\x12\"\n" +
 	"\vtxn_aborted\x18\xc7\x01 \x01(\bH\x00R\n" +
 	"txnAborted\x122\n" +
-	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trailB\b\n" +
+	"\x05trail\x18\xb6\x02 \x01(\v2\x19.ledgerline.v1.TrailReplyH\x00R\x05trail\x12;\n" +
+	"\ttestimony\x18\xbb\x01 \x01(\v2\x1a.ledgerline.wire.TestimonyH\x00R\ttestimonyB\b\n" +
 	"\x06resultB0Z.github.com/ledgerline/ledgerline/internal/wireb\x06proto3"
 
 var (
@@ -2102,11 +2137,12 @@ var file_internal_wire_envelope_proto_depIdxs = []int32{
 	69, // 71: ledgerline.wire.Reply.transact_get:type_name -> ledgerline.v1.TransactGetReply
 	70, // 72: ledgerline.wire.Reply.txn_vote:type_name -> ledgerline.wire.TxnVote
 	71, // 73: ledgerline.wire.Reply.trail:type_name -> ledgerline.v1.TrailReply
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	38, // 74: ledgerline.wire.Reply.testimony:type_name -> ledgerline.wire.Testimony
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_envelope_proto_init() }
@@ -2160,6 +2196,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Request_CheckReplicas)(nil),
 		(*Request_Repair)(nil),
 		(*Request_AwaitIntents)(nil),
+		(*Request_AwaitOrListIntents)(nil),
 		(*Request_Testify)(nil),
 		(*Request_Testimony)(nil),
 		(*Request_Reconcile)(nil),
@@ -2201,6 +2238,7 @@ func file_internal_wire_envelope_proto_init() {
 		(*Reply_TxnVote)(nil),
 		(*Reply_TxnAborted)(nil),
 		(*Reply_Trail)(nil),
+		(*Reply_Testimony)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -492,6 +492,15 @@ func (m *Request_AwaitIntents) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AwaitOrListIntents) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AwaitOrListIntents)(nil)
+	}
+	r := new(Request_AwaitOrListIntents)
+	r.AwaitOrListIntents = m.AwaitOrListIntents
+	return r
+}
+
 func (m *Request_Testify) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Testify)(nil)
@@ -995,6 +1004,15 @@ func (m *Reply_Trail) CloneVT() isReply_Result {
 			r.Trail = proto.Clone(rhs).(*api.TrailReply)
 		}
 	}
+	return r
+}
+
+func (m *Reply_Testimony) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Testimony)(nil)
+	}
+	r := new(Reply_Testimony)
+	r.Testimony = m.Testimony.CloneVT()
 	return r
 }
 
@@ -2272,6 +2290,23 @@ func (this *Request_Testimony) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_AwaitOrListIntents) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_AwaitOrListIntents)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AwaitOrListIntents != that.AwaitOrListIntents {
+		return false
+	}
+	return true
+}
+
 func (this *Request_Transact) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_Transact)
 	if !ok {
@@ -2999,6 +3034,31 @@ func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
 		}
 		if q == nil {
 			q = &ReconcileReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Testimony) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Testimony)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Testimony, that.Testimony; p != q {
+		if p == nil {
+			p = &Testimony{}
+		}
+		if q == nil {
+			q = &Testimony{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -4455,6 +4515,25 @@ func (m *Request_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AwaitOrListIntents) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AwaitOrListIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AwaitOrListIntents {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xb
+	i--
+	dAtA[i] = 0xd8
+	return len(dAtA) - i, nil
+}
 func (m *Request_Transact) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5217,6 +5296,27 @@ func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Testimony) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Testimony != nil {
+		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xda
 	}
 	return len(dAtA) - i, nil
 }
@@ -6077,6 +6177,15 @@ func (m *Request_Testimony) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AwaitOrListIntents) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Request_Transact) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6485,6 +6594,18 @@ func (m *Reply_Reconcile) SizeVT() (n int) {
 	_ = l
 	if m.Reconcile != nil {
 		l = m.Reconcile.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Testimony) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Testimony != nil {
+		l = m.Testimony.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9103,6 +9224,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Testimony{Testimony: v}
 			}
 			iNdEx = postIndex
+		case 187:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitOrListIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_AwaitOrListIntents{AwaitOrListIntents: b}
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)
@@ -10525,6 +10667,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 187:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Testimony); ok {
+				if err := oneof.Testimony.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Testimony{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Testimony{Testimony: v}
+			}
+			iNdEx = postIndex
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)

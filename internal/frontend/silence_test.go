@@ -2,10 +2,13 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // A stall shows as a jump of the clock. The last ones come during the last checks.
@@ -31,4 +34,22 @@ func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		clock := func() time.Duration { return time.Since(began) }
+		probe := func(context.Context) error {
+			if clock() > time.Second && clock() < time.Second+watchInterval {
+				return notLost("n2")
+			}
+			return nil
+		}
+		if keepWatch(t.Context(), clock, 3*time.Second, func() error { return nil }, probe) == nil {
+			broken = errors.New("the watch passes")
+		}
+	})
+	xfail.Known(t, "a give-up misses a node that runs for an instant", broken)
 }

@@ -373,3 +373,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [Cases of recovery that we looked at again, and did not fix](bug-recovery-cases-that-stay.md)

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -233,4 +235,17 @@ func TestAPairThatWasGivenUpBehindACutGivesWayAndKeepsItsRecords(t *testing.T) {
 			w.fail("%s lacks a write that was made after the give-up", m)
 		}
 	}
+}
+
+func TestAPairThatWasGivenUpBehindACutStopsServing(t *testing.T) {
+	t.Parallel()
+	w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(6) })
+	id := w.makeOneShard()
+	pair := w.holders(id)[1:]
+	w.cutOffTogether(pair)
+	var broken error
+	if w.giveUpAfterWatch(pair...); w.leadsAndAnswers(id, pair...) {
+		broken = errors.New("the pair still answers")
+	}
+	xfail.Known(t, "nodes that are given up behind a cut go on serving", broken)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -108,4 +109,15 @@ func TestAMemberOfARealClusterIsNeverMisplaced(t *testing.T) {
 	if Misplaced(self.Identity, viewOf(1), peers(0)) || Misplaced(self.Identity, viewOf(3), peers(4)) {
 		t.Error("a peer's cluster stops a good node")
 	}
+}
+
+// The only founder has lost its disk, and the other members are out of reach.
+func TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach(t *testing.T) {
+	founder := blank("n1", 1)
+	founder.Initialized = true
+	var broken error
+	if d, _ := Decide(Evidence{Self: founder.Identity, Peers: []Answer{founder}, Quiet: time.Hour}, 7); d.Genesis != nil {
+		broken = errors.New("it begins a cluster")
+	}
+	xfail.Known(t, "init begins a second cluster", broken)
 }

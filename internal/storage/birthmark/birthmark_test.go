@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func must(t *testing.T, err error) {
@@ -200,4 +202,27 @@ func TestOnlyWhatBothSidesKnowIsCompared(t *testing.T) {
 			t.Errorf("whether %v fits %v should be %v", actual, stored, want)
 		}
 	}
+}
+
+func TestANodesOwnDirectoryOutlastsOneDamagedBirthmark(t *testing.T) {
+	dir, f, _ := marked(t)
+	must(t, os.WriteFile(f.path, []byte("rot"), 0o600))
+	_, err := Open(dir, Required)
+	xfail.Known(t, "a damaged birthmark and a power cut need an operator", err)
+}
+
+func TestAnOriginalThatNobodyHasDisownedIsACopyOnAnotherMachine(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	dir, _, _ := marked(t)
+	copied := t.TempDir()
+	letClockTick()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	moved := demand(t, copied, Copied)
+	must(t, errors.Join(moved.SetOrigin(Own), moved.NoteOriginal()))
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	left, err := Open(dir, Required)
+	if must(t, err); left.Origin() == Own {
+		err = errors.New("it passes for the node's own")
+	}
+	xfail.Known(t, "a directory that was left without disown can become the cluster", err)
 }

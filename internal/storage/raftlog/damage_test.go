@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func summarize(t testing.TB, l *Log) {
@@ -384,4 +386,18 @@ func TestAGapDoesNotBringBackAnEntryThatWasReplacedInIt(t *testing.T) {
 	if l.Align(2, 1); l.LastIndex() != 2 {
 		t.Errorf("the log shows %d entries, though the third is lost", l.LastIndex())
 	}
+}
+
+func TestDamageToTheLastSyncsIsReported(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	s := fill(t, mustOpen(t, cfg), 30).store
+	last := s.directory.name(s.syncer.active.number, segmentSuffix)
+	content := readFile(t, cfg.FS, last)
+	clear(content[s.mu.tail.offset()-100:])
+	writeFile(t, cfg.FS, last, content)
+	var broken error
+	if len(mustOpen(t, cfg).Damage()) == 0 {
+		broken = errors.New("it passes for a torn write")
+	}
+	xfail.Known(t, "damage to a log's last second leaves no trace", broken)
 }

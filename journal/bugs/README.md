@@ -309,3 +309,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)

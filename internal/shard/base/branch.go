@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
@@ -31,6 +32,7 @@ type branch struct {
 	whole *write
 	// ended says that the branch has been applied, or never will be.
 	ended bool
+	memos memos
 }
 
 // branchOf returns the branch that holds a latch and has begun to work, or nil.
@@ -61,10 +63,14 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	b.whole, b.writes = newWrite(b.req, nil), nil
 	b.whole.commit = b.whole.slot.parts.Reset()
 	b.whole.commit.TableVersion = b.table.Version
+	b.memos.work = 0
 
 	var outcomes []*wire.TxnOutcome
 	follows, size, memory := false, &wire.TxnSize{}, 0
 	for i, part := range b.step.Parts {
+		if b.memos.part = i; b.Paused() {
+			return false, nil
+		}
 		g := &b.guards[i]
 		follows = follows || g.Before() != nil
 		outcome, bytes, mayFollow := b.evaluatePart(part, g)
@@ -100,6 +106,8 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 	return true, nil
 }
 
+func (b *branch) Paused() bool { return b.memos.work > expr.MaxWork/2 }
+
 // evaluatePart returns a part's outcome, if it has one already, and how many bytes it takes.
 func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOutcome, size int, mayFollow bool) {
 	if part.Write == nil {
@@ -108,7 +116,7 @@ func (b *branch) evaluatePart(part *wire.TxnPart, g *locks.Guard) (_ *wire.TxnOu
 	}
 
 	w := newWrite(b.req, part.Write)
-	w.key, w.inTransaction, b.writes = part.Key, true, append(b.writes, w)
+	w.key, w.inTransaction, w.memos, b.writes = part.Key, true, &b.memos, append(b.writes, w)
 	id := &api.WriteRequest{RequestId: b.step.RequestId, Stamped: b.step.Stamped}
 	w.request = w.slot.arena.keep(appendRequest(w.slot.arena, b.table, id, w.key))
 	ahead, mayFollow := b.lookAhead(w, g)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
@@ -75,7 +74,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 
 // checkConditions refuses a write whose record is not as it requires.
 func (w *write) checkConditions(old *wire.Stored) (refusal *api.Error) {
-	switch holds, err := new(expr.Evaluator).Holds(w.Condition, old.Record); {
+	switch holds, err := w.holds(old.Record); {
 	case w.IfAbsent && old.Version != 0:
 		refusal = api.Errorf(api.Error_CONDITION_FAILED, "the record exists, at version %d", old.Version)
 	case w.IfVersion != nil && *w.IfVersion != old.Version:
@@ -109,7 +108,7 @@ func (l *leader) makeRecord(w *write, old *wire.Stored) *api.Error {
 		c.Op = wire.Commit_DELETE
 	default:
 		var err error
-		if c.Record, err = new(expr.Evaluator).Update(before, w.WriteRequest); err != nil {
+		if c.Record, err = w.updated(before); err != nil {
 			return shard.AsError(err)
 		}
 		if l.table.NarrowNumbers && len(w.Actions) > 0 {

@@ -1,10 +1,13 @@
 package scenarios
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
@@ -368,6 +371,36 @@ func TestATransactionOfChecksLogsNothing(t *testing.T) {
 	s.put("bob", `"n":7`).succeeds()
 	s.Hold(commits(s.home("ann")))
 	s.Hold(commits(s.home("bob")))
-	s.tryTransaction("ann", 1, true, checkAbsent("ann"), checkAbsent(s.neighbours("bob", 1)[0])).succeeds()
-	s.tryTransaction("ann", 2, true, checkAbsent("ann"), checkAbsent("bob")).gets(api.Error_CONDITION_FAILED)
+	byAReader := func(number uint64, id string) *call {
+		req := transactionOf(s.table, number, checkAbsent("ann"), checkAbsent(id))
+		req.Account, req.GetTransact().Retry = 7, true
+		return s.submit(s.home("ann"), req)
+	}
+	byAReader(1, s.neighbours("bob", 1)[0]).succeeds()
+	byAReader(2, "bob").gets(api.Error_CONDITION_FAILED)
+}
+
+func TestAWritersTransactionOfChecksKeepsItsAnswer(t *testing.T) {
+	s := begin(t)
+	s.transact("ann", 1, checkAbsent("ann")).succeeds()
+	s.put("ann", `"n":7`).succeeds()
+	s.tryTransaction("ann", 1, true, checkAbsent("ann")).succeeds()
+}
+
+func TestACostlyTransactionLetsOthersHaveTheirTurn(t *testing.T) {
+	s := begin(t)
+	lacks := expr.Not(expr.Test(api.Condition_CONTAINS, expr.At(expr.ParsePath("list")), &api.Operand{Value: record.Int(2)}))
+	ids := s.neighbours("ann", 13)
+	var parts []*api.WriteRequest
+	for _, id := range ids[1:] {
+		s.put(id, `"list":[%s1]`, strings.Repeat("1,", 5000)).succeeds()
+		parts = append(parts, addOne(id))
+		parts[len(parts)-1].Condition = expr.And(slices.Repeat([]*api.Condition{lacks}, 20)...)
+	}
+	costly := s.transact("ann", 1, parts...)
+	other := s.put(ids[0], `"n":1`).version()
+	s.expect(other < costly.succeeds().reply.GetTransact().Results[0].Version, "a later write waited for all of it")
+	for _, id := range ids {
+		s.get(id).counts(1)
+	}
 }

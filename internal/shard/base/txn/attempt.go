@@ -12,6 +12,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -69,7 +70,8 @@ func (t *transaction) begin(sites []*site) {
 	if t.writes != nil && !version.Lacks(h.term.View().Format, version.Format5) {
 		digest := schema.TransactionDigest(t.writes)
 		a.digest = digest[:]
-		a.onlyChecks = !slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
+		a.onlyChecks = onlyReads(h.term.View(), quota.Account(t.req.Account)) &&
+			!slices.ContainsFunc(t.writes.Writes, func(w *api.WriteRequest) bool { return w.Op != api.WriteRequest_CHECK })
 	}
 	switch {
 	case t.gets != nil && t.inRounds, a.onlyChecks:
@@ -438,4 +440,10 @@ func (a *attempt) confirm() {
 		}
 		a.succeed(passed)
 	})
+}
+
+// onlyReads reports whether a caller may write to no table, and so must be unable to fill a disk.
+func onlyReads(view *topology.View, account quota.Account) bool {
+	writes := func(g *api.Grant) bool { return g.Right == api.Grant_WRITE || g.Right == api.Grant_ADMIN }
+	return account != 0 && account.IsKey() && !slices.ContainsFunc(view.APIKey(uint32(account)).GetGrants(), writes)
 }

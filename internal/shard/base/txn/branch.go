@@ -128,7 +128,17 @@ func (b *branch) evaluate() {
 	if b.work == nil {
 		b.work = b.owner.store.Begin(b.req, b.step, b.guards)
 	}
+	term := b.owner.term
+	began := term.Now()
 	switch done, err := b.work.Evaluate(b.vote); {
+	case !done && b.work.Paused():
+		term.After(max(term.RestAfter(b.req.Account, term.Now()-began), time.Millisecond), func() {
+			term.Share(b.req, func() {
+				if !b.ended() && !b.resolving {
+					b.evaluate()
+				}
+			})
+		})
 	case !done:
 		b.awaitsFront = true
 	case err != nil:

@@ -57,6 +57,8 @@ type Work interface {
 	// that are gained and let go, to a vote. An error says that the shard takes no transaction at present.
 	// If a guard is behind others, Evaluate may report that it is not done. It is called again once they have left.
 	Evaluate(*wire.TxnVote) (done bool, _ *api.Error)
+	// Paused says that an Evaluate which is not done has used up its turn on the lane, and is to be called again soon.
+	Paused() bool
 	// Announce places the claims and the leave marks. It may call done at once, and does not after Drop.
 	Announce(released []*wire.Mutation, done func(refusal *wire.TxnOutcome))
 	// Prepare logs the branch. It passes on nil if the table's definition has changed meanwhile.

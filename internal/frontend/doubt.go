@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/certs"
 )
 
@@ -51,6 +52,16 @@ func (s *Server) Doubt() error {
 
 // ownRevocations returns what this node tells a peer. Until it has a cluster, it cannot tell whether it is in doubt.
 func (s *Server) ownRevocations() *api.RevocationLists {
-	inDoubt := s.backend.Load() == nil || s.inDoubt.Load() // This is read first, so the lists have all that ended the doubt.
+	b := s.backend.Load()
+	inDoubt := b == nil || s.inDoubt.Load() // This is read first, so the lists have all that ended the doubt.
+	if !inDoubt && !s.toldAll.Load() {
+		inDoubt = s.keysUnconfirmed(b) || !hearsOfRevocations(b.Host.View(), s.Transport.Identity().Node.Id)
+	}
 	return &api.RevocationLists{InDoubt: inDoubt, Pem: s.Certs.Lists(), DerivationHash: s.derivationHash()}
+}
+
+// hearsOfRevocations reports whether no revocation succeeds without a node. One that is drained may have been off.
+func hearsOfRevocations(view *topology.View, id api.NodeID) bool {
+	n := view.Node(id)
+	return n != nil && n.State == api.Node_ACTIVE
 }

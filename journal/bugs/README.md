@@ -310,3 +310,5 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
+- [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
+- [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)

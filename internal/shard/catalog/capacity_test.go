@@ -101,3 +101,17 @@ func TestNoAmountOfMemoryAdmitsReplicasWithoutEnd(t *testing.T) {
 	}
 	t.Error("every table was admitted")
 }
+
+func TestDroppedTablesThatABackupKeepsCountAgainstTheirName(t *testing.T) {
+	w := sized(t, 1, 128)
+	hold := &api.SetChanges{NewTables: true, Backup: 1, Retention: &api.ChangeRetention{KeepS: 86400}}
+	w.must(w.ask(w.request(&api.AlterRequest{Change: &api.AlterRequest_SetChanges{SetChanges: hold}})).Error)
+	for shards := uint32(400); shards > 0; {
+		if w.ask(w.createTable("greedy", shards)).Error != nil {
+			shards /= 2
+		} else {
+			w.must(w.ask(w.dropTable("greedy")).Error)
+		}
+	}
+	w.must(w.ask(w.createTable("orders", 16)).Error)
+}

@@ -31,7 +31,7 @@ func (l *leader) setReplicas(e *edit, c *api.SetReplicas) *api.Error {
 	if t != nil {
 		wanted := l.layoutOf(t)
 		wanted.replicas = int(c.Replicas)
-		if err := l.checkCapacity(t.Id, wanted); err != nil && wanted.replicas > have {
+		if err := l.checkCapacity(t.Name, wanted); err != nil && wanted.replicas > have {
 			return err
 		}
 		e.table(t.Id).Replicas = c.Replicas

@@ -80,7 +80,7 @@ func (l *leader) setLabels(e *edit, c *api.SetLabels) *api.Error {
 	}
 	labelled := t.CloneVT()
 	if labelled.Labels = labels; labelled.SizeVT() > t.SizeVT() {
-		if err := l.checkCapacity(t.Id, l.layoutOf(labelled)); err != nil {
+		if err := l.checkCapacity(t.Name, l.layoutOf(labelled)); err != nil {
 			return err
 		}
 	}

@@ -107,7 +107,7 @@ func (l *leader) checkShards(t *api.Table, x *api.Index, shards uint32) *api.Err
 		topology.Build(wanted, x.Build).WantedShards = shards
 		wanted.Indexes = slices.DeleteFunc(wanted.Indexes, func(other *api.Index) bool { return other.Replaces == x.Build })
 	}
-	refusal := l.checkCapacity(t.Id, l.layoutOf(wanted))
+	refusal := l.checkCapacity(t.Name, l.layoutOf(wanted))
 	if refusal != nil {
 		refusal.Message = "the old shards stay until the new ones serve, and " + refusal.Message
 	}

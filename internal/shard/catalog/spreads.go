@@ -92,7 +92,7 @@ func spreads(x *api.Index, reports []*wire.Report) []*api.Spread {
 func (l *leader) freeze(t *api.Table, x *api.Index, spreads []*api.Spread) {
 	for room := maxFrozenBytes; room >= minFrozenBytes; room /= 2 {
 		x.Frozen, x.Sampled = widest(x.Definition.Shards, widestWithin(spreads, room)), widestWithin(x.Sampled, room)
-		if l.checkCapacity(t.Id, l.layoutOf(t)) == nil {
+		if l.checkCapacity(t.Name, l.layoutOf(t)) == nil {
 			return
 		}
 	}

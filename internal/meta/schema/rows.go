@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -155,11 +156,22 @@ func (p *Plan) Trim(page *api.QueryReply) {
 	case p.count:
 		page.Count, page.Records, page.Versions = uint64(len(page.Records)), nil, nil
 	case len(p.project) > 0:
-		paths := newPathSet(p.project)
+		paths := newPathSet(withLists(p.project))
 		for i, row := range page.Records {
 			page.Records[i] = paths.project(row)
 		}
 	}
+}
+
+// withLists adds the list for each path that names an item of one. A projection keeps a list whole, so the path leads to the same value.
+func withLists(paths []string) []string {
+	all := slices.Clip(paths)
+	for _, path := range paths {
+		if strings.Contains(path, "[") {
+			all = append(all, expr.ParsePath(path).Dotted)
+		}
+	}
+	return all
 }
 
 // AsScan returns a finished page as one shard's part of a scan, given its rows' keys and the key after which more may lie.

@@ -15,8 +15,10 @@ func refused(format string, args ...any) (record.Value, error) {
 }
 
 // Number parses a number.
-func Number(text string) (record.Value, error) {
-	v, problem := parseNumber(text)
+func Number(text string) (record.Value, error) { return number(text, false) }
+
+func number(text string, wide bool) (record.Value, error) {
+	v, problem := parseNumber(text, wide)
 	if problem != "" {
 		return refused("%s", problem)
 	}
@@ -33,6 +35,17 @@ func Map(doc record.Doc) (record.Value, error) {
 		return refused("Ledgerline reserves a map whose only key is %s, and holds a list of one type", record.SetName)
 	}
 	return v, nil
+}
+
+// notASet is a field that no record has, since its name is not UTF-8.
+var notASet = record.Doc(nil).With("\xff", record.Null())
+
+// PartOfMap makes a value for AppendValue of some of a map's fields. It is spelled as a map even if it has the shape of a set.
+func PartOfMap(fields record.Doc) record.Value {
+	if v := record.Map(fields); !v.IsSet() {
+		return v
+	}
+	return record.Map(slices.Concat(notASet, fields))
 }
 
 // Set makes a set of distinct members.

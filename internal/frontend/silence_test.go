@@ -40,9 +40,15 @@ func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
 	var broken error
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		clock := func() time.Duration { return time.Since(began) }
+		const stallAt, stall = time.Second, 500 * time.Millisecond
+		clock := func() time.Duration {
+			if time.Since(began) < stallAt {
+				return time.Since(began)
+			}
+			return time.Since(began) + stall
+		}
 		probe := func(context.Context) error {
-			if clock() > time.Second && clock() < time.Second+watchInterval {
+			if clock() > stallAt && clock() < stallAt+stall {
 				return notLost("n2")
 			}
 			return nil

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,9 +243,10 @@ func TestAPairThatWasGivenUpBehindACutStopsServing(t *testing.T) {
 	id := w.makeOneShard()
 	pair := w.holders(id)[1:]
 	w.cutOffTogether(pair)
+	w.giveUpAfterWatch(pair...)
 	var broken error
-	if w.giveUpAfterWatch(pair...); w.leadsAndAnswers(id, pair...) {
-		broken = errors.New("the pair still answers")
+	if w.leadsAndAnswers(id, pair...) && w.err != nil && strings.Contains(w.err.Error(), "a deposed leader passed a barrier") {
+		broken, w.err = w.err, nil
 	}
 	xfail.Known(t, "nodes that are given up behind a cut go on serving", broken)
 }

@@ -37,6 +37,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/backup/archive"
 	"github.com/ledgerline/ledgerline/internal/backup/store"
+	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
 const (
@@ -76,6 +77,7 @@ type Backup struct {
 	Options
 	client *client.Client
 	store  *trackedStore
+	pages  *window.Window
 	id     uint64
 	// tables and newTables are as the catalog had them at the start of the round.
 	tables    map[api.TableID]*table
@@ -115,7 +117,7 @@ func Open(ctx context.Context, c *client.Client, s store.Store, options Options)
 		return nil, fmt.Errorf("%v has a backup of another cluster, %s; choose another place", s,
 			api.ClusterName(m.Cluster))
 	}
-	return &Backup{Options: options, client: c, store: &trackedStore{Store: s}, id: m.ID, manifest: m}, nil
+	return &Backup{Options: options, client: c, store: &trackedStore{Store: s}, pages: window.New(), id: m.ID, manifest: m}, nil
 }
 
 // Manifest must not be changed.

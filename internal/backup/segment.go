@@ -86,9 +86,11 @@ func (b *Backup) readPage(ctx context.Context, t *table, s *segment, untilUs int
 	if b.newTables != nil { // The cluster has data format 5.
 		req.Backup.Table = t.TableID
 	}
-	err := persist(ctx, func() (err error) {
-		page, err = b.client.Changes(ctx, req)
-		return err
+	err := persist(ctx, func() error {
+		return b.pages.Do(ctx, func(ctx context.Context) (err error) {
+			page, err = b.client.Changes(ctx, req)
+			return err
+		})
 	})
 	if err == nil && s.cursor == "" {
 		if cursor, _ := changefeed.ParseCursor(page.Cursor); cursor.Table != t.TableID {

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/window"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -68,6 +69,16 @@ func Export(
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	readers := min(segments, maxReaders)
+	link, successes := window.New(), new(atomic.Int64)
+	scan := func(req *api.ScanRequest) (page *api.ScanReply, _ error) {
+		err := persistBeside(ctx, successes, func() error {
+			return link.Do(ctx, func(ctx context.Context) (err error) {
+				page, err = cluster.Scan(ctx, req)
+				return err
+			})
+		})
+		return page, err
+	}
 	var turns []chan exportedPage
 	for first := range readers {
 		pages := make(chan exportedPage, 4)
@@ -79,7 +90,7 @@ func Export(
 				if segments > 1 {
 					req.Segment, req.Segments, req.Bulk = uint32(segment), uint32(segments), true
 				}
-				err = readSegment(ctx, cluster, req, pages)
+				err = readSegment(ctx, scan, req, pages)
 			}
 			return err
 		})
@@ -101,13 +112,12 @@ func Export(
 	return group.Wait()
 }
 
-func readSegment(ctx context.Context, cluster Cluster, req *api.ScanRequest, pages chan<- exportedPage) error {
+func readSegment(
+	ctx context.Context, scan func(*api.ScanRequest) (*api.ScanReply, error), req *api.ScanRequest, pages chan<- exportedPage,
+) error {
 	for {
-		var page *api.ScanReply
-		if err := persist(ctx, func() (err error) {
-			page, err = cluster.Scan(ctx, req)
-			return err
-		}); err != nil {
+		page, err := scan(req)
+		if err != nil {
 			return err
 		}
 		text := make([]byte, 0, page.SizeVT()*5/4)

@@ -39,6 +39,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/stopper"
+	"github.com/ledgerline/ledgerline/internal/sys/window"
 )
 
 const (
@@ -94,13 +95,15 @@ type Dispatcher struct {
 	busy       busyKeys
 	// clockError is how many nanoseconds the wall clock was ahead of the cluster's, when a node last named that.
 	clockError atomic.Int64
+	// loads paces the batches of a restore.
+	loads *window.Window
 }
 
 // New returns a dispatcher with an empty copy of the catalog. It contacts nobody.
 func New(config Config) *Dispatcher {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.Silence = cmp.Or(config.Silence, defaultSilence)
-	d := &Dispatcher{config: config, crew: stopper.New()}
+	d := &Dispatcher{loads: window.New(), config: config, crew: stopper.New()}
 	if config.Loop == nil {
 		d.stripes = make([]stripe, sharedStripes)
 	} else {

@@ -137,7 +137,7 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	}
 	l.expect()
-	l.enqueue(&k.request)
+	k.routed.Bytes = l.enqueue(&k.request)
 	l.waiting[k.request.Id] = k
 	return k.request.Id, nil
 }
@@ -168,15 +168,17 @@ func (l *link) withdraw(id uint64, cancel bool) {
 
 func (l *link) owes() bool { return len(l.waiting) > 0 || l.unheard || l.pinged }
 
-func (l *link) enqueue(req *api.NativeRequest) {
+func (l *link) enqueue(req *api.NativeRequest) (size int) {
 	l.lastID++
 	req.Id = l.lastID*linksPerNode + l.side
-	l.put(req)
+	return l.put(req)
 }
 
-func (l *link) put(req *api.NativeRequest) {
+func (l *link) put(req *api.NativeRequest) (size int) {
+	size = req.SizeVT()
 	// It is serialized at once, so the client holds nothing of its caller's after the call.
-	framed.Put(l.queue, req.SizeVT(), func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
+	framed.Put(l.queue, size, func(message []byte) { _, _ = req.MarshalToSizedBufferVT(message) })
+	return size
 }
 
 // flush writes the queue on the caller's goroutine if it can without waiting.

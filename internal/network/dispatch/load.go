@@ -43,9 +43,13 @@ func (d *Dispatcher) Load(ctx context.Context, req *api.LoadRequest) (left [][]b
 	}
 	for _, b := range batches {
 		if err == nil {
-			k := d.newCall()
-			k.request.Load = &api.LoadRequest{Table: req.Table, Records: b.records}
-			if _, err = k.doAtSpan(ctx, b.span, source); errors.Is(err, errResharded) {
+			err = d.loads.Do(ctx, func(ctx context.Context) error {
+				k := d.newCall()
+				k.request.Load = &api.LoadRequest{Table: req.Table, Records: b.records}
+				_, err := k.doAtSpan(ctx, b.span, source)
+				return err
+			})
+			if errors.Is(err, errResharded) {
 				b.records, err = d.Load(ctx, &api.LoadRequest{Table: req.Table, Records: b.records})
 			}
 		}

@@ -37,6 +37,8 @@ type Call struct {
 
 	// Dwell is how long the shard holds the request on purpose, which is no sign of trouble.
 	Dwell time.Duration
+	// Bytes is the size of a try, if that is known. Request.Send may set it.
+	Bytes int
 	// Write marks a client's write, which takes effect once under its request id.
 	Write bool
 	// Retry says that the caller may have sent the write before.
@@ -56,6 +58,8 @@ type progress struct {
 	tries []Try
 	// Nothing is sent to the leader before pausedUntil, nor to anyone after lastSend.
 	slowAt, pausedUntil, lastSend, deadline time.Duration
+	// probedAt is when it began, or last served as a probe.
+	probedAt time.Duration
 	// dueAt is the earliest of the times, the tries' included, that have yet to come.
 	dueAt time.Duration
 	// heapAt and waitingAt are its places in Router.open and in route.waiting, or -1.

@@ -120,6 +120,7 @@ func New(policy Policy, cluster Cluster, rng *rand.Rand) *Router {
 func (r *Router) Start(c *Call, now time.Duration) {
 	r.now = now
 	c.progress = progress{route: r.routeOf(c.Shard), inDoubt: c.Retry, slowAt: now + c.Dwell + r.slowAfter.At(now), waitingAt: -1, dueAt: Never}
+	c.probedAt = now
 	c.deadline, c.lastSend = now+c.Timeout, now+c.Timeout-c.Margin
 	c.tries = c.space[:0]
 	heap.Push(&r.open, c)

@@ -26,6 +26,8 @@ const (
 	crowd, crowdAfterProbes = 48, 1
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
+	// A call of over largeBytes that its leader has is a probe no oftener than its size allows, or than once in maxLargePause.
+	largeBytes, pausePerByte, maxLargePause = 16 << 10, 4 * time.Microsecond, time.Second
 )
 
 type leaderCache struct {
@@ -214,6 +216,12 @@ func (r *Router) probeAll() {
 	}
 }
 
+// spares reports whether a large call is to be no probe now. Its leader may seem silent only because the link is full, and copies would keep it so.
+func (c *Call) spares(now time.Duration) bool {
+	return c.Bytes > largeBytes && !c.parked && c.find(c.route.leader, 0) >= 0 &&
+		now < c.probedAt+min(time.Duration(c.Bytes)*pausePerByte, maxLargePause)
+}
+
 // probe sends one of the waiting calls to every replica that does not have it. The next probe follows after a
 // pause, and not when this one is answered: a replica may hold it for the length of an election.
 func (r *Router) probe(rt *route) {
@@ -232,7 +240,10 @@ func (r *Router) probe(rt *route) {
 		if r.now < c.pausedUntil || r.now >= min(c.lastSend, c.dueAt) || !lacksLeader && r.now < c.slowAt {
 			continue
 		}
-		if c.parked && rt.probes%failuresToRefresh == 0 {
+		if c.spares(r.now) {
+			continue
+		}
+		if c.probedAt = r.now; c.parked && rt.probes%failuresToRefresh == 0 {
 			r.cluster.RefreshView()
 		}
 		r.goRound(c)

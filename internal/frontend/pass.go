@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // A longer answer than this is turned into JSON on a goroutine, since every lookup on a loop would wait for that.
 const maxLoopReplyBytes = limits.LargeMessage / 2
+
+// The answer to a write is sent whatever its account holds, up to this size. A larger one needs room, or is left for a retry to fetch.
+const maxOverdrawnBytes = 4 << 20
 
 type tableRequest interface {
 	limits.Message
@@ -112,9 +116,19 @@ func settle[Reply limits.Message](
 	ctx context.Context, s *Server, o limits.Outcome, cost time.Duration, reply Reply, err error,
 ) (Reply, error) {
 	switch {
+	case limits.IsLargeRefusal(o.Err):
+		refusal := s.checkStillValid(ctx)
+		if refusal == nil {
+			_, refusal = limits.ReserveReply(ctx, o.Err)
+		}
+		err = cmp.Or(refusal, err)
 	case len(o.Err.GetRecord())+len(o.Err.GetOthers()) > 0:
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * o.Err.SizeVT())
 	case err != nil:
+	case o.Write && reply.SizeVT() > maxOverdrawnBytes:
+		if reply, err = limits.ReserveReply(ctx, reply); err != nil {
+			err = limits.NoMemory().InDoubt()
+		}
 	case o.Write:
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * reply.SizeVT())
 	default:

@@ -5,6 +5,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
+- [Export fails over ten megabits](export-fails-over-ten-megabits.md)
+- [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)
 - [A session outgrows its queries by dropped tables](session-outgrows-its-queries-by-dropped-tables.md)
 - [The first scan of a table that was made again is invalid](first-scan-of-a-table-made-again-is-invalid.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)

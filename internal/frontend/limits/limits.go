@@ -112,6 +112,10 @@ func ReserveReply[Reply Message](ctx context.Context, reply Reply) (none Reply, 
 	return reply, nil
 }
 
+// IsLargeRefusal reports whether an error has many bytes of the records that failed a transaction. Nothing was
+// written, and checks need only the right to read, so it needs room as the reply to a read does.
+func IsLargeRefusal(e *api.Error) bool { return e != nil && e.Item != nil && e.SizeVT() > LargeMessage }
+
 // NoMemory refuses a call for which its account has no room.
 func NoMemory() *api.Error {
 	return Overloaded("this caller's requests and unread replies have taken its share of the node's memory")

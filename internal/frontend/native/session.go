@@ -360,7 +360,7 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil; {
+	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil || limits.IsLargeRefusal(reply.Error); {
 	case refusable && s.Gateway && size > backlogBytes:
 		if own = new(s.Memory.For(account)); !own.Grow(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)

@@ -103,7 +103,16 @@ func (r *Reservation) growLarge(stage Stage, turn *Turn) (pending *Turn, ok bool
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !r.wouldQueue(turn.size) {
+	// A call's own request must not keep its reply from a turn, or that might never fit.
+	own := 0
+	if stage == Reply && !r.released {
+		own = r.size
+		if earlier := r.turn; earlier != nil && earlier.granted && p.held[r.account]-own <= p.capacity/wantDivisor && !p.fits(r.account, turn.size) {
+			earlier.queue.leave(earlier)
+			r.turn, turn.size = nil, turn.size+earlier.size
+		}
+	}
+	if !r.wouldQueue(turn.size, own) {
 		return nil, r.grow(turn.size)
 	}
 	q := p.queues[stage]
@@ -136,12 +145,12 @@ func (r *Reservation) WouldQueue(n int) bool {
 	}
 	r.pool.mu.Lock()
 	defer r.pool.mu.Unlock()
-	return r.wouldQueue(n)
+	return r.wouldQueue(n, 0)
 }
 
-func (r *Reservation) wouldQueue(n int) bool {
+func (r *Reservation) wouldQueue(n, own int) bool {
 	p := r.pool
-	small := p.held[r.account] <= p.capacity/wantDivisor
+	small := p.held[r.account]-own <= p.capacity/wantDivisor
 	return p.queues != nil && !r.released && r.turn == nil && small && (p.used+n > p.capacity/2 || !p.fits(r.account, n))
 }
 

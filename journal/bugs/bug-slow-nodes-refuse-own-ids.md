@@ -24,5 +24,8 @@ It cannot ask the caller either, who may send one id again at any time. Three ca
 
 A quota of early ids would only put the first refusal off, by minutes under load. The same count holds for the catalog, which keeps 4,096 outcomes: an admin who makes more in a minute has the own ids of that table's other admins refused (`TestATablesAdminHasNoChangeOfItsOtherAdminsRefused`, expected to fail).
 
+Two limits were weighed for the catalog, by reasoning alone. If it refused changes while its oldest outcome had a time that is yet to pass, one table's admin could stop the changes of all tables.
+If it limited each account, one key could leave an id that is 55 s ahead, and the ordinary changes of other keys would still push that out.
+
 Each refusal writes nothing, and names [a time that will do](bug-39-clocks-set-right.md). Our clients, commands and nodes draw again by it.
 `TestARightCallersOwnIDIsTakenWhateverTheNodesClocksSayOrHaveSaid` shows the three cases, and is marked as expected to fail.

@@ -219,7 +219,7 @@ func (r *Router) probeAll() {
 // spares reports whether a large call is to be no probe now. Its leader may seem silent only because the link is full, and copies would keep it so.
 func (c *Call) spares(now time.Duration) bool {
 	return c.Bytes > largeBytes && !c.parked && c.find(c.route.leader, 0) >= 0 &&
-		now < c.probedAt+min(time.Duration(c.Bytes)*pausePerByte, maxLargePause)
+		now < c.probedAt+c.Dwell+min(time.Duration(c.Bytes)*pausePerByte, maxLargePause)
 }
 
 // probe sends one of the waiting calls to every replica that does not have it. The next probe follows after a

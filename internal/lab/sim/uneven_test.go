@@ -437,8 +437,11 @@ func (m *machine) lastTerm(id api.ShardID) api.Term {
 // The leader of the term between lacks it, and has a later entry. It must still take the others' vector.
 func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
-		reboots := seed >= 2
+	for seed, staged := uint64(0), 0; staged < 4; seed++ {
+		if seed == 20 {
+			t.Fatal("too few seeds stage the case")
+		}
+		reboots := staged >= 2
 		w, _ := worldWithTables(t, seed, 3)
 		id, _, _ := w.baseShardWith()
 		terms := len(w.truths[id].leaders)
@@ -451,6 +454,10 @@ func TestADeposedLeaderHasNotPassedARestartThatCommittedLate(t *testing.T) {
 		first := w.truths[id].leader().machine
 		term, others := first.lastTerm(id), w.othersThan(first)
 		second, third := others[0], others[1]
+		if second.process.host.WasAbsent() && third.process.host.WasAbsent() {
+			continue // The two would rightly wait for the first, and begin no term between.
+		}
+		staged++
 		second.crash(false)
 		third.crash(false)
 		w.sleep(50 * time.Millisecond)

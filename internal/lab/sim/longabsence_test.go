@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -233,4 +235,18 @@ func TestAPairThatWasGivenUpBehindACutGivesWayAndKeepsItsRecords(t *testing.T) {
 			w.fail("%s lacks a write that was made after the give-up", m)
 		}
 	}
+}
+
+func TestAPairThatWasGivenUpBehindACutStopsServing(t *testing.T) {
+	t.Parallel()
+	w := plainWorld(t, 1, func(s *settings) { s.aim = aimAt(6) })
+	id := w.makeOneShard()
+	pair := w.holders(id)[1:]
+	w.cutOffTogether(pair)
+	w.giveUpAfterWatch(pair...)
+	var broken error
+	if w.leadsAndAnswers(id, pair...) && w.err != nil && strings.Contains(w.err.Error(), "a deposed leader passed a barrier") {
+		broken, w.err = w.err, nil
+	}
+	xfail.Known(t, "nodes that are given up behind a cut go on serving", broken)
 }

@@ -384,3 +384,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
+- [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)

@@ -77,9 +77,13 @@ func (w *world) recovers(load *workload) bool {
 		w.scrub() && w.compareReplicas(func(t *truth) bool { return t.altered })
 }
 
+// outlastLateFaults waits for the faults that the healing itself has begun. A cluster may settle beside one, such as a
+// cut between two machines that share no shard. Reports also take a while to show a loss.
+func (w *world) outlastLateFaults() { w.sleep(max(0, w.undoneAt+healthyLag-w.now)) }
+
 // beginAct waits until no shard counts on a disk that was lost, for only then may the next one be.
 func (w *world) beginAct() bool {
-	w.sleep(max(0, w.undoneAt+healthyLag-w.now)) // Reports take a while to show a loss that came after the healing.
+	w.outlastLateFaults()
 	switch m := w.suspect; {
 	case m.held == 0:
 	case w.absentee == nil && len(w.processes()) > w.view.MostReplicas() && w.chance(70):

@@ -48,31 +48,41 @@ type resharding struct {
 	holdingCutovers bool
 	// No pull is sent before then.
 	pullsHeldUntil time.Duration
-	// scannedAt is when a child last logged a part of its parent's rows that was not the end of them.
-	scannedAt time.Duration
-	// scanned counts the rows of such parts, and begunAgain the copies that were thrown away.
-	scanned, begunAgain int
+	// enlarged says that pulls have their real size for now.
+	enlarged bool
 }
 
-// tinyPulls is so few rows that a thousand take a minute of round trips.
-const tinyPulls = 2
+const (
+	// tinyPulls is so few rows that a thousand take a minute of round trips.
+	tinyPulls = 2
+	// Small pulls are a fault, and end once the cluster has had so long to settle. After a long outage a parent has
+	// some 20,000 rows of results and changes, which would take them minutes.
+	smallPullsLast = settleTimeout / 3
+)
 
-// copiesSlowly reports whether a problem is only a table's resharding, whose copy is advancing, and is slow
-// because this schedule has made its pulls small. A shard that is amiss is reported first, and so gets no more time.
-func (w *world) copiesSlowly(problem string) bool {
+// rowsPerPull returns 0 for the real size.
+func (r *resharding) rowsPerPull() int {
+	if r.enlarged {
+		return 0
+	}
+	return r.pullRows
+}
+
+func (w *world) enlargePulls() { w.sizePulls(true) }
+func (w *world) restorePulls() { w.sizePulls(false) }
+
+func (w *world) sizePulls(enlarged bool) {
 	r := w.resharding
-	isTheProblem := func(t *api.Table) bool { return len(t.Steps) > 0 && w.reshardProblem(t) == problem }
-	return r != nil && r.pullRows != 0 && w.now-r.scannedAt < time.Second &&
-		slices.ContainsFunc(w.view.Tables(), isTheProblem)
-}
-
-// keepsPace returns a test of whether, since this call, no copy has begun again and the scans have brought at least
-// four full pulls a second.
-func (w *world) keepsPace() func() bool {
-	r, since := w.resharding, w.now
-	scanned, begunAgain := r.scanned, r.begunAgain
-	return func() bool {
-		return r.begunAgain == begunAgain && r.scanned-scanned >= 4*r.pullRows*int((w.now-since)/time.Second)
+	if r == nil || r.enlarged == enlarged {
+		return
+	}
+	r.enlarged = enlarged
+	for _, p := range w.processes() {
+		for _, replica := range p.replicas {
+			if replica.kind == api.Shard_BASE {
+				replica.Machine.(interface{ SetPullRows(int) }).SetPullRows(r.rowsPerPull())
+			}
+		}
 	}
 }
 

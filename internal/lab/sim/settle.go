@@ -14,14 +14,7 @@ const pollInterval = 100 * time.Millisecond
 
 // settle waits until nothing is amiss, and fails the schedule if that takes too long.
 func (w *world) settle(when string) bool {
-	earnedMoreTime := func() bool { return true }
-	if r := w.resharding; r != nil && r.pullRows != tinyPulls {
-		earnedMoreTime = w.keepsPace()
-	}
-	// While clients write, a single look may meet the mark of a write under way, which would hide a slow copy.
-	var onlyCopyingAt time.Duration
-	// A copy that sends the same rows again and again would keep its pace for ever.
-	lastChance := w.now + 4*settleTimeout
+	defer w.restorePulls()
 	for deadline := w.now + settleTimeout; w.err == nil; w.sleep(pollInterval) {
 		reports := w.reports()
 		problem := w.problem(reports)
@@ -40,11 +33,8 @@ func (w *world) settle(when string) bool {
 			w.mendDuplicates()
 			w.settleDisputes(reports)
 		}
-		if w.copiesSlowly(problem) {
-			onlyCopyingAt = w.now
-		}
-		if w.now > deadline && w.now < lastChance && w.now-onlyCopyingAt < time.Second && earnedMoreTime() {
-			deadline, earnedMoreTime = deadline+settleTimeout, w.keepsPace()
+		if w.now > deadline-settleTimeout+smallPullsLast {
+			w.enlargePulls()
 		}
 		if w.now > deadline {
 			w.tellReplicas(reports)

@@ -392,6 +392,7 @@ func (w *world) play(calm func(*workload)) {
 		w.playActs(load)
 	}
 	if w.err == nil {
+		w.outlastLateFaults()
 		if w.awaitAway(); w.expiry != nil {
 			w.sleep(randgen.ExpiryTime - healthyLag)
 		}

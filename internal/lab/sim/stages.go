@@ -87,11 +87,6 @@ func (w *watched) noteParent(table *api.Table) {
 // noteFill is called as the first replica of a child logs a pull. Once it serves, it is held to all that its parents have promised.
 func (w *watched) noteFill(answer *wire.Pulled) {
 	t, view := w.truth, w.process.view
-	if r := w.process.resharding; r != nil && len(answer.To.GetCursor()) > 0 {
-		r.scannedAt, r.scanned = w.process.now, r.scanned+len(answer.Scanned)
-	} else if r != nil && answer.To == nil {
-		r.begunAgain++
-	}
 	if answer.To == nil {
 		t.finals = nil
 	} else if answer.To.Final != nil {

@@ -3,6 +3,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -32,6 +33,9 @@ type rig struct {
 	cluster *local.Cluster
 	client  *client.Client
 	lastID  atomic.Int64
+	// With mayShed, an insert may be refused as overloaded, and shed counts those.
+	mayShed bool
+	shed    atomic.Int64
 }
 
 func newRig(t testing.TB, nodes, shards int, nodeFlags ...string) *rig {
@@ -50,10 +54,16 @@ func newRig(t testing.TB, nodes, shards int, nodeFlags ...string) *rig {
 func key(id int64) record.Doc { return record.Doc{}.With("id", record.Int(id)) }
 
 // insert creates a new record. A second try that did not meet the first would fail its condition.
-func (r *rig) insert() {
-	if _, err := r.client.Write(context.Background(), &api.WriteRequest{Table: "t", Fields: key(r.lastID.Add(1)), IfAbsent: true}); err != nil {
+func (r *rig) insert() { r.inserts() }
+
+func (r *rig) inserts() bool {
+	_, err := r.client.Write(context.Background(), &api.WriteRequest{Table: "t", Fields: key(r.lastID.Add(1)), IfAbsent: true})
+	if r.mayShed && errors.Is(err, client.ErrOverloaded) {
+		r.shed.Add(1)
+	} else if err != nil {
 		r.Error(err)
 	}
+	return err == nil
 }
 
 func (r *rig) await(what string, holds func() bool) {
@@ -121,14 +131,26 @@ func paced(perSecond int, call func()) (stop func() (calls int64, longest time.D
 func TestNoWriteFailsOrRepeatsWhileNodesDo(t *testing.T) {
 	// The writes keep coming however short of CPU the nodes are. So they get the manual's setting for throttled
 	// machines, and any refusal that is left is the faults' doing.
-	r := newRig(t, 3, 12, "--shed-after", "2s")
+	newRig(t, 3, 12, "--shed-after", "2s").writeThroughFaults()
+}
+
+// Nodes that are short of CPU rightly refuse writes by default. Those must leave no record, and all others must succeed.
+func TestAFailoverWithDefaultAdmissionAtWorstShedsWrites(t *testing.T) {
+	r := newRig(t, 3, 12)
+	r.mayShed = true
+	r.writeThroughFaults()
+	t.Logf("%d of %d writes were shed", r.shed.Load(), r.lastID.Load())
+}
+
+func (r *rig) writeThroughFaults() {
+	t := r.TB
 	stop := sync.OnceValues(paced(300, r.insert))
 	defer stop()
 	for node, fault := range faults {
 		r.settle()
 		fault.strike(r.cluster, node)
 		for range 100 {
-			r.insert()
+			r.await("a write is taken", r.inserts)
 		}
 		if err := fault.recover(r.cluster, node); err != nil {
 			t.Fatal(err)
@@ -142,8 +164,8 @@ func TestNoWriteFailsOrRepeatsWhileNodesDo(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if found != r.lastID.Load() {
-		t.Errorf("wrote %d records, and found %d", r.lastID.Load(), found)
+	if written := r.lastID.Load() - r.shed.Load(); found != written {
+		t.Errorf("wrote %d records, and found %d", written, found)
 	}
 }
 

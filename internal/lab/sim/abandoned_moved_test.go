@@ -174,17 +174,25 @@ func (w *lostGiveUp) demand(history string) {
 }
 
 // endStandoffs plays the operator for every shard on the abandoned disk, and reports whether any needed one.
-// That is so where most disks may be old, and none marks the abandoned history as torn.
+// That is so where no disk is known to be current, and none marks the abandoned history as torn.
 func (w *lostGiveUp) endStandoffs() (acted bool) {
 	reports := w.reports()
 	for _, s := range w.view.Shards() {
 		standsOff := func(r *wire.Report) bool { return r.Shard == s.Id && slices.Contains(r.OtherHistory, w.last.disk.node) }
-		if w.mostMayBeOld(s.Id) && slices.ContainsFunc(reports, standsOff) {
+		if w.noneIsCurrent(s.Id) && slices.ContainsFunc(reports, standsOff) {
 			w.giveUpReplicas(s.Id, func(m *machine) bool { return m == w.last })
 			acted = true
 		}
 	}
 	return acted
+}
+
+// noneIsCurrent reports whether every replica of a shard has rebooted, and not rejoined since.
+func (w *world) noneIsCurrent(shard api.ShardID) bool {
+	return !slices.ContainsFunc(w.processes(), func(p *process) bool {
+		meta, _, _ := p.stored(shard)
+		return meta != nil && !meta.Damaged && (!meta.Rejoining || !slices.Contains(w.rebooted, p.node))
+	})
 }
 
 // copyOn returns a machine's replica of a shard, as a loss of power would leave it.

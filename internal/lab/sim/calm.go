@@ -91,16 +91,16 @@ func (l *workload) mustServe(end time.Duration, while string) {
 	patient, persistent := l.newClient("patient"), l.newClient("persistent")
 	patient.timeout, persistent.timeout, persistent.persistent = leasesOver, leasesOver, true
 	for ; l.now < end && l.err == nil; l.sleep(l.upTo(time.Second / 2)) {
+		x, kind := oneOf(l.schedule, l.open, l.byEmail), l.rand.IntN(4)
 		// Only a parent that is being fenced may refuse a try, which the real client then repeats.
 		c := patient
-		if slices.ContainsFunc(l.view.Tables(), func(t *api.Table) bool { return t.WantedShards != 0 || len(t.Steps) > 0 }) {
+		if t := l.view.TableNamed([]string{users, orders, x.Table, x.Table}[kind]); t.WantedShards != 0 || len(t.Steps) > 0 {
 			c = persistent
 		}
 		var last *history.Op
 		done := func() { last = c.lastTry }
-		x := oneOf(l.schedule, l.open, l.byEmail)
 		asked := topology.IndexNamed(l.view.TableNamed(x.Table), x.Name)
-		switch l.rand.IntN(4) {
+		switch kind {
 		case 0:
 			put := l.newWrite(api.WriteRequest_PUT, users, l.key(users), fields{"email": l.anyValue(l.byEmail)})
 			c.writePaced(put, l.now+leasesOver, done)

@@ -42,7 +42,7 @@ func TestWrongClockSchedules(t *testing.T) {
 			w.rest()
 			load.audit()
 			w.await("the audit", func() bool { return load.running == 0 })
-			if err := checker.History(&w.history, checker.Options{Audited: w.err == nil}).Err(); err != nil {
+			if err := checker.History(&w.history, checker.Options{Audited: w.err == nil, WholePages: w.maxChecked == 0}).Err(); err != nil {
 				t.Error(err)
 			}
 		})

@@ -44,7 +44,7 @@ func TestACheckReachesTheLastSpan(t *testing.T) {
 // worldWithSmallSpans passes over the seeds in which no client writes to the shard of baseShardWith.
 // An idle replica saves no state, and so could not be altered.
 func worldWithSmallSpans(t *testing.T) (*world, *workload) {
-	for seed := uint64(1); ; seed++ {
+	for seed := uint64(1); seed <= 10; seed++ {
 		w := plainWorld(t, seed, func(s *settings) { s.checks.SpanBytes = 256 })
 		load := newWorkload(w)
 		load.createTables()
@@ -55,4 +55,6 @@ func worldWithSmallSpans(t *testing.T) (*world, *workload) {
 			return w, load
 		}
 	}
+	t.Fatal("in no seed has the shard taken a write")
+	return nil, nil
 }

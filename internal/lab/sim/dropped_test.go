@@ -84,7 +84,7 @@ func TestNoDuplicateIsTakenWhileALookupCanStillPass(t *testing.T) {
 			break
 		}
 		w.rest()
-		if err := checker.History(&w.history, checker.Options{}).Err(); err != nil {
+		if err := checker.History(&w.history, checker.Options{WholePages: w.maxChecked == 0}).Err(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}

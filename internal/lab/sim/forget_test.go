@@ -38,7 +38,7 @@ func TestAReplicaThatGivesUpItsStateIsRebuilt(t *testing.T) {
 		}
 		load.stopped = true
 		w.await("the clients to finish", func() bool { return load.running == 0 })
-		if err := checker.History(&w.history, checker.Options{}).Err(); err != nil {
+		if err := checker.History(&w.history, checker.Options{WholePages: w.maxChecked == 0}).Err(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}

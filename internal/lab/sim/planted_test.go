@@ -25,8 +25,10 @@ var planted = flag.Bool("planted", false, "build each planted bug, and see that 
 // See journal/testing/planted-bugs.md.
 var bySchedules = flag.Bool("by-schedules", false, "hunt with schedules even where a test is quicker")
 
-// A planted bug may hide for so many seeds, and so long. The time also ends a schedule that the bug has sent into a loop.
-const huntSchedules, huntTime = 20_000, 20 * time.Minute
+var huntSchedules = flag.Int("hunt-schedules", 20_000, "how many seeds a planted bug may hide for")
+
+// A planted bug may hide for so long. The time also ends a schedule that the bug has sent into a loop.
+const huntTime = 20 * time.Minute
 
 // A bug is a file in testdata/planted. Its lines are
 //
@@ -162,7 +164,7 @@ func (b bug) hunt(t *testing.T, in *overlay) {
 	catcher := `--- FAIL: (` + b.test + `)`
 	if b.test == "" {
 		catcher = `(seed \d+) \(replay`
-		run.Args = append(run.Args, "-schedules", fmt.Sprint(huntSchedules), "-kind", b.kind)
+		run.Args = append(run.Args, "-schedules", fmt.Sprint(*huntSchedules), "-kind", b.kind)
 		run.Args = append(run.Args, "-failures", "1", "-only", b.caught)
 	}
 	output, err := run.CombinedOutput()

@@ -91,7 +91,20 @@ func (w *world) inheritsAllIDs() bool {
 	return false
 }
 
+func (w *world) noteStamp(try *api.WriteRequest) {
+	if !try.Stamped {
+		return
+	}
+	if w.firstStamps == nil {
+		w.firstStamps = map[string]time.Time{}
+	}
+	if first, known := w.firstStamps[history.RequestID(try)]; !known || timeIn(try).Before(first) {
+		w.firstStamps[history.RequestID(try)] = timeIn(try)
+	}
+}
+
 func (c *client) noteSent(try *api.WriteRequest) {
+	c.noteStamp(try)
 	if _, known := c.firstRetry[idOf(try)]; try.Retry && !known {
 		c.firstRetry[idOf(try)] = c.now
 	}
@@ -109,6 +122,7 @@ func (c *client) loggedSince(try *api.WriteRequest, sent time.Duration) time.Dur
 
 // recordTry records one try of a write. It is hopeless if the shard no longer knows enough to answer it.
 func (c *client) recordTry(call history.Call, req *api.WriteRequest, reply *api.WriteReply, err error) (op *history.Op, hopeless bool) {
+	c.noteStamp(req) // A try that is held up is recorded before it is sent.
 	if message := asRefusal(err).GetMessage(); history.Untimely(message) && !c.mayBeUntimely(req, message) {
 		c.fail("a request id that was in time was refused: %s", message)
 	}
@@ -133,8 +147,12 @@ func (c *client) mayBeUntimely(req *api.WriteRequest, reason string) bool {
 		return aheadOfSome && (drawn.Sub(c.callersTime()) > schema.MaxClockLead/2 || c.wrongClocks() && !c.audit)
 	case strings.Contains(reason, "created again"):
 		inherited := c.takenAround(c.now, drawn, spread) || c.inheritsAllIDs()
-		if inherited && req.Retry { // Its first try may have been stamped so much earlier.
+		switch {
+		case !inherited || !req.Retry || !req.Stamped:
+		case c.retention > 0 || c.inheritsAllIDs(): // The old table could not list all its calls, so only their times tell.
 			drawn = drawn.Add(-spread)
+		default:
+			drawn = c.firstStamps[history.RequestID(req)]
 		}
 		// A stamp from before the drop is refused whether or not the old table took any.
 		return req.Table == trials && (inherited || req.Stamped) && (c.wrongClocks() || c.trialCreated.IsZero() || drawn.Before(c.trialCreated))

@@ -102,6 +102,8 @@ type world struct {
 	trialCreated time.Time
 	// takenIDs holds when each time in a request id first had a result.
 	takenIDs map[int64]time.Duration
+	// firstStamps holds the earliest time in any try of each stamped request id.
+	firstStamps map[string]time.Time
 	// slowest is the most that any machine's wall clock has been behind.
 	slowest time.Duration
 	// misled says that callers go by the machines' clocks even if those are ahead.

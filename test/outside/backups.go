@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -56,24 +57,32 @@ func (b *backups) insist(ctx context.Context, c *cluster.Cluster, args ...string
 func (b *backups) follow(ctx context.Context) {
 	for pause := 2 * time.Second; load.Rest(ctx, pause); pause = 2*time.Second + rand.N(time.Minute) {
 		try, cancel := context.WithTimeout(ctx, rand.N(time.Minute))
-		_, err := b.cluster.Command(try, "backup", "--to", b.followed(), "--follow", "--every=1s", "--retain=90s")
-		if try.Err() == nil {
-			b.log.Eventf("%v", err)
-		}
+		b.followUntil(try)
 		cancel()
 	}
 }
 
-// finishFollowed runs the followed backup once more, to its end, if every run so far was killed before its first cut.
-func (b *backups) finishFollowed(ctx context.Context) error {
-	_, err := b.drawMoment(ctx)
-	if err != nil && strings.Contains(err.Error(), "the backup is incomplete") {
-		b.log.Eventf("the followed backup has no cut yet, and is run again")
-		ctx, cancel := context.WithTimeout(ctx, time.Minute)
-		defer cancel()
-		_, err = b.cluster.Command(ctx, "backup", "--to", b.followed())
+func (b *backups) followUntil(killed context.Context) {
+	_, err := b.cluster.Command(killed, "backup", "--to", b.followed(), "--follow", "--every=1s", "--retain=90s")
+	if killed.Err() == nil {
+		b.log.Eventf("%v", err)
 	}
-	return err
+}
+
+// finishFollowed follows the healed cluster until the backup has a cut from after this call.
+func (b *backups) finishFollowed(ctx context.Context) error {
+	began, follower := time.Now(), newCrew(ctx)
+	defer follower.finish()
+	follower.Go(func() { b.followUntil(follower.working) })
+	for {
+		_, through, err := b.moments(ctx)
+		if err == nil && through.After(began) {
+			return nil
+		}
+		if time.Since(began) > time.Minute || !load.Rest(ctx, time.Second) {
+			return errors.Join(fmt.Errorf("the followed backup ends at %v, and gets no cut of the healed cluster", through), err)
+		}
+	}
 }
 
 // takeSingles takes backups of one cut each.
@@ -86,11 +95,11 @@ func (b *backups) takeSingles(ctx context.Context) {
 	}
 }
 
-// drawMoment chooses any moment that the followed backup says it has.
-func (b *backups) drawMoment(ctx context.Context) (moment, error) {
+// moments returns the first and the last moment that the followed backup says it has.
+func (b *backups) moments(ctx context.Context) (from, through time.Time, err error) {
 	out, err := b.cluster.Command(ctx, "backup", "verify", "--from", b.followed(), "--json")
 	if err != nil {
-		return moment{}, err
+		return from, through, err
 	}
 	var verified struct {
 		Tables []struct {
@@ -99,16 +108,24 @@ func (b *backups) drawMoment(ctx context.Context) (moment, error) {
 		}
 	}
 	if err := json.Unmarshal(out, &verified); err != nil {
-		return moment{}, err
+		return from, through, err
 	}
-	var from, through time.Time
 	for _, t := range verified.Tables {
 		if t.Table == b.tables[0].Name {
 			from, through = t.From, t.Through
 		}
 	}
 	if through.IsZero() {
-		return moment{}, fmt.Errorf("backup verify lists no moment: %s", out)
+		return from, through, fmt.Errorf("backup verify lists no moment: %s", out)
+	}
+	return from, through, nil
+}
+
+// drawMoment chooses any moment that the followed backup says it has.
+func (b *backups) drawMoment(ctx context.Context) (moment, error) {
+	from, through, err := b.moments(ctx)
+	if err != nil {
+		return moment{}, err
 	}
 	// An older moment could be pruned before its restore ends.
 	at := history.Time(through.Add(-rand.N(min(through.Sub(from), 20*time.Second) + 1)).UnixMicro())

@@ -21,6 +21,7 @@ func (r *run) shake() error {
 		if err := r.cluster.Heal(); err != nil {
 			return err
 		}
+		r.log.NoteMended()
 	}
 	return r.cluster.Shake(r.seed, r.length/8)
 }

@@ -201,6 +201,8 @@ type Log struct {
 	mu     sync.Mutex
 	calls  []Call
 	losses Losses
+	// mended is when the cluster was first healthy after the last loss, or 0 until then.
+	mended Time
 }
 
 // Add records a call, which has ended just now unless it says otherwise.
@@ -212,6 +214,7 @@ func (l *Log) Add(c Call) {
 	defer l.mu.Unlock()
 	l.calls = append(l.calls, c)
 	if c.Loss {
+		l.mended = 0
 		l.losses = append(l.losses, c)
 	}
 }
@@ -229,6 +232,20 @@ func (l *Log) Losses() Losses {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.losses
+}
+
+// NoteMended says that the cluster is healthy again after its losses, and so has rebuilt every index.
+func (l *Log) NoteMended() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mended = Now()
+}
+
+// MendingSince reports whether the cluster has been mending a loss at some instant since a time.
+func (l *Log) MendingSince(since Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.losses) > 0 && (l.mended == 0 || since < l.mended)
 }
 
 // Eventf records and prints a fault, or an operator's step.

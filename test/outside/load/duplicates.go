@@ -12,7 +12,8 @@ import (
 // under each are recorded as a query of that team, and held to the same rules.
 func (t *Table) ListDuplicates(ctx context.Context) {
 	for Rest(ctx, time.Second) {
-		if err := t.listDuplicates(ctx); err != nil && !t.isExcused(err) {
+		sent := history.Now()
+		if err := t.listDuplicates(ctx); err != nil && !t.isExcused(err, sent) {
 			t.Log.Breachf("errors", "the duplicates of %s: %v", t.Name, err)
 		}
 	}

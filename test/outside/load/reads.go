@@ -25,15 +25,15 @@ func (t *Table) read(ctx context.Context, r *history.Read, tokens ...string) err
 	err := t.fetch(ctx, r, tokens)
 	if err == nil {
 		t.Log.Add(history.Call{Sent: sent, Table: t.Name, Read: r})
-	} else if !t.isExcused(err) {
+	} else if !t.isExcused(err, sent) {
 		t.Log.Breachf("errors", "a %s of %s %+v: %v", r.Kind, t.Name, r.Scope, err)
 	}
 	return err
 }
 
 // isExcused reports whether a fault, or the rebuild of an index after a loss, explains a read's error.
-func (t *Table) isExcused(err error) bool {
-	return isPassing(err) || hasCode(err, history.NotReady) && len(t.Log.Losses()) > 0
+func (t *Table) isExcused(err error, sent history.Time) bool {
+	return isPassing(err) || hasCode(err, history.NotReady) && t.Log.MendingSince(sent)
 }
 
 func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) error {

@@ -169,6 +169,9 @@ func (c *Conn) Receive(maxBytes uint32) ([]byte, error) {
 	return message, nil
 }
 
+// Unfinished returns the size of the message in which the last Receive has stopped, or 0.
+func (c *Conn) Unfinished() int { return len(c.message) }
+
 func (c *Conn) allocate(size int) []byte {
 	if c.Allocate != nil {
 		return c.Allocate(size)

@@ -7,8 +7,10 @@ package outbox
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
 const (
@@ -25,7 +27,14 @@ type Queue struct {
 	mu      sync.Mutex
 	batches []*[]byte
 	first   [1]*[]byte // holds the list until that grows
+	meter   drain.Meter
 }
+
+var epoch = time.Now()
+
+type clock struct{}
+
+func (clock) Now() time.Duration { return time.Since(epoch) }
 
 // Batch is one or more pieces in a pooled buffer.
 type Batch struct{ data *[]byte }
@@ -57,6 +66,7 @@ func (q *Queue) PutQuietly(size int, fill func(piece []byte)) {
 	q.mu.Lock()
 	fill(q.extend(size))
 	q.bytes.Add(int64(size))
+	q.meter.Add(size, clock{})
 	q.mu.Unlock()
 }
 
@@ -95,6 +105,16 @@ func newBuffer(capacity int) *[]byte {
 // Bytes returns how much is queued.
 func (q *Queue) Bytes() int { return int(q.bytes.Load()) }
 
+// Wait returns how long a new piece would be queued, or 0 if there is little before it.
+func (q *Queue) Wait() time.Duration {
+	if q.Bytes() <= drain.ShortBytes {
+		return 0
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.meter.Wait(clock{})
+}
+
 // Ready tells the sender to Take until nothing is left.
 func (q *Queue) Ready() <-chan struct{} { return q.ready }
 
@@ -110,6 +130,7 @@ func (q *Queue) Take() (Batch, bool) {
 	q.batches[rest] = nil
 	q.batches = q.batches[:rest]
 	q.bytes.Add(-int64(len(*b)))
+	q.meter.Remove(len(*b), clock{})
 	return Batch{b}, true
 }
 

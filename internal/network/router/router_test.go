@@ -383,3 +383,21 @@ func TestAWriteThatIsInDoubtGoesOnAtAChildAsARetry(t *testing.T) {
 		t.Errorf("it goes on: %t, and as a retry: %t", again, retry)
 	}
 }
+
+// The leader's lane hangs, so its node is up, and it never says that another leads.
+func TestALiveLeaderThatAnswersNothingIsDoubtedInTheEnd(t *testing.T) {
+	d := newDriver(t)
+	d.policy.ProbeLive, d.health[1] = false, Up
+	r := d.start(Call{})
+	for ; !r.done; d.tick() {
+		for _, s := range d.take() {
+			if s.Node == 2 {
+				if d.answer(s, nil); d.now < doubtLiveAfter {
+					t.Errorf("it was doubted after only %v", d.now)
+				}
+				return
+			}
+		}
+	}
+	t.Errorf("the call got %v", r.err)
+}

@@ -24,6 +24,9 @@ const (
 	// If a crowd of shards is sought at once, and one has never answered, then fewer probes show that it is no mere
 	// failover. That is so after a power cut. A crowd alone shows nothing, since one node may lead hundreds of shards.
 	crowd, crowdAfterProbes = 48, 1
+	// A leader whose node is up is trusted until it has answered no call for this long. Its lane may hang,
+	// and then it cannot say that the others have elected another.
+	doubtLiveAfter = 2 * time.Second
 	// maxCandidates bounds the waiting calls that are looked at to find a probe.
 	maxCandidates = 8
 )
@@ -55,6 +58,8 @@ type route struct {
 	probes int
 	// answered says that some leader has.
 	answered bool
+	// doubtAt is when a leader whose node is up is next doubted. It is 0 unless a call has waited since one last answered.
+	doubtAt time.Duration
 }
 
 func (r *Router) routeOf(shard api.ShardID) *route {
@@ -140,7 +145,7 @@ func (r *Router) followHint(rt *route) {
 
 // confirmLeader sends the waiting calls to a leader that has answered, whatever its node's health is thought to be.
 func (r *Router) confirmLeader(rt *route, node api.NodeID) {
-	rt.probes, rt.answered = 0, true
+	rt.probes, rt.answered, rt.doubtAt = 0, true, 0
 	if node == rt.leader && rt.parked == 0 {
 		return
 	}
@@ -168,6 +173,9 @@ func (r *Router) release(rt *route, prepare func(*Call)) {
 
 // search keeps a route probed for as long as calls wait on it. A leader that is lost is looked for at once.
 func (r *Router) search(rt *route) {
+	if rt.doubtAt == 0 {
+		rt.doubtAt = r.now + doubtLiveAfter
+	}
 	if !rt.searching {
 		rt.searching = true
 		r.searching = append(r.searching, rt)
@@ -187,7 +195,7 @@ func (r *Router) probeDue(rt *route) time.Duration {
 	case r.policy.ProbeLive || r.reach(rt.leader) == Unwatched:
 		return rt.slowProbeAt
 	}
-	return Never
+	return max(rt.slowProbeAt, rt.doubtAt)
 }
 
 // probeAll goes through the routes in random order, so that a shard which stays slow holds up no other.
@@ -235,6 +243,7 @@ func (r *Router) probe(rt *route) {
 		if c.parked && rt.probes%failuresToRefresh == 0 {
 			r.cluster.RefreshView()
 		}
+		rt.doubtAt = r.now + doubtLiveAfter
 		r.goRound(c)
 		if rt.leader != 0 {
 			_ = r.sendToLeader(c)

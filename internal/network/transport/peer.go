@@ -30,6 +30,8 @@ type peer struct {
 	// seenUp is signalled when the peer is seen to be up, to cut a backoff short.
 	seenUp  chan struct{}
 	learned atomic.Pointer[sighting]
+	// arriving is set when part of a large frame has come, and cleared by Transport.Arriving.
+	arriving atomic.Bool
 	// unreachable is set while dials fail.
 	unreachable atomic.Bool
 	failedDials int // Only the goroutine that sends uses it.

@@ -118,6 +118,15 @@ func (p *peer) hangUpSides(why error) {
 	}
 }
 
+// wait returns how long a frame would be queued in the fullest of the links.
+func (p *peer) wait() time.Duration {
+	wait := p.outbox.Wait()
+	for link := range p.eachSide {
+		wait = max(wait, link.outbox.Wait())
+	}
+	return wait
+}
+
 // queued returns how many bytes wait in all of the links.
 func (p *peer) queued() int {
 	bytes := p.outbox.Bytes()

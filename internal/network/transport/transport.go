@@ -103,6 +103,12 @@ func (t *Transport) NextSockets() *Sockets { return t.sockets[t.clients.Add(1)%u
 // Queued returns how many bytes wait to be sent to a peer.
 func (t *Transport) Queued(to api.NodeID) int { return t.peer(to).queued() }
 
+// LinkWait returns how long a frame would wait to be sent to a peer, or 0 if there is little before it.
+func (t *Transport) LinkWait(to api.NodeID) time.Duration { return t.peer(to).wait() }
+
+// Arriving reports whether part of a large frame has come from a peer since the last call.
+func (t *Transport) Arriving(from api.NodeID) bool { return t.peer(from).arriving.Swap(false) }
+
 // OnRefusal has a function told of each caller whose handshake fails. It must precede Divert.
 func (t *Transport) OnRefusal(tell func(from net.Addr, err error)) { t.refused = tell }
 

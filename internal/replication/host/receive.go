@@ -73,8 +73,7 @@ func (w *worker) countOpen(req *wire.Request, respond func(*wire.Reply)) func(*w
 
 // hangs reports whether a lane is waiting for a stuck disk, and so cannot even send its callers elsewhere.
 func (w *worker) hangs() bool {
-	h := w.host
-	return h.stuck.Load() && h.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter
+	return w.host.stuck.Load() && w.stalled()
 }
 
 func (w *worker) admit(req *wire.Request) *api.Error {

@@ -89,6 +89,7 @@ func (r *replica) applyCommands(e *raftpb.Entry) {
 			result = r.machine.Apply(command)
 		}
 		if own {
+			t.unapplied.Remove(len(command), t)
 			t.applied(result)
 		}
 	}

@@ -142,8 +142,8 @@ func (t *term) serve(req *shard.Request) {
 	case *wire.Request_CheckReplicas:
 		t.checker.Serve(req)
 	case *wire.Request_Write, *wire.Request_Transact, *wire.Request_BulkWrite:
-		if t.snapshots.HoldsWrites() {
-			req.Fail(shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard))
+		if refusal := t.refuseWrite(req); refusal != nil {
+			req.Fail(refusal)
 			return
 		}
 		t.leader.Serve(req)

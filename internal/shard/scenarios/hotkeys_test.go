@@ -187,3 +187,27 @@ func TestARefusalWhoseCallerHasGoneAsksForNoBarrier(t *testing.T) {
 	ahead.succeedsAtOnce()
 	s.expect(asked.Count() == 0, "a barrier was asked for")
 }
+
+// Each write of a large record takes a commit of its own, so a line of these callers would take twice their timeout.
+func TestABusyLargeRecordRefusesTheWritesThatItCouldNotTakeInTime(t *testing.T) {
+	const callers, commitTime = 100, 2 * timeout / 100
+	s := begin(t)
+	s.put("ann", `"n":0,"filler":%q`, strings.Repeat("x", 40_000)).succeeds()
+	calls, outcomes := make([]*call, callers), map[api.Error_Code]int{}
+	for began := s.Now(); s.Now() < began+6*timeout; {
+		hold := s.Hold(commits(s.home("ann")))
+		for i, c := range calls {
+			if c != nil && c.reply != nil && s.Now() > began+3*timeout {
+				outcomes[c.reply.Error.GetCode()]++
+			}
+			if c == nil || c.reply != nil {
+				calls[i] = s.write("ann", increment("ann"))
+			}
+		}
+		s.Run(commitTime)
+		for _, step := range hold.Steal() {
+			step.Take()
+		}
+	}
+	s.expect(len(outcomes) == 2 && outcomes[0] > 140 && outcomes[api.Error_OVERLOADED] > 0, "the outcomes are %v", outcomes)
+}

@@ -5,7 +5,7 @@
 // the disk without end, and no repair ever sees the error. Later it does not, since a whole lane would wait with it.
 // A read that fails then makes the node start again.
 //
-// It also tells whether reads return at all.
+// It also tells whether reads and writes return at all.
 package reread
 
 import (
@@ -30,33 +30,21 @@ type FS struct {
 	vfs.FS
 	wait      func(error)
 	impatient atomic.Bool
-	// open counts the reads under way, by the parity of the round in which they began.
-	open  [2]atomic.Int64
-	round atomic.Uint32
+	// calls are the reads.
+	calls
+	// Writes is the same file system, for a user whose writes nobody else times.
+	Writes *Writes
 }
 
 // New returns a file system whose reads call wait before each late try. To end the waiting, wait must not return.
-func New(inner vfs.FS, wait func(failure error)) *FS { return &FS{FS: inner, wait: wait} }
+func New(inner vfs.FS, wait func(failure error)) *FS {
+	f := &FS{FS: inner, wait: wait}
+	f.Writes = &Writes{FS: f}
+	return f
+}
 
 // StopWaiting leaves reads only their quick tries.
 func (f *FS) StopWaiting() { f.impatient.Store(true) }
-
-// Progress reports whether the reads of the last round have all returned, and if so begins another. So
-// while any read hangs it reports true twice at most. Only one goroutine may call it.
-func (f *FS) Progress() bool {
-	if f.open[(f.round.Load()+1)%2].Load() > 0 {
-		return false
-	}
-	f.round.Add(1)
-	return true
-}
-
-// begin counts a read in, and returns the count to take it out of.
-func (f *FS) begin() *atomic.Int64 {
-	open := &f.open[f.round.Load()%2]
-	open.Add(1)
-	return open
-}
 
 // Unwrap lets Pebble see which file system it is on.
 func (f *FS) Unwrap() vfs.FS { return f.FS }

@@ -36,3 +36,19 @@ func TestReadsOutlastAnySpellOfErrorsUntilTheyStopWaiting(t *testing.T) {
 		files.StopWaiting()
 	}
 }
+
+func TestASyncThatHangsShowsAsNoProgress(t *testing.T) {
+	var files *FS
+	var moved bool
+	files = New(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		moved = files.Writes.Progress() && files.Writes.Progress()
+		return nil
+	})), nil)
+	file, err := files.Writes.Create("file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := file.Sync(); err != nil || moved || !files.Writes.Progress() {
+		t.Errorf("it got %v, and there was progress meanwhile: %t", err, moved)
+	}
+}

@@ -1,0 +1,40 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// A node is well only while its disk, its lanes and its links all get through their work. The control lane looks at each tick.
+
+// Writes ask about the links for so long after one has had a wait.
+const linksWatchedFor = 10 * time.Second
+
+func (c *control) noteProgress() {
+	h, now := c.host, c.Now()
+	c.monitor.NoteReads(h.cfg.ReadsReturn(), now)
+	c.monitor.NoteEngineWrites(h.cfg.WritesReturn(), h.cfg.Behind() >= 1, now)
+	c.monitor.NoteLanes(!slices.ContainsFunc(h.workers, (*worker).stalled), now)
+	for node := range c.monitor.Peers {
+		if h.cfg.Arriving(node) {
+			c.monitor.Excuse(node, now)
+		}
+		if h.cfg.LinkWait(node) > 0 {
+			c.watchLinksUntil = now + linksWatchedFor
+		}
+	}
+	h.linksWereFull.Store(now < c.watchLinksUntil)
+}
+
+func (w *worker) stalled() bool {
+	return w.host.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter
+}
+
+func (h *Host) linkWait(node api.NodeID) time.Duration {
+	if node == h.cfg.Node || node == 0 {
+		return 0
+	}
+	return h.cfg.LinkWait(node)
+}

@@ -81,7 +81,7 @@ func TestANodeCountsAsDownWhileItsEnginesWritesHang(t *testing.T) {
 		l.pass(after-time.Second, 2, 3)
 		early := l.control.DiskStuck()
 		l.pass(2*time.Second, 2, 3)
-		late := l.control.DiskStuck()
+		late := l.control.DiskStuck() && !l.refuses(1) // Its callers are sent elsewhere.
 		hangs = false
 		if l.pass(time.Second, 2, 3); early || !late || l.control.DiskStuck() {
 			t.Errorf("it is stuck before %v: %t, after that: %t, and in the end: %t", after, early, late, l.control.DiskStuck())

@@ -33,13 +33,14 @@ const (
 func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
 	if w.hangs() && req.NextHop == 0 {
-		refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
-		refusal.Avoid = true
-		respond(&wire.Reply{Error: refusal})
+		respond(&wire.Reply{Error: h.tryElsewhere()})
 		return
 	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
+		if h.stuck.Load() && req.NextHop == 0 {
+			err = h.tryElsewhere() // Others lead by now, and a caller that is told to slow down would only come back.
+		}
 		respond(&wire.Reply{Error: err})
 		return
 	}
@@ -54,6 +55,12 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		}
 	}
 	w.post(req.Priority() == wire.Urgent, serve)
+}
+
+func (h *Host) tryElsewhere() *api.Error {
+	refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
+	refusal.Avoid = true
+	return refusal
 }
 
 // countOpen counts an admitted request as open until it is answered through the function that is returned.

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
@@ -240,8 +241,15 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	return k.stripe
 }
 
+func (k *call) isLargeWrite() bool {
+	return k.request.Writes() && k.request.SizeVT() > drain.LargeWriteBytes
+}
+
 // dwell returns how long the shard may hold the call without that being a sign of trouble.
 func (k *call) dwell() time.Duration {
+	if k.isLargeWrite() {
+		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
+	}
 	if k.request.BulkWrite != nil || k.request.Load != nil {
 		return time.Second // These wait for the time that other clients leave over.
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
 const (
@@ -135,6 +136,11 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 		return 0, l.failure
 	case full:
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
+	case l.owner.config.Local != nil && l.queue.Wait() > drain.LargeWriteWait && !l.suspect.Load() && k.isLargeWrite():
+		// A gateway's link also carries the lookups of other callers.
+		refusal := api.Errorf(api.Error_OVERLOADED, "the link to node %d is full; slow down and try again", l.node)
+		refusal.RetryAfterMs = uint32(drain.LargeWriteWait.Milliseconds())
+		return 0, refusal
 	}
 	l.expect()
 	l.enqueue(&k.request)
@@ -263,6 +269,9 @@ func (l *link) carry(ctx context.Context, hangUp context.CancelCauseFunc, addres
 	if err != nil {
 		hangUp(err)
 		return context.Cause(ctx)
+	}
+	if hello.Gateway {
+		conn.Socket().LimitUnsent()
 	}
 	replies := newReplyReader(conn, l.owner.config.LendReplies)
 	read := func(context.Context) error { return l.receive(replies) }

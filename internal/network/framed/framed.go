@@ -239,11 +239,12 @@ func (c *Conn) TryDrain(queue *outbox.Queue) bool {
 	if c.socket.behind() || c.writeBatch(queue) != nil || c.socket.behind() {
 		return false
 	}
-	c.tellWritten()
+	c.tellWritten(queue)
 	return queue.Bytes() == 0
 }
 
-func (c *Conn) tellWritten() {
+func (c *Conn) tellWritten(queue *outbox.Queue) {
+	queue.Sent(c.taken)
 	if c.Written != nil && c.taken > 0 {
 		c.Written(c.taken)
 	}
@@ -258,7 +259,7 @@ func (c *Conn) Drain(queue *outbox.Queue) error {
 		if err := c.socket.flush(); err != nil {
 			return err
 		}
-		c.tellWritten()
+		c.tellWritten(queue)
 		if queue.Bytes() == 0 {
 			return nil
 		}

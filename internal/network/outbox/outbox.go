@@ -28,6 +28,8 @@ type Queue struct {
 	batches []*[]byte
 	first   [1]*[]byte // holds the list until that grows
 	meter   drain.Meter
+	// sending is the size of a large batch that has been taken. Later pieces wait for it too.
+	sending int
 }
 
 var epoch = time.Now()
@@ -107,9 +109,6 @@ func (q *Queue) Bytes() int { return int(q.bytes.Load()) }
 
 // Wait returns how long a new piece would be queued, or 0 if there is little before it.
 func (q *Queue) Wait() time.Duration {
-	if q.Bytes() <= drain.ShortBytes {
-		return 0
-	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.meter.Wait(clock{})
@@ -122,7 +121,7 @@ func (q *Queue) Ready() <-chan struct{} { return q.ready }
 func (q *Queue) Take() (Batch, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.batches) == 0 {
+	if q.sent(); len(q.batches) == 0 {
 		return Batch{}, false
 	}
 	b := q.batches[0]
@@ -130,8 +129,24 @@ func (q *Queue) Take() (Batch, bool) {
 	q.batches[rest] = nil
 	q.batches = q.batches[:rest]
 	q.bytes.Add(-int64(len(*b)))
-	q.meter.Remove(len(*b), clock{})
+	if q.sending = len(*b); q.sending <= drain.ShortBytes {
+		q.sent()
+	}
 	return Batch{b}, true
+}
+
+// Sent says that the batches which were taken, of so many bytes, have left.
+func (q *Queue) Sent(bytes int) {
+	if bytes > drain.ShortBytes {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.sent()
+	}
+}
+
+func (q *Queue) sent() {
+	q.meter.Remove(q.sending, clock{})
+	q.sending = 0
 }
 
 // Discard drops all that is queued.

@@ -106,6 +106,9 @@ func (*Conn) HasUnread() bool { return false }
 // Unacknowledged knows nothing here.
 func (*Conn) Unacknowledged() int { return 0 }
 
+// LimitUnsent does nothing.
+func (*Conn) LimitUnsent() {}
+
 // AwaitRoom returns when TryWrite is worth another try.
 func (*Conn) AwaitRoom() { time.Sleep(time.Millisecond) }
 

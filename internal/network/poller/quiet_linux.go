@@ -73,7 +73,20 @@ func (c *Conn) HasUnread() bool { return c.queued(unix.SIOCINQ) > 0 }
 func (c *Conn) Unacknowledged() int { return c.queued(unix.SIOCOUTQ) }
 
 func (c *Conn) queued(queue uint) (bytes int) {
-	ask := func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), queue) }
+	c.control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), queue) })
+	return bytes
+}
+
+// LimitUnsent has the kernel take little more than it can send at once. It would otherwise hold megabytes
+// for a slow link, where nobody sees them wait. What is in flight does not count, so a distant link loses nothing.
+func (c *Conn) LimitUnsent() {
+	const unsentBytes = 128 << 10
+	c.control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+func (c *Conn) control(ask func(fd uintptr)) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.fd >= 0 && !c.closed {
@@ -81,5 +94,4 @@ func (c *Conn) queued(queue uint) (bytes int) {
 	} else if c.quiet != nil {
 		_ = c.quiet.raw.Control(ask)
 	}
-	return bytes
 }

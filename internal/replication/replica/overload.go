@@ -5,6 +5,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
 // A write that is proposed stays in the log though its caller gives up, and all later ones queue behind it. So a leader
@@ -14,17 +15,18 @@ import (
 const (
 	// The entries before a write may take half of its time, and at most this. So long an overload can outlast its cause.
 	maxCommitWait = 2500 * time.Millisecond
-	// Lookups and heartbeats share the links, so those are kept shorter. Large writes are refused first, since they fill them.
-	maxLinkWait, maxLinkWaitIfLarge = time.Second, 250 * time.Millisecond
-	largeWriteBytes                 = 16 << 10
+	// No more than Raft sends at once is no queue, however long it takes.
+	fewUnappliedBytes = 512 << 10
+	// Lookups and heartbeats share the links, so those are kept shorter.
+	maxLinkWait = time.Second
 )
 
 // refuseWrite returns nil unless the shard is written faster than it can be replicated.
 func (t *term) refuseWrite(req *shard.Request) *api.Error {
-	switch wait := t.unapplied.Wait(t); {
+	switch {
 	case t.snapshots.HoldsWrites():
 		return shard.Overloaded(t.Rand(), "shard %d is written faster than one of its replicas can be copied", t.r.shard)
-	case wait > 0 && wait > min((req.Deadline-t.Now())/2, maxCommitWait):
+	case t.unapplied.Bytes() > fewUnappliedBytes && t.unapplied.Wait(t) > min((req.Deadline-t.Now())/2, maxCommitWait):
 		return shard.Overloaded(t.Rand(), "shard %d is written faster than it can be replicated", t.r.shard)
 	case t.r.set.LinksWereFull() && !t.linksHaveRoom(req):
 		return shard.Overloaded(t.Rand(), "node %d is written faster than it can send to its peers", t.r.set.Self)
@@ -35,8 +37,8 @@ func (t *term) refuseWrite(req *shard.Request) *api.Error {
 // linksHaveRoom asks only for a majority, so that one slow or frozen follower refuses nothing.
 func (t *term) linksHaveRoom(req *shard.Request) bool {
 	limit := maxLinkWait
-	if req.SizeVT() > largeWriteBytes {
-		limit = maxLinkWaitIfLarge
+	if req.SizeVT() > drain.LargeWriteBytes {
+		limit = drain.LargeWriteWait
 	}
 	hasRoom := func(id api.ReplicaID) bool { return t.alive(id) && t.r.set.LinkWait(t.r.nodeOf(id)) <= limit }
 	return t.majority(hasRoom) || !t.majority(t.alive) // Without a majority it is about to step down, which is no overload.

@@ -6,12 +6,21 @@ package drain
 
 import "time"
 
-// ShortBytes is the most that a queue can hold and still count as no wait. It has room for the largest record.
-const ShortBytes = 512 << 10
+// ShortBytes is the most that a queue can hold and still count as no wait.
+const ShortBytes = 64 << 10
+
+// Lookups share the links between nodes with writes. Those of over LargeWriteBytes are what fills a link,
+// so they are refused first: once it has LargeWriteWait to send.
+const (
+	LargeWriteBytes = 16 << 10
+	LargeWriteWait  = 250 * time.Millisecond
+)
 
 const (
 	// A queue must have been long for so much time in all before it is judged, so that a hiccup refuses nothing.
 	leastBusy = 250 * time.Millisecond
+	// For the same reason it is taken to have got rid of so many bytes more than it has.
+	leastCredit = 256 << 10
 	// The pace is an average over about so much time, and is forgotten once the queue has long been short.
 	mostBusy, forgetAfter = 2 * time.Second, 10 * time.Second
 )
@@ -47,6 +56,9 @@ func (m *Meter) Remove(bytes int, clock Clock) {
 	m.bytes -= bytes
 }
 
+// Bytes returns how much is queued.
+func (m *Meter) Bytes() int { return m.bytes }
+
 // Wait returns how long it should take until all that is queued has left.
 func (m *Meter) Wait(clock Clock) time.Duration {
 	if m.bytes <= ShortBytes {
@@ -55,7 +67,7 @@ func (m *Meter) Wait(clock Clock) time.Duration {
 	if m.advance(clock.Now()); m.busy < leastBusy {
 		return 0
 	}
-	return time.Duration(float64(m.busy) * float64(m.bytes) / float64(m.drained+max(m.largest, ShortBytes)))
+	return time.Duration(float64(m.busy) * float64(m.bytes) / float64(m.drained+max(m.largest, leastCredit)))
 }
 
 func (m *Meter) advance(now time.Duration) {

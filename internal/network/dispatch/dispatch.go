@@ -75,6 +75,9 @@ type Config struct {
 
 // Dispatcher is safe for concurrent use.
 type Dispatcher struct {
+	// linksFullUntil is a time of the timer: see busySilence.
+	linksFullUntil atomic.Int64
+
 	config  Config
 	crew    *stopper.Crew
 	timer   timer

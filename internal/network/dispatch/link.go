@@ -25,6 +25,9 @@ const (
 	// hangUpAfter ends a silent connection. After a long partition, a new connection
 	// gets through sooner than TCP would retransmit on the old one.
 	hangUpAfter = 5 * time.Second
+	// Links that are full lose packets, and TCP then pauses. So for this long after refusing a write for that, a gateway
+	// bears as long a silence. To suspect the node would send the writes round by others, and fill the links further.
+	busySilence = 2 * time.Second
 	// Each false alarm adds this to both halves of Config.Silence, which leaves about two false alarms a second.
 	// With the most that is added, a frozen node is still suspected before its peers have replaced it.
 	patiencePerAlarm, maxExtraPatience = 5 * time.Millisecond, 45 * time.Millisecond
@@ -138,6 +141,7 @@ func (l *link) send(k *call) (uint64, *api.Error) {
 		return 0, api.Errorf(api.Error_OVERLOADED, "this client has too many requests waiting for one node; send fewer at once")
 	case l.owner.config.Local != nil && l.queue.Wait() > drain.LargeWriteWait && !l.suspect.Load() && k.isLargeWrite():
 		// A gateway's link also carries the lookups of other callers.
+		l.owner.linksFullUntil.Store(int64(l.owner.timer.now() + busySilence))
 		refusal := api.Errorf(api.Error_OVERLOADED, "the link to node %d is full; slow down and try again", l.node)
 		refusal.RetryAfterMs = uint32(drain.LargeWriteWait.Milliseconds())
 		return 0, refusal
@@ -227,6 +231,7 @@ func (l *link) check() (suspected bool) {
 		if l.main != nil {
 			l.main.askAfterNode()
 		}
+	case quiet < busySilence && now < time.Duration(l.owner.linksFullUntil.Load()):
 	case quiet < 2*half:
 		next = l.quietSince + 2*half
 	case quiet > hangUpAfter+l.owner.config.Silence:

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -85,6 +86,9 @@ func (w *worker) hangs() bool {
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
+	if w.host.linkWait(req.NextHop) > drain.LargeWriteWait && req.SizeVT() > drain.LargeWriteBytes {
+		return shard.Overloaded(rand.New(rand.NewPCG(req.Account, w.host.refused.Load())), "the link from node %d to node %d is full", cfg.Node, req.NextHop)
+	}
 	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{
 		Write: req.Writes() || req.Bulk(), Backlog: w.lane.Backlog(),

@@ -492,6 +492,15 @@ func (m *Request_AwaitIntents) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AwaitOrListIntents) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AwaitOrListIntents)(nil)
+	}
+	r := new(Request_AwaitOrListIntents)
+	r.AwaitOrListIntents = m.AwaitOrListIntents
+	return r
+}
+
 func (m *Request_Testify) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Testify)(nil)
@@ -631,6 +640,21 @@ func (m *Request_TxnInquiry) CloneVT() isRequest_Op {
 	}
 	r := new(Request_TxnInquiry)
 	r.TxnInquiry = m.TxnInquiry.CloneVT()
+	return r
+}
+
+func (m *Request_Trail) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Trail)(nil)
+	}
+	r := new(Request_Trail)
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailRequest }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailRequest)
+		}
+	}
 	return r
 }
 
@@ -965,6 +989,30 @@ func (m *Reply_TxnAborted) CloneVT() isReply_Result {
 	}
 	r := new(Reply_TxnAborted)
 	r.TxnAborted = m.TxnAborted
+	return r
+}
+
+func (m *Reply_Trail) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Trail)(nil)
+	}
+	r := new(Reply_Trail)
+	if rhs := m.Trail; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.TrailReply }); ok {
+			r.Trail = vtpb.CloneVT()
+		} else {
+			r.Trail = proto.Clone(rhs).(*api.TrailReply)
+		}
+	}
+	return r
+}
+
+func (m *Reply_Testimony) CloneVT() isReply_Result {
+	if m == nil {
+		return (*Reply_Testimony)(nil)
+	}
+	r := new(Reply_Testimony)
+	r.Testimony = m.Testimony.CloneVT()
 	return r
 }
 
@@ -2242,6 +2290,23 @@ func (this *Request_Testimony) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_AwaitOrListIntents) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_AwaitOrListIntents)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AwaitOrListIntents != that.AwaitOrListIntents {
+		return false
+	}
+	return true
+}
+
 func (this *Request_Transact) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_Transact)
 	if !ok {
@@ -2400,6 +2465,35 @@ func (this *Request_BulkWrite) EqualVT(thatIface isRequest_Op) bool {
 		if equal, ok := interface{}(p).(interface {
 			EqualVT(*api.BulkWriteRequest) bool
 		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Trail) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Trail)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Trail, that.Trail; p != q {
+		if p == nil {
+			p = &api.TrailRequest{}
+		}
+		if q == nil {
+			q = &api.TrailRequest{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.TrailRequest) bool }); ok {
 			if !equal.EqualVT(q) {
 				return false
 			}
@@ -2948,6 +3042,31 @@ func (this *Reply_Reconcile) EqualVT(thatIface isReply_Result) bool {
 	return true
 }
 
+func (this *Reply_Testimony) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Testimony)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Testimony, that.Testimony; p != q {
+		if p == nil {
+			p = &Testimony{}
+		}
+		if q == nil {
+			q = &Testimony{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Reply_Transact) EqualVT(thatIface isReply_Result) bool {
 	that, ok := thatIface.(*Reply_Transact)
 	if !ok {
@@ -3071,6 +3190,35 @@ func (this *Reply_BulkWrite) EqualVT(thatIface isReply_Result) bool {
 		if equal, ok := interface{}(p).(interface {
 			EqualVT(*api.BatchWriteReply) bool
 		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Reply_Trail) EqualVT(thatIface isReply_Result) bool {
+	that, ok := thatIface.(*Reply_Trail)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Trail, that.Trail; p != q {
+		if p == nil {
+			p = &api.TrailReply{}
+		}
+		if q == nil {
+			q = &api.TrailReply{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*api.TrailReply) bool }); ok {
 			if !equal.EqualVT(q) {
 				return false
 			}
@@ -4367,6 +4515,25 @@ func (m *Request_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AwaitOrListIntents) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AwaitOrListIntents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AwaitOrListIntents {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xb
+	i--
+	dAtA[i] = 0xd8
+	return len(dAtA) - i, nil
+}
 func (m *Request_Transact) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4526,6 +4693,39 @@ func (m *Request_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_Trail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Trail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5099,6 +5299,27 @@ func (m *Reply_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Reply_Testimony) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Testimony) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Testimony != nil {
+		size, err := m.Testimony.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reply_Transact) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5235,6 +5456,39 @@ func (m *Reply_BulkWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Reply_Trail) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Reply_Trail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Trail != nil {
+		if vtmsg, ok := interface{}(m.Trail).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Trail)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5923,6 +6177,15 @@ func (m *Request_Testimony) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AwaitOrListIntents) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Request_Transact) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6008,6 +6271,24 @@ func (m *Request_BulkWrite) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.BulkWrite)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_Trail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -6317,6 +6598,18 @@ func (m *Reply_Reconcile) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Reply_Testimony) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Testimony != nil {
+		l = m.Testimony.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Reply_Transact) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6387,6 +6680,24 @@ func (m *Reply_BulkWrite) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.BulkWrite)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Reply_Trail) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Trail != nil {
+		if size, ok := interface{}(m.Trail).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Trail)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8913,6 +9224,27 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Op = &Request_Testimony{Testimony: v}
 			}
 			iNdEx = postIndex
+		case 187:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitOrListIntents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Op = &Request_AwaitOrListIntents{AwaitOrListIntents: b}
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)
@@ -9205,6 +9537,63 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Op = &Request_BulkWrite{BulkWrite: v}
+			}
+			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Trail); ok {
+				if unmarshal, ok := interface{}(oneof.Trail).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Trail); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TrailRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Request_Trail{Trail: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10278,6 +10667,47 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 187:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Testimony", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Testimony); ok {
+				if err := oneof.Testimony.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Testimony{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Result = &Reply_Testimony{Testimony: v}
+			}
+			iNdEx = postIndex
 		case 195:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transact", wireType)
@@ -10509,6 +10939,63 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Result = &Reply_BulkWrite{BulkWrite: v}
+			}
+			iNdEx = postIndex
+		case 310:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trail", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Result.(*Reply_Trail); ok {
+				if unmarshal, ok := interface{}(oneof.Trail).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Trail); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &api.TrailReply{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Result = &Reply_Trail{Trail: v}
 			}
 			iNdEx = postIndex
 		default:

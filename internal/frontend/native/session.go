@@ -348,6 +348,10 @@ func (s *session) takeWait() time.Duration {
 	return 0
 }
 
+// maxReplyCharge is within an account's share of the smallest node. The changes of one transaction can be more, and
+// must still reach their reader.
+const maxReplyCharge = 12 << 20
+
 // put serializes a reply straight into the next batch, and returns the error that the client is told.
 func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Account) *api.Error {
 	if s.gone.Load() {
@@ -356,9 +360,9 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
-	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil; {
+	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil || limits.IsLargeRefusal(reply.Error); {
 	case refusable && s.Gateway && size > backlogBytes:
-		if own = new(s.Memory.For(account)); !own.Grow(queued) {
+		if own = new(s.Memory.For(account)); !own.Grow(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
 	case refusable:
@@ -383,7 +387,13 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 }
 
 // reserveReply counts a reply in, unless its account has no room.
-func (s *session) reserveReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Grow(bytes) }
+func (s *session) reserveReply(bytes int) bool {
+	reserved := s.takeFree(bytes) || s.buffered.Grow(min(bytes, maxReplyCharge))
+	if reserved && bytes > maxReplyCharge {
+		s.buffered.Overdraw(bytes - maxReplyCharge)
+	}
+	return reserved
+}
 
 // chargeReply counts a reply in, and reports false if its account has used up its overdraft.
 func (s *session) chargeReply(bytes int) bool { return s.takeFree(bytes) || s.buffered.Overdraw(bytes) }

@@ -151,14 +151,18 @@ func (l *leader) Serve(req *shard.Request) {
 		l.serveRead(req)
 	case *wire.Request_Fetch:
 		l.feeder.fetch(req, op.Fetch)
-	case *wire.Request_AwaitIntents:
+	case *wire.Request_AwaitIntents, *wire.Request_AwaitOrListIntents:
 		l.term.Barrier(req, func() { l.awaitIntents(req) })
+	case *wire.Request_Testify:
+		l.listAttempts(req)
 	case *wire.Request_Aggregate:
 		l.aggregator.Add(l.term, req, op.Aggregate)
 	case *wire.Request_Refreshes:
 		l.term.Barrier(req, func() { l.feeder.answerRefreshes(req, op.Refreshes) })
 	case *wire.Request_Expect:
 		l.term.Barrier(req, func() { l.reads.expect(req, op.Expect) })
+	case *wire.Request_Trail:
+		l.term.Barrier(req, func() { l.readTrail(req, op.Trail.GetFrom()) })
 	case *wire.Request_Repair:
 		l.repair(req, op.Repair)
 	case *wire.Request_Sample:

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
@@ -80,7 +81,7 @@ func (l *leader) setLabels(e *edit, c *api.SetLabels) *api.Error {
 	}
 	labelled := t.CloneVT()
 	if labelled.Labels = labels; labelled.SizeVT() > t.SizeVT() {
-		if err := l.checkCapacity(t.Id, l.layoutOf(labelled)); err != nil {
+		if err := l.checkCapacity(t.Name, l.layoutOf(labelled)); err != nil {
 			return err
 		}
 	}
@@ -95,8 +96,57 @@ func sortedLabels(labels []*api.Label) []*api.Label {
 	return labels
 }
 
-// chooseTextRule fixes how a new index compares text. Its rebuilds and shadows keep that, and so does its restore
-// from a backup: under another rule, two records that it had accepted could be duplicates, and fail the build.
-func (l *leader) chooseTextRule(def *api.IndexDefinition, restored bool) {
-	def.Normalized = def.CaseInsensitive && l.hasFormat4() && (def.Normalized || !restored)
+// checkNewIndex passes any index of a table that DynamoDB's protocol has made, since that has only plain names.
+func checkNewIndex(t *api.Table, def *api.IndexDefinition) *api.Error {
+	if err := schema.CheckNewIndex(def); err != nil && !t.Restoring && !t.NarrowNumbers {
+		return shard.AsError(err)
+	}
+	return nil
+}
+
+// repeatFirstIndexes treats the indexes that a repeated creation of a table names as if their own creations were repeated.
+func (l *leader) repeatFirstIndexes(e *edit, t *api.Table, c *api.CreateTable) *api.Error {
+	for _, first := range c.Indexes {
+		if x := topology.IndexNamed(t, first.Name.Index); x.GetFailure() != "" && !t.Dropping {
+			again := first.CloneVT()
+			again.Name.Table = t.Name
+			if err := l.createIndex(e, again); err != nil {
+				*e = *l.edit()
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// failedFirstIndex refuses to report a table as created while an index that its creation names guards nothing.
+func failedFirstIndex(t *api.Table, c *api.CreateTable) *api.Error {
+	if t == nil {
+		return nil
+	}
+	for _, first := range c.Indexes {
+		if x := topology.IndexNamed(t, first.Name.Index); x.GetState() == api.Index_FAILED {
+			return api.Errorf(api.Error_INDEX_NOT_READY, "table %q exists, but the build of its index %q failed: %s", t.Name, x.Name, x.Failure)
+		}
+	}
+	return nil
+}
+
+func checkNewIndexes(c *api.CreateTable) (err *api.Error) {
+	for _, first := range c.Indexes {
+		err = cmp.Or(err, checkNewIndex(&api.Table{Restoring: c.Origin != nil, NarrowNumbers: c.NarrowNumbers}, first.Definition))
+	}
+	return err
+}
+
+// maxEnforcementWait is how long the creation of an index waits for isEnforced.
+const maxEnforcementWait = 3 * time.Second
+
+// isEnforced reports whether every base shard has logged a new build, and so refuses the writes that would make it fail.
+func (l *leader) isEnforced(name *api.IndexName) bool {
+	t, x, err := findIndex(l.machine.view, name)
+	if err == nil && x.State == api.Index_READY {
+		return !l.mustNormalize(t, x) // Just after an upgrade, a repeated creation waits for the new text rule.
+	}
+	return err != nil || x.State != api.Index_SAMPLING && (x.State != api.Index_BUILDING || l.untilLogged(t.Id)() == nil)
 }

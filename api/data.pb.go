@@ -1425,6 +1425,8 @@ type ScanRequest struct {
 	Count    bool       `protobuf:"varint,27,opt,name=count,proto3" json:"count,omitempty"`
 	MaxBytes uint32     `protobuf:"varint,28,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Tokens   []string   `protobuf:"bytes,30,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// Native protocol only. The page also has the records that have left the shard for another within so long.
+	LookBackMs uint32 `protobuf:"varint,31,opt,name=look_back_ms,json=lookBackMs,proto3" json:"look_back_ms,omitempty"`
 	// Native protocol only, and in place of the segment. Without it, the whole shard is read.
 	Span *HashSpan `protobuf:"bytes,29,opt,name=span,proto3" json:"span,omitempty"`
 	// The reply has, in place of rows, the values of the index that several records share. The limit counts their keys.
@@ -1558,6 +1560,13 @@ func (x *ScanRequest) GetTokens() []string {
 	return nil
 }
 
+func (x *ScanRequest) GetLookBackMs() uint32 {
+	if x != nil {
+		return x.LookBackMs
+	}
+	return 0
+}
+
 func (x *ScanRequest) GetSpan() *HashSpan {
 	if x != nil {
 		return x.Span
@@ -1646,6 +1655,8 @@ type ScanReply struct {
 	LagMs *uint32 `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
 	// Native protocol only: each row's encoded key, by which the pages of several shards are merged.
 	Keys [][]byte `protobuf:"bytes,22,rep,name=keys,proto3" json:"keys,omitempty"`
+	// As in QueryReply.
+	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Only if they were asked for. The keys of the last may go on in the first of the next page.
 	Duplicates    []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1731,6 +1742,13 @@ func (x *ScanReply) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *ScanReply) GetForgottenMs() uint32 {
+	if x != nil {
+		return x.ForgottenMs
+	}
+	return 0
+}
+
 func (x *ScanReply) GetDuplicates() []*Duplicate {
 	if x != nil {
 		return x.Duplicates
@@ -1768,7 +1786,10 @@ type QueryRequest struct {
 	MaxBytes uint32 `protobuf:"varint,24,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Native protocol only, and with `count`. An index that is not local counts all of the range, whatever the limit.
 	// If it has no time for that, the reply has `stopped_early`, and neither a count nor a cursor.
-	Total         bool `protobuf:"varint,25,opt,name=total,proto3" json:"total,omitempty"`
+	Total bool `protobuf:"varint,25,opt,name=total,proto3" json:"total,omitempty"`
+	// Native protocol only, for a caller that joins the pages of several values. The page also has the records that have left its
+	// range for another value within so long, as they are now, and in the places that they left. It is never a lookup.
+	LookBackMs    uint32 `protobuf:"varint,26,opt,name=look_back_ms,json=lookBackMs,proto3" json:"look_back_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1922,6 +1943,13 @@ func (x *QueryRequest) GetTotal() bool {
 	return false
 }
 
+func (x *QueryRequest) GetLookBackMs() uint32 {
+	if x != nil {
+		return x.LookBackMs
+	}
+	return 0
+}
+
 // Bound is one end of a range of the sort fields.
 type Bound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1994,8 +2022,10 @@ type QueryReply struct {
 	Count uint64 `protobuf:"varint,20,opt,name=count,proto3" json:"count,omitempty"`
 	// As the cursor of the same query, this gives the page before, with its rows in the same order. Empty on the first.
 	PreviousCursor string `protobuf:"bytes,275,opt,name=previous_cursor,json=previousCursor,proto3" json:"previous_cursor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By so much the shard's memory fell short of `look_back_ms`.
+	ForgottenMs   uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryReply) Reset() {
@@ -2082,6 +2112,13 @@ func (x *QueryReply) GetPreviousCursor() string {
 		return x.PreviousCursor
 	}
 	return ""
+}
+
+func (x *QueryReply) GetForgottenMs() uint32 {
+	if x != nil {
+		return x.ForgottenMs
+	}
+	return 0
 }
 
 // NativeHello opens a connection in the native protocol, which is for clients that route by themselves:
@@ -2610,7 +2647,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xc1\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xe3\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2624,7 +2661,9 @@ const file_api_data_proto_rawDesc = "" +
 	"\aproject\x18\x1a \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x1b \x01(\bR\x05count\x12\x1b\n" +
 	"\tmax_bytes\x18\x1c \x01(\rR\bmaxBytes\x12\x16\n" +
-	"\x06tokens\x18\x1e \x03(\tR\x06tokens\x12+\n" +
+	"\x06tokens\x18\x1e \x03(\tR\x06tokens\x12 \n" +
+	"\flook_back_ms\x18\x1f \x01(\rR\n" +
+	"lookBackMs\x12+\n" +
 	"\x04span\x18\x1d \x01(\v2\x17.ledgerline.v1.HashSpanR\x04span\x12\x1f\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
@@ -2632,7 +2671,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\x93\x02\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xb6\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -2640,11 +2679,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\rstopped_early\x18\x04 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12\x1a\n" +
 	"\x06lag_ms\x18\x15 \x01(\rH\x00R\x05lagMs\x88\x01\x01\x12\x12\n" +
-	"\x04keys\x18\x16 \x03(\fR\x04keys\x129\n" +
+	"\x04keys\x18\x16 \x03(\fR\x04keys\x12!\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x129\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
 	"duplicatesB\t\n" +
-	"\a_lag_ms\"\xe5\x03\n" +
+	"\a_lag_ms\"\x87\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\tR\x05index\x12\x14\n" +
@@ -2665,10 +2705,12 @@ const file_api_data_proto_rawDesc = "" +
 	"\aproject\x18\x16 \x03(\tR\aproject\x12\x14\n" +
 	"\x05count\x18\x17 \x01(\bR\x05count\x12\x1b\n" +
 	"\tmax_bytes\x18\x18 \x01(\rR\bmaxBytes\x12\x14\n" +
-	"\x05total\x18\x19 \x01(\bR\x05total\"=\n" +
+	"\x05total\x18\x19 \x01(\bR\x05total\x12 \n" +
+	"\flook_back_ms\x18\x1a \x01(\rR\n" +
+	"lookBackMs\"=\n" +
 	"\x05Bound\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\fR\x06fields\x12\x1c\n" +
-	"\texclusive\x18\x02 \x01(\bR\texclusive\"\x87\x02\n" +
+	"\texclusive\x18\x02 \x01(\bR\texclusive\"\xaa\x02\n" +
 	"\n" +
 	"QueryReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
@@ -2678,7 +2720,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\x06relays\x18\x05 \x01(\rR\x06relays\x12#\n" +
 	"\rstopped_early\x18\x06 \x01(\bR\fstoppedEarly\x12\x14\n" +
 	"\x05count\x18\x14 \x01(\x04R\x05count\x12(\n" +
-	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursorB\t\n" +
+	"\x0fprevious_cursor\x18\x93\x02 \x01(\tR\x0epreviousCursor\x12!\n" +
+	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMsB\t\n" +
 	"\a_lag_ms\"~\n" +
 	"\vNativeHello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x17\n" +

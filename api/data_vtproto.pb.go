@@ -475,6 +475,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.Full = m.Full
 	r.Count = m.Count
 	r.MaxBytes = m.MaxBytes
+	r.LookBackMs = m.LookBackMs
 	r.Span = m.Span.CloneVT()
 	r.Duplicates = m.Duplicates
 	r.Bulk = m.Bulk
@@ -534,6 +535,7 @@ func (m *ScanReply) CloneVT() *ScanReply {
 	r := new(ScanReply)
 	r.StoppedEarly = m.StoppedEarly
 	r.Count = m.Count
+	r.ForgottenMs = m.ForgottenMs
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -600,6 +602,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	r.Count = m.Count
 	r.MaxBytes = m.MaxBytes
 	r.Total = m.Total
+	r.LookBackMs = m.LookBackMs
 	if rhs := m.Match; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -675,6 +678,7 @@ func (m *QueryReply) CloneVT() *QueryReply {
 	r.StoppedEarly = m.StoppedEarly
 	r.Count = m.Count
 	r.PreviousCursor = m.PreviousCursor
+	r.ForgottenMs = m.ForgottenMs
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1458,6 +1462,9 @@ func (this *ScanRequest) EqualVT(that *ScanRequest) bool {
 			return false
 		}
 	}
+	if this.LookBackMs != that.LookBackMs {
+		return false
+	}
 	if this.Bulk != that.Bulk {
 		return false
 	}
@@ -1540,6 +1547,9 @@ func (this *ScanReply) EqualVT(that *ScanReply) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.ForgottenMs != that.ForgottenMs {
+		return false
 	}
 	if len(this.Duplicates) != len(that.Duplicates) {
 		return false
@@ -1651,6 +1661,9 @@ func (this *QueryRequest) EqualVT(that *QueryRequest) bool {
 	if this.Total != that.Total {
 		return false
 	}
+	if this.LookBackMs != that.LookBackMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1720,6 +1733,9 @@ func (this *QueryReply) EqualVT(that *QueryReply) bool {
 		return false
 	}
 	if this.Count != that.Count {
+		return false
+	}
+	if this.ForgottenMs != that.ForgottenMs {
 		return false
 	}
 	if this.PreviousCursor != that.PreviousCursor {
@@ -3024,6 +3040,13 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.LookBackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookBackMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Tokens[iNdEx])
@@ -3244,6 +3267,13 @@ func (m *ScanReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x9a
 		}
 	}
+	if m.ForgottenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -3347,6 +3377,13 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LookBackMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LookBackMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Total {
 		i--
@@ -3593,6 +3630,13 @@ func (m *QueryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x9a
+	}
+	if m.ForgottenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
@@ -4513,6 +4557,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LookBackMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookBackMs))
+	}
 	if m.Bulk {
 		n += 3
 	}
@@ -4576,6 +4623,9 @@ func (m *ScanReply) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ForgottenMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMs))
 	}
 	if len(m.Duplicates) > 0 {
 		for _, e := range m.Duplicates {
@@ -4661,6 +4711,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	if m.Total {
 		n += 3
 	}
+	if m.LookBackMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LookBackMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4716,6 +4769,9 @@ func (m *QueryReply) SizeVT() (n int) {
 	}
 	if m.Count != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	if m.ForgottenMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenMs))
 	}
 	l = len(m.PreviousCursor)
 	if l > 0 {
@@ -7903,6 +7959,25 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tokens = append(m.Tokens, stringValue)
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookBackMs", wireType)
+			}
+			m.LookBackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookBackMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 255:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bulk", wireType)
@@ -8293,6 +8368,25 @@ func (m *ScanReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenMs", wireType)
+			}
+			m.ForgottenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Duplicates", wireType)
@@ -8875,6 +8969,25 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Total = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LookBackMs", wireType)
+			}
+			m.LookBackMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LookBackMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9245,6 +9358,25 @@ func (m *QueryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Count |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenMs", wireType)
+			}
+			m.ForgottenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

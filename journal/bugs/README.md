@@ -306,3 +306,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`watch` saved a cursor beyond what was still in its pipe](bug-watch-cursor-passes-its-pipe.md)
 - [A comparison in --where made an empty unique index](bug-where-with-a-comparison.md)
 - [A write after a build began was taken, and failed it](bug-write-fails-a-begun-build.md)
+- [One reply lacked a record that changed its indexed value](bug-reply-lacks-a-row-that-changes-its-value.md)

@@ -9,7 +9,6 @@ reading makes pages short whenever a row is stale. So a page reads again from it
 If it has no time, or the index is local and has over a page, or the whole index is counted, a census reads the table, where no record moves.
 That is exact over any number of calls, but costs a scan of the table or the partition. A session kept at the shard between calls would be quicker, and was not built.
 
-**What is left.** A walk over several pages is no snapshot. A scan of an index, or a SELECT of several values, can miss a record that changes its
-partition fields meanwhile, since two shards hear of that at different times. Such a SELECT can also list it twice.
+**What is left.** A walk over several pages is no snapshot. For a record that moves to another shard, see [its bug](../bugs/bug-reply-lacks-a-row-that-changes-its-value.md).
 
 These options were weighed by reading, and none was timed.

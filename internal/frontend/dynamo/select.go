@@ -214,14 +214,18 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 		return err
 	}
 	var next nextRows
+	joinsValues := len(queries) > 1 && read.movesBetweenValues()
 	switch {
 	case queries == nil:
 		scan := &api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After}
 		next = c.rowsOfScan(read, scan, c.takeTokens(&paging{}))
-	case token.Partition < uint(len(queries)):
-		next = c.queryRows(read, queries, &token)
-	default:
+	case token.Partition >= uint(len(queries)):
 		return errNextToken
+	case joinsValues:
+		queries[token.Partition].After = token.After
+		next = c.rowsOfValues(read, queries[token.Partition:])
+	default:
+		next = c.queryRows(read, queries, &token)
 	}
 	pg, err := c.readPage(read, next)
 	if err != nil {
@@ -233,6 +237,9 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	}
 	if pg.last != nil {
 		token.After = read.placeOf(pg.last)
+		if joinsValues {
+			token.Partition = uint(slices.IndexFunc(queries, func(q *api.QueryRequest) bool { return hasExactly(token.After, q.Match) }))
+		}
 		err = c.answerToken("NextToken", token)
 	}
 	return first(err, c.answerPageCapacity(read, pg))

@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"cmp"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -18,6 +19,8 @@ const (
 	MaxLimit = 1000
 	// MaxPageBytes is the size past which a page takes no further row.
 	MaxPageBytes = 2 << 20
+	// MaxLookBack is how long an index shard remembers the records that have left it for other values.
+	MaxLookBack = time.Minute
 )
 
 // PageLimit returns the number of rows that a request for limit rows gets.
@@ -43,6 +46,8 @@ type Plan struct {
 	Whole bool
 	// Total asks for the number of rows in all of the range.
 	Total bool
+	// LookBack also asks for the records that have left the range for another value within so long.
+	LookBack time.Duration
 	// Format3 gives the filter the meaning that it has at a node of that data format.
 	Format3 bool
 
@@ -87,7 +92,9 @@ func (x *Index) Plan(q *api.QueryRequest) (_ *Plan, err error) {
 	if bytes.Compare(p.Lo, p.Hi) > 0 {
 		p.Hi = p.Lo
 	}
-	p.Total = q.Count && q.Total
+	if p.Total = q.Count && q.Total; p.Total {
+		p.LookBack = 0 // A total follows the rows that move by itself.
+	}
 	return p, nil
 }
 

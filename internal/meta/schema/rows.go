@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
@@ -24,11 +25,13 @@ type rowsRequest interface {
 	GetFull() bool
 	GetCount() bool
 	GetProject() []string
+	GetLookBackMs() uint32
 }
 
 func (p *Plan) setRows(r rowsRequest, filter *api.Condition) error {
 	p.Limit, p.MaxBytes = PageLimit(r.GetLimit()), int(min(cmp.Or(r.GetMaxBytes(), MaxPageBytes), MaxPageBytes))
 	p.Whole = r.GetFull() || p.index.def.Unique || p.index.recordKey == nil
+	p.LookBack = time.Duration(r.GetLookBackMs()) * time.Millisecond
 	p.count, p.project, p.filter = r.GetCount(), r.GetProject(), filter
 	if p.count && len(p.project) > 0 {
 		return invalid("a count has no rows to project")
@@ -184,6 +187,6 @@ func (p *Plan) AsScan(page *api.QueryReply, rowKeys [][]byte, end []byte) *api.S
 	}
 	return &api.ScanReply{
 		Records: page.Records, Versions: page.Versions, Count: page.Count, LagMs: page.LagMs,
-		Keys: rowKeys, Cursor: end, StoppedEarly: page.StoppedEarly,
+		Keys: rowKeys, Cursor: end, StoppedEarly: page.StoppedEarly, ForgottenMs: page.ForgottenMs,
 	}
 }

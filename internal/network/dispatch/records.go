@@ -140,6 +140,9 @@ func (q *query) locate(view *topology.View) (target, error) {
 	if !index.Definition.Unique && !req.Total && (len(req.Tokens) == 0 || !version.Behind(view.Format)) {
 		bucket = d.relays.draw(q.valueID)
 	}
+	if req.LookBackMs > 0 { // Only a leader remembers.
+		return target{shard: schema.BucketShard(index.Ranges, value, 0)}, err
+	}
 	found := target{shard: schema.BucketShard(index.Ranges, value, bucket), anyReplica: index.Definition.Unique || bucket > 0}
 	if index.Definition.Unique && index.Definition.CheckOnRead && view.Size() > len(index.Ranges) {
 		// Most nodes lead none of this index, and a follower reads the record just as a leader would. So they take their share. By

@@ -6,18 +6,21 @@ import (
 	"slices"
 
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/lookback"
 )
 
 // A row of an index moves when its sort fields change. It stays on its shard, so one reply of that shard has it once,
 // but two replies in a row may have it twice or not at all. Hence a page of an index takes one reply of each shard.
 // A shard whose reply proves too short is asked again from the beginning of the page, and that reply replaces its first.
+// A row whose value changes moves to another shard, and for that the shards look back.
 
 // askStep is how many times as much a shard is then asked for.
 const askStep = 4
 
 // readIndex adds all the rows that the page gets of the span.
 func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {
-	rows, horizon, err := s.readAtOnce(ctx)
+	rows, horizon, err := s.readAmidMoves(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -34,6 +37,20 @@ func (s *scan) readIndex(ctx context.Context) (spanEnded bool, _ error) {
 	}
 	s.at.after, s.page.StoppedEarly = horizon, horizon != nil && !s.full()
 	return horizon == nil, nil
+}
+
+// readAmidMoves is readAtOnce, but lacks no row that moves from one shard to another.
+func (s *scan) readAmidMoves(ctx context.Context) (rows []scanRow, horizon []byte, _ error) {
+	if len(s.parts) == 1 || s.order.Local() || version.Lacks(s.View().Format, version.Format5) {
+		return s.readAtOnce(ctx)
+	}
+	err := lookback.Read(ctx, func(try *lookback.Try) (err error) {
+		s.try = try
+		rows, horizon, err = s.readAtOnce(ctx)
+		return err
+	})
+	s.try = nil
+	return rows, horizon, err
 }
 
 // readAtOnce returns the span's next rows, and the key up to which they are complete, or nil if they are the last.

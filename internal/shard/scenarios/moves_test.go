@@ -85,3 +85,25 @@ func TestALargeRowAfterSmallOnesIsCheckedInTheMemoryOfAFewPages(t *testing.T) {
 	orders.shard().Memory = quota.NewPool(2 * query.MaxPageBytes)
 	s.expect(len(orders.query(&api.QueryRequest{Full: true}).ids()) == 100, "the page is short")
 }
+
+func TestAPageThatLooksBackHasARecordThatHasLeftForAnotherValue(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(fourShards())
+	for at, id := range words("ann bob cat") {
+		s.open(id, at).succeeds()
+	}
+	s.Run(3 * time.Second)
+	s.put("ann", `"merchant":2,"open":true,"at":9`).succeeds()
+	s.closeOrder("bob").succeeds()
+	lookBack := func(ms uint32, want string) (forgottenMs uint32) {
+		t.Helper()
+		page := orders.query(&api.QueryRequest{LookBackMs: ms})
+		s.expect(slices.Equal(page.ids(), words(want)), "looking back %d ms gives %v", ms, page.ids())
+		return page.reply.GetQuery().ForgottenMs
+	}
+	lookBack(2000, "ann cat")
+	s.Run(time.Second)
+	s.expect(lookBack(2000, "ann cat") == 0 && lookBack(500, "cat") == 0, "the leader has forgotten")
+	orders.bucket(doc(`"merchant":1`), 0).FailOver()
+	s.expect(lookBack(2000, "cat") >= 1000, "a new leader claims to remember")
+}

@@ -12,6 +12,7 @@
 //	reading.go   taking a page's entries at one moment
 //	total.go     counting a range of any length
 //	whole.go     this shard's part in a scan of the whole index
+//	departures.go  the rows that have just left for other values
 //	large.go     reading pages of large records one at a time, with rests
 //	unleased.go  pages that take turns while leases are missing
 //	scatter.go   scatter-gather over the buckets of a spread value
@@ -100,15 +101,19 @@ type Server struct {
 	// from before the last tick, which only wait for a source that is down.
 	checks, ticks int
 	// totals holds the scans that are counting. See NoteVisible.
-	totals    []*scan
-	spareRows []state.Entry // see recycle
+	totals     []*scan
+	departures departures
+	spareRows  []state.Entry // see recycle
 	// undecided has the unique values whose holders are not known, at a standstill.
 	undecided map[string]bool
 }
 
 // NewLeader makes the Server of a leader's term. It is called with Serve.
 func NewLeader(s *state.State, term shard.Term, entries Entries, hotspots Hotspots, options Options) *Server {
-	return &Server{state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options, windows: windows{}, large: map[uint64]*largeScans{}}
+	return &Server{
+		state: s, env: term, term: term, entries: entries, hotspots: hotspots, options: options,
+		windows: windows{}, large: map[uint64]*largeScans{}, departures: departures{since: term.Now()},
+	}
 }
 
 // NewFollower makes the Server of a replica for the times when it does not lead. It is called with Read.
@@ -165,6 +170,9 @@ func (s *Server) Tick() {
 	}
 	s.unleased.waiting = slices.DeleteFunc(s.unleased.waiting, func(u unleasedScan) bool { return u.req.Answered() })
 	s.dropEndedTotals()
+	if len(s.departures.all) > 0 {
+		s.departures.trim(s.env.Now())
+	}
 }
 
 // refuse answers a query to a shard that does not serve. If a wait here runs out the query is unavailable, since the index may be ready.
@@ -198,7 +206,7 @@ func (s *Server) Read(req *shard.Request) bool {
 	}
 	p, err := newPlan(s.state, catalog, q)
 	switch {
-	case err != nil, p.laterTable:
+	case err != nil, p.laterTable, p.LookBack > 0:
 		return false
 	case s.relayable(p):
 		s.relay(req, q, p)
@@ -212,6 +220,10 @@ func (s *Server) Read(req *shard.Request) bool {
 
 // serveValue answers a query at its value's first bucket.
 func (s *Server) serveValue(req *shard.Request, q *api.QueryRequest, p plan) {
+	if p.LookBack > 0 {
+		s.servePage(req, q, p)
+		return
+	}
 	if s.state.Unique() {
 		s.lookUp(req, p)
 		return

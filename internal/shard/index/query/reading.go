@@ -68,6 +68,9 @@ func (sc *scan) read(lo, hi []byte, want, fieldBytes int) bool {
 		return true
 	})
 	sc.skipped = skipped
+	if sc.plan.LookBack > 0 {
+		sc.addDeparted(lo, hi)
+	}
 	sc.addHidden(s.entries.Hidden(lo, hi), rowsBefore)
 	return true
 }

@@ -64,6 +64,11 @@ func (sc *scan) countOn() {
 
 // NoteVisible must be called as the Entries begin to reflect some mutations.
 func (s *Server) NoteVisible(mutations []*wire.Mutation) {
+	for _, change := range mutations {
+		if change.Moves {
+			s.departures.note(change, s.env.Now())
+		}
+	}
 	if len(s.totals) == 0 {
 		return
 	}

@@ -1,0 +1,177 @@
+package dynamo
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/network/lookback"
+	"github.com/ledgerline/ledgerline/record"
+)
+
+// An item can move between the values that a SELECT reads of a global index, while those are queried in turn. So the
+// queries look back, and also return the items that have just left. Each item is put where it now belongs, once.
+
+// selection is the rows of one such page, in the making.
+type selection struct {
+	read    *reading
+	index   *schema.Index
+	queries []*api.QueryRequest
+	plans   []*schema.Plan
+	// The page ends with the row that brings it to either bound.
+	limit, maxBytes int
+
+	rows []selected // in order
+	// end, unless nil, is the place after which rows have been left out.
+	end *selected
+	lag *uint32
+}
+
+// selected is a row with its place: the number of its query, and its entry's key.
+type selected struct {
+	query int
+	key   []byte
+	row   record.Doc
+}
+
+// movesBetweenValues is false of an index over a list, where an item has a row of its own under each element.
+func (r *reading) movesBetweenValues() bool { return r.global() && r.index.Definition.Each == "" }
+
+// rowsOfValues returns what reads all the rows of a page at once.
+func (c *call) rowsOfValues(read *reading, queries []*api.QueryRequest) nextRows {
+	return func(limit, maxBytes uint32) (rows, error) {
+		s := &selection{read: read, queries: queries, limit: int(limit), maxBytes: int(maxBytes)}
+		s.index = schema.NewIndex(read.table.Table, read.index.Definition)
+		for _, q := range queries {
+			q.Full, q.Tokens = read.whole(), c.takeTokens(&paging{})
+			p, err := s.index.Plan(q)
+			if err != nil {
+				return rows{}, err
+			}
+			s.plans = append(s.plans, p)
+		}
+		err := lookback.Read(c.ctx, func(try *lookback.Try) error { return c.fillSelection(s, try) })
+		if asError(err).GetReason() == api.Error_NEEDS_UPGRADE { // Before data format 5 no shard looks back.
+			err = c.fillSelection(s, &lookback.Try{})
+		}
+		return s.part(), err
+	}
+}
+
+func (c *call) fillSelection(s *selection, try *lookback.Try) error {
+	deadline, _ := c.ctx.Deadline()
+	s.rows, s.end, s.lag = nil, nil, new(uint32)
+	windows := []uint32{try.Ms()}
+	if s.read.index.Definition.Unique {
+		windows = slices.Compact([]uint32{0, try.Ms()}) // Only a plain lookup is sure to find a new owner.
+	}
+	for at := 0; at < len(s.queries) && (s.end == nil || s.end.query >= at); at++ {
+		earlier, size := 0, 0
+		for ; earlier < len(s.rows) && s.rows[earlier].query < at; earlier++ {
+			size += len(s.rows[earlier].row)
+		}
+		if earlier > 0 && time.Until(deadline) < dataTimeout/2 {
+			s.endAt(s.rows[earlier-1])
+			break
+		}
+		for _, ms := range windows {
+			q := s.queries[at].CloneVT()
+			q.Limit, q.MaxBytes, q.LookBackMs = uint32(s.limit-earlier), uint32(s.maxBytes-size), ms
+			reply, err := c.backend.Query(c.ctx, q)
+			if err == nil {
+				c.turns.Do(reply.SizeVT(), func() { err = s.take(at, reply) })
+			}
+			if err != nil {
+				return err
+			}
+			try.Note(reply.LagMs, reply.ForgottenMs)
+		}
+	}
+	return nil
+}
+
+// take adds the reply to one of the queries.
+func (s *selection) take(at int, reply *api.QueryReply) error {
+	if reply.LagMs == nil || s.lag != nil && *reply.LagMs > *s.lag {
+		s.lag = reply.LagMs
+	}
+	for _, row := range reply.Records {
+		key, err := s.index.KeyOf(s.read.placeOf(row))
+		if err != nil {
+			return err
+		}
+		if query := s.queryOf(key, row); query >= 0 {
+			s.rows = append(s.rows, selected{query, key, row})
+		}
+	}
+	slices.SortStableFunc(s.rows, s.compare)
+	seen := make(map[string]bool, len(s.rows))
+	s.rows = slices.DeleteFunc(s.rows, func(r selected) (again bool) {
+		id := string(s.index.RecordKey(r.key))
+		again, seen[id] = seen[id], true
+		return again || s.end != nil && s.compare(r, *s.end) > 0
+	})
+	if reply.Cursor != "" {
+		folded, err := s.index.RowAt(s.queries[at], reply.Cursor)
+		place := record.Doc(slices.Clip(s.queries[at].Match)) // A cursor lacks the value's spelling.
+		for name, v := range folded.All() {
+			if _, has := place.Get(string(name)); !has {
+				place = place.With(string(name), v)
+			}
+		}
+		key, bad := s.index.KeyOf(place)
+		if err := first(err, bad); err != nil {
+			return err
+		}
+		s.endAt(selected{at, key, place})
+	}
+	size := 0
+	for i, r := range s.rows {
+		if size += len(r.row); i+1 == s.limit || size >= s.maxBytes {
+			s.endAt(r)
+			break
+		}
+	}
+	return nil
+}
+
+// queryOf returns the number of the query in whose range a row lies, or -1.
+// The queries for two spellings of a value find the same rows. Each row belongs to that of its own.
+func (s *selection) queryOf(key []byte, row record.Doc) int {
+	for at, p := range s.plans {
+		inRange := bytes.Compare(p.Lo, key) <= 0 && bytes.Compare(key, p.Hi) < 0
+		if inRange && hasExactly(s.read.placeOf(row), s.queries[at].Match) {
+			return at
+		}
+	}
+	return -1
+}
+
+func (s *selection) compare(a, b selected) int {
+	if s.queries[0].Descending {
+		a.key, b.key = b.key, a.key
+	}
+	return cmp.Or(cmp.Compare(a.query, b.query), bytes.Compare(a.key, b.key))
+}
+
+// endAt ends the page no later than a place.
+func (s *selection) endAt(place selected) {
+	if s.end == nil || s.compare(place, *s.end) < 0 {
+		s.end = &place
+		s.rows = slices.DeleteFunc(s.rows, func(r selected) bool { return s.compare(r, place) > 0 })
+	}
+}
+
+func (s *selection) part() rows {
+	part := rows{more: s.end != nil, lag: s.lag}
+	for _, r := range s.rows {
+		part.records = append(part.records, r.row)
+	}
+	if part.more {
+		part.passed = s.end.row
+	}
+	return part
+}

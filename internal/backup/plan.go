@@ -260,7 +260,7 @@ func (r *restore) creation(t *target, origin *api.Origin, view *topology.View) *
 	d := t.definition
 	create := &api.CreateTable{
 		Name: t.name, Key: d.Key, PartitionFields: d.PartitionFields, Types: d.Types, NarrowNumbers: d.NarrowNumbers,
-		Labels: d.Labels,
+		Labels: schema.RestoredLabels(d.Labels, time.Now().UnixMilli()),
 		Shards: cmp.Or(uint32(r.Shards), d.WantedShards), Origin: origin,
 	}
 	active := slices.DeleteFunc(slices.Clone(view.Nodes()), func(n *api.Node) bool { return n.State != api.Node_ACTIVE })

@@ -173,7 +173,7 @@ func (c *call) getShardIterator(r *shardIteratorRequest) error {
 	if segment < 0 {
 		return notFound(": Shard does not exist")
 	}
-	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Segment: uint32(segment), Segments: s.shards}
+	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, Segment: uint32(segment), Segments: s.shards, NamesPast: s.namesPast}
 	place, err := c.startOf(r, shard)
 	if err != nil {
 		return err
@@ -242,7 +242,8 @@ func (c *call) getRecords(r *getRecordsRequest) error {
 		return err
 	}
 	limit := int(*cmp.Or(r.Limit, new(int64(maxStreamRecords))))
-	records, next, err := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table}.Read(c.ctx, from.Place, limit)
+	shard := stream.Shard{Feed: steppedFeed{c.backend}, Table: t.Table, NamesPast: s.namesPast}
+	records, next, err := shard.Read(c.ctx, from.Place, limit)
 	if err == nil {
 		_, err = limits.ReserveReply(c.ctx, streamRecords(records))
 	}

@@ -4,16 +4,21 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 // A table has a stream while it has both a change feed and the label that describes the stream.
 
 const (
-	streamLabel = settingPrefix + "stream"
+	streamLabel = schema.StreamLabel
 	streamKeepS = 24 * 60 * 60
+	// namesPastMark ends the label of a stream that has begun at data format 5 or later.
+	namesPastMark = " past"
 	// maxStreamShards is as many as one reply of DescribeStream may list.
 	maxStreamShards = 100
 )
@@ -43,13 +48,18 @@ type streamSettings struct {
 	createdMs int64
 	// ownsFeed says that the feed was switched on for the stream, and so ends with it.
 	ownsFeed bool
+	// namesPast is as in stream.Shard.
+	namesPast bool
 }
 
 // label describes a new stream of a table that has some labels.
-func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool) *api.Label {
+func (s *streamSpec) label(others labelled, createdMs int64, ownsFeed bool, format uint32) *api.Label {
 	shards, _ := strconv.Atoi(others.get(shardsTag)) // Without the tag there is one shard.
 	shards = min(max(shards, 1), maxStreamShards)
 	value := fmt.Sprintf("%s %d %d %t", *s.StreamViewType, shards, createdMs, ownsFeed)
+	if !version.Lacks(format, version.Format5) {
+		value += namesPastMark
+	}
 	return &api.Label{Name: streamLabel, Value: value}
 }
 
@@ -60,6 +70,7 @@ func (t table) stream() *streamSettings {
 	if err != nil || t.Changes == nil || s.shards > maxStreamShards {
 		return nil
 	}
+	s.namesPast = strings.HasSuffix(labels.get(streamLabel), namesPastMark)
 	if s.createdMs == 0 {
 		s.createdMs, _ = strconv.ParseInt(labels.get(createdLabel), 10, 64)
 	}
@@ -85,7 +96,7 @@ func (c *call) planStream(t table, spec *streamSpec) ([]*api.AlterRequest, error
 	case spec == nil:
 		return nil, nil
 	case spec.enabled() && old == nil:
-		labels.Set = []*api.Label{spec.label(t.Labels, c.backend.ClusterTime().UnixMilli(), t.Changes == nil)}
+		labels.Set = []*api.Label{spec.label(t.Labels, c.backend.ClusterTime().UnixMilli(), t.Changes == nil, c.backend.Format())}
 		return []*api.AlterRequest{setLabels, setFeed(keep)}, nil
 	case spec.enabled() && retry && old.view == *spec.StreamViewType:
 		return []*api.AlterRequest{setFeed(keep)}, nil // This waits until the shards have the earlier try's change.

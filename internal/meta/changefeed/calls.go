@@ -101,7 +101,7 @@ func (r *Reader) requestOf(p *part, sharers int, meetAt int64) *api.ShardChanges
 		return nil
 	}
 	ask := &api.ShardChangesRequest{
-		From: p.at, Start: r.req.Start, Backup: r.req.Backup != nil, UntilUs: r.untilUs(),
+		From: p.at, Start: r.req.Start, Backup: r.req.Backup != nil, UntilUs: r.untilUs(), PastsAtUs: r.req.PastsAtUs,
 	}
 	switch {
 	case p.at.TimeUs < meetAt:

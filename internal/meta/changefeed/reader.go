@@ -60,10 +60,15 @@ type part struct {
 	// failure is why its last call failed.
 	failure *api.Error
 	nextAt  time.Time
+	// pasts is from its last answer.
+	pasts []uint32
 }
 
 // NewReader checks a request. Call Bind next.
 func NewReader(req *api.ChangesRequest) (*Reader, error) {
+	if refusal := CheckPasts(req.PastsAtUs); refusal != nil {
+		return nil, refusal
+	}
 	cursor, err := Begin(req)
 	r := &Reader{req: req, cluster: cursor.Cluster, table: cursor.Table}
 	for _, at := range cursor.Positions {
@@ -116,7 +121,8 @@ func (r *Reader) Page(now time.Time) *api.ChangesReply {
 	page := &r.page
 	lingered, waited := !now.Before(page.lingerUntil), !now.Before(page.waitUntil)
 	// A page needs a position on every shard, and a backup's needs every shard's time.
-	if r.anyPart(func(p *part) bool { return p.at.TimeUs == 0 && p.held == nil || r.req.Backup != nil && !p.heard }) {
+	needsAll := r.req.Backup != nil || len(r.req.PastsAtUs) > 0
+	if r.anyPart(func(p *part) bool { return p.at.TimeUs == 0 && p.held == nil || needsAll && !p.heard }) {
 		return nil
 	}
 	settled := !r.anyPart(func(p *part) bool {
@@ -152,6 +158,7 @@ func (r *Reader) anyPart(is func(*part) bool) bool { return slices.ContainsFunc(
 func (r *Reader) Answer(c *Call, reply *api.ShardChangesReply, now time.Time) {
 	p := c.part
 	p.asking, p.failure, p.held, p.heard = false, nil, reply, true
+	p.pasts = reply.Pasts
 	if p.at.TimeUs == 0 { // A node of version 0.1.0 tells no more than the position.
 		r.trimmed = Higher(r.trimmed, cmp.Or(reply.Trimmed, LastRankAt(reply.To.TimeUs)))
 	} else if len(reply.Changes) > 0 && reply.Changes[0].TimeUs > p.at.TimeUs {
@@ -259,7 +266,7 @@ func (r *Reader) takeAnswer(p *part) {
 }
 
 func (r *Reader) finish(now time.Time) *api.ChangesReply {
-	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed}
+	reply := &api.ChangesReply{Changes: r.page.changes, NowUs: r.nowUs, Trimmed: r.trimmed, Pasts: r.pasts()}
 	cursor, nowUs := Cursor{Cluster: r.cluster, Table: r.table}, now.UnixMicro()
 	if r.nowUs != 0 {
 		nowUs = r.nowUs + now.Sub(r.heardAt).Microseconds()

@@ -12,7 +12,8 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 )
 
-// MaxTransactionBytes bounds what a transaction reads or logs at one shard, and the records that a transactional get returns.
+// MaxTransactionBytes bounds the records that a transactional get returns.
+// Before data format 5 it also bounds what a transaction reads or logs at one shard.
 const MaxTransactionBytes = 6 << 20
 
 // maxTransactionNodes bounds the trees of all its parts together, so that a node decodes any request that keeps to it.

@@ -84,7 +84,7 @@ func (b *branch) Evaluate(vote *wire.TxnVote) (done bool, _ *api.Error) {
 		}
 		// A transaction that has committed is held to no limit, though a merge may have brought its parts together.
 		committed := part.Write != nil && outcome.GetResult() != nil
-		if refusal := txn.CheckSize(size, b.step); refusal != nil && !committed {
+		if refusal := txn.CheckSize(size, b.step, b.hasFormat5()); refusal != nil && !committed {
 			outcomes = append(outcomes, &wire.TxnOutcome{Item: part.Item, Refusal: refusal})
 			break
 		}
@@ -178,7 +178,7 @@ func (b *branch) doubledOf(w *write) (d doubled) {
 }
 
 // leastMutationBytes is what a mutation counts for in a transaction's size, however small it is. All of a branch's
-// mutations make one change, and the change log cannot number more pieces of one than lastPiece.
+// mutations make one change, and before data format 5 the change log cannot hold more of them than lastPiece.
 const leastMutationBytes = schema.MaxTransactionBytes/lastPiece + 1
 
 // readPart returns the outcome of a part of a transactional get.

@@ -129,7 +129,7 @@ func (ws *watchers) check(req *shard.Request) *api.Error {
 		return api.Errorf(api.Error_CURSOR_EXPIRED, "since this cursor, the feed of table %q has been switched off, or "+
 			"shard %d has lost changes with the disks that had them; begin again with a snapshot", l.table.Name, l.id)
 	}
-	return nil
+	return changefeed.CheckPasts(ask.PastsAtUs)
 }
 
 func (ws *watchers) startOf(ask *api.ShardChangesRequest) *api.FeedPosition {
@@ -195,6 +195,7 @@ func (ws *watchers) readChanges(req *shard.Request, finish func()) {
 			req.Fail(err)
 		} else if req.Reserve(l.term.Rand(), min(reply.SizeVT(), maxCharge)) {
 			reply.To.Timeline = timeline
+			reply.Pasts = captured.PastsAt(l.state.Captured, changefeed.Span(ask.From), ask.PastsAtUs)
 			ws.noteSkipped(ask.From, reply.To)
 			ws.replyWithChanges(req, reply)
 		}

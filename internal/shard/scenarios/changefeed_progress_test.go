@@ -51,7 +51,9 @@ func (s pages) Cut(ctx context.Context, req *api.ChangesRequest, untilUs int64) 
 	return reply.GetCursor(), err
 }
 
-func (s *scenario) stream() stream.Shard { return stream.Shard{Feed: pages{s}, Table: s.table} }
+func (s *scenario) stream() stream.Shard {
+	return stream.Shard{Feed: pages{s}, Table: s.table, NamesPast: true}
+}
 
 func forSeeds(t *testing.T, seeds uint64, test func(*scenario, *rand.Rand)) {
 	for seed := range seeds {

@@ -179,3 +179,47 @@ func TestAQuietStreamTakesOnlyTheLastOfItsTrimmedSequenceNumbers(t *testing.T) {
 	_, err = s.stream().Resume(t.Context(), records[0].Sequence, false)
 	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "got %v", err)
 }
+
+func TestAStreamRefusesANumberOnceAnotherShardHasLostAnEarlierChange(t *testing.T) {
+	s := begin(t)
+	s.keepChanges(true, false)
+	s.Run(time.Second)
+	restore := s.home("ann").BackUp()
+	s.put("ann", `"n":1`).succeeds()
+	s.Run(time.Second)
+	s.put("bob", `"n":1`).succeeds()
+	kept := s.readStream(must(s.stream().Oldest(t.Context())), 2)[1]
+	restore()
+	s.Run(time.Second)
+	s.put("ann", `"n":2`).succeeds()
+	_, err := s.stream().Resume(t.Context(), kept.Sequence, false)
+	s.expect(codeOf(err) == api.Error_CURSOR_EXPIRED, "got %v", err)
+}
+
+func TestASequenceNumberOutlastsAllThatLosesNothing(t *testing.T) {
+	forSeeds(t, 40, func(s *scenario, rng *rand.Rand) {
+		s.table.Changes = &api.ChangeRetention{KeepS: []uint32{3, 3600}[rng.IntN(2)]}
+		s.Publish(s.table)
+		s.Run(time.Second)
+		place := must(s.stream().Latest(s.t.Context()))
+		for step := range 5 {
+			s.put(fmt.Sprint(rng.IntN(30)), `"n":%d`, step).succeeds()
+			saved := must(stream.ParseSequence(s.readStream(place, 1)[0].Sequence.String()))
+			for range 3 {
+				switch id := fmt.Sprint(rng.IntN(30)); rng.IntN(5) {
+				case 0:
+					s.split(id).completes()
+				case 1:
+					s.mergeAll().completes()
+				case 2:
+					powerCut(s.home(id))
+				case 3:
+					s.home(id).FailOver()
+				default:
+					s.Run(2 * time.Second)
+				}
+				place = must(s.stream().Resume(s.t.Context(), saved, false))
+			}
+		}
+	})
+}

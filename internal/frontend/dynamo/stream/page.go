@@ -41,7 +41,7 @@ func (s Shard) read(ctx context.Context, from Place, limit int, throughUs int64)
 		}
 		if pg.throughUs() >= throughUs && pg.done(round, reply.More) {
 			records, place := pg.finish()
-			return records, place, nil
+			return records, place, s.addPasts(ctx, reply.Cursor, records)
 		}
 		ask = ask.CloneVT()
 		if ask.Cursor = reply.Cursor; len(pg.kept) > 0 {

@@ -34,6 +34,8 @@ type Shard struct {
 	Feed              Feed
 	Table             *api.Table
 	Segment, Segments uint32
+	// NamesPast says whether its sequence numbers have a Past. A stream keeps the kind of number that it began with.
+	NamesPast bool
 }
 
 // Place is how far a reader has come. The changes beyond the cursor that are no later than After have been read.
@@ -142,11 +144,17 @@ func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, 
 	if earliest, _ := times(now); at.TimeUs > earliest {
 		return Place{}, api.Errorf(api.Error_INVALID, "Invalid SequenceNumber: the shard has not reached %v", at)
 	}
+	// A shard forgets the timelines that ended before its floor.
+	if _, floor := times(cursor); s.NamesPast && at.TimeUs >= floor {
+		if err := s.checkPast(ctx, now.String(), at); err != nil {
+			return Place{}, err
+		}
+	}
 	for _, p := range now.Positions {
 		p.TimeUs = max(at.TimeUs-1, positionAt(cursor, p.First).TimeUs)
 	}
 	place := Place{now.String(), at.previous()}
-	if at != trimmed {
+	if at.compare(trimmed) != 0 {
 		if err := s.expect(ctx, place, at); err != nil {
 			return Place{}, err
 		}
@@ -160,7 +168,7 @@ func (s Shard) Resume(ctx context.Context, at Sequence, inclusive bool) (Place, 
 // expect refuses a sequence number unless it is that of the next record.
 func (s Shard) expect(ctx context.Context, from Place, at Sequence) error {
 	records, _, err := s.read(ctx, from, 1, at.TimeUs)
-	if err == nil && (len(records) == 0 || records[0].Sequence != at) {
+	if err == nil && (len(records) == 0 || records[0].Sequence.compare(at) != 0) {
 		const text = "The stream has no record with the sequence number %v. " +
 			"If the table has been restored or has lost changes, rebuild what you keep from the stream"
 		return api.Errorf(api.Error_CURSOR_EXPIRED, text, at)
@@ -181,5 +189,5 @@ func (s Shard) placeAfter(ctx context.Context, now changefeed.Cursor, timeUs int
 	for _, p := range now.Positions {
 		p.TimeUs = timeUs
 	}
-	return Place{now.String(), Sequence{timeUs, math.MaxUint64}}, nil
+	return Place{now.String(), Sequence{TimeUs: timeUs, Tie: math.MaxUint64}}, nil
 }

@@ -116,9 +116,12 @@ func Tidy(s *wire.Captured) {
 	if len(s.LowerFloors) == 1 && s.LowerFloors[0].TimeUs == s.FloorUs {
 		s.LowerFloors = nil
 	}
-	slices.SortFunc(s.Ended, func(a, b *wire.EndedTimeline) int {
-		return cmp.Or(cmp.Compare(a.EndUs, b.EndUs), cmp.Compare(a.Id, b.Id),
-			cmp.Compare(a.Span.GetFirst(), b.Span.GetFirst()))
+	slices.SortStableFunc(s.Ended, func(a, b *wire.EndedTimeline) int {
+		// Of a hash's timelines that ended at one time, PastsAt needs to know the first. All have spans, or none has.
+		if a.Span != nil {
+			return cmp.Compare(a.EndUs, b.EndUs)
+		}
+		return cmp.Or(cmp.Compare(a.EndUs, b.EndUs), cmp.Compare(a.Id, b.Id))
 	})
 	var joined []*wire.EndedTimeline
 	for _, t := range slices.CompactFunc(s.Ended, (*wire.EndedTimeline).EqualVT) {

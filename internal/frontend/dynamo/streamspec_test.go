@@ -1,0 +1,26 @@
+package dynamo
+
+import (
+	"testing"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
+)
+
+func TestARestoredStreamDiffersOnlyInItsName(t *testing.T) {
+	streamOf := func(labels []*api.Label) streamSettings {
+		return *table{&api.Table{Labels: labels, Changes: &api.ChangeRetention{}}}.stream()
+	}
+	for _, format := range []uint32{version.Format4, version.Format5} {
+		spec := &streamSpec{StreamViewType: new("KEYS_ONLY")}
+		labels := []*api.Label{{Name: createdLabel, Value: "1000"}, spec.label(nil, 0, true, format)}
+		old, restored := streamOf(labels), streamOf(schema.RestoredLabels(labels, 2000))
+		if old.name() == restored.name() || old.namesPast != (format == version.Format5) {
+			t.Errorf("at format %d, %+v is restored as %+v", format, old, restored)
+		}
+		if restored.createdMs = old.createdMs; restored != old {
+			t.Errorf("%+v is restored as %+v", old, restored)
+		}
+	}
+}

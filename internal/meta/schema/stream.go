@@ -1,0 +1,25 @@
+package schema
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ledgerline/ledgerline/api"
+)
+
+// StreamLabel describes a table's stream in DynamoDB's protocol. Its third word is the time that names the stream.
+const StreamLabel = "aws:stream"
+
+// RestoredLabels returns the labels of a table that is restored at some time. Its stream has none of the old one's
+// records, so it gets another name, by which its consumers notice that.
+func RestoredLabels(labels []*api.Label, nowMs int64) []*api.Label {
+	labels = slices.Clone(labels)
+	for i, label := range labels {
+		if words := strings.Fields(label.Value); label.Name == StreamLabel && len(words) > 2 {
+			words[2] = strconv.FormatInt(nowMs, 10)
+			labels[i] = &api.Label{Name: StreamLabel, Value: strings.Join(words, " ")}
+		}
+	}
+	return labels
+}

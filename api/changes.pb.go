@@ -93,7 +93,9 @@ type ChangesRequest struct {
 	// Only for backups, which need the admin right on all tables.
 	Backup *BackupRead `protobuf:"bytes,9,opt,name=backup,proto3" json:"backup,omitempty"`
 	// Unless 0, the changes end at this commit time. A shard that has yet to reach it may still get earlier ones.
-	UntilUs       int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	UntilUs int64 `protobuf:"varint,10,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// For streams, and with a cursor: up to 1,000 commit times that it has reached. The page waits for every shard.
+	PastsAtUs     []int64 `protobuf:"varint,11,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *ChangesRequest) GetUntilUs() int64 {
 	return 0
 }
 
+func (x *ChangesRequest) GetPastsAtUs() []int64 {
+	if x != nil {
+		return x.PastsAtUs
+	}
+	return nil
+}
+
 // BackupRead also reads the changes that are kept only for backups. They come without `old`, and without `key` unless they are deletes.
 type BackupRead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -268,7 +277,9 @@ type ChangesReply struct {
 	// The latest of the shards' times. For a backup, no write that was acknowledged before the call has a later one.
 	NowUs int64 `protobuf:"varint,6,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
 	// Only without a cursor: none of the shards has deleted a later change than this.
-	Trimmed       *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed *ChangeRank `protobuf:"bytes,7,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// For each of `pasts_at_us`, a digest that changes if a shard is set back to before that time.
+	Pasts         []uint32 `protobuf:"varint,8,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +359,13 @@ func (x *ChangesReply) GetNowUs() int64 {
 func (x *ChangesReply) GetTrimmed() *ChangeRank {
 	if x != nil {
 		return x.Trimmed
+	}
+	return nil
+}
+
+func (x *ChangesReply) GetPasts() []uint32 {
+	if x != nil {
+		return x.Pasts
 	}
 	return nil
 }
@@ -647,8 +665,10 @@ type ShardChangesRequest struct {
 	MaxBytes uint32 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	WaitMs   uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Unless 0, the changes end at this time. Only a backup may name one that the shard has not reached.
-	UntilUs       int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
-	Backup        bool  `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
+	UntilUs int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	Backup  bool  `protobuf:"varint,7,opt,name=backup,proto3" json:"backup,omitempty"`
+	// As in ChangesRequest.
+	PastsAtUs     []int64 `protobuf:"varint,8,rep,packed,name=pasts_at_us,json=pastsAtUs,proto3" json:"pasts_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +752,13 @@ func (x *ShardChangesRequest) GetBackup() bool {
 	return false
 }
 
+func (x *ShardChangesRequest) GetPastsAtUs() []int64 {
+	if x != nil {
+		return x.PastsAtUs
+	}
+	return nil
+}
+
 type ShardChangesReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -742,7 +769,9 @@ type ShardChangesReply struct {
 	// Unless 0, the changes of the next commit time did not fit, and take so many bytes.
 	NextBytes uint32 `protobuf:"varint,5,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	// With a first position: the shard has deleted no later change than this, but for those that changed nothing.
-	Trimmed       *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed *ChangeRank `protobuf:"bytes,6,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// As in ChangesReply.
+	Pasts         []uint32 `protobuf:"varint,7,rep,packed,name=pasts,proto3" json:"pasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +844,13 @@ func (x *ShardChangesReply) GetNextBytes() uint32 {
 func (x *ShardChangesReply) GetTrimmed() *ChangeRank {
 	if x != nil {
 		return x.Trimmed
+	}
+	return nil
+}
+
+func (x *ShardChangesReply) GetPasts() []uint32 {
+	if x != nil {
+		return x.Pasts
 	}
 	return nil
 }
@@ -958,7 +994,7 @@ var File_api_changes_proto protoreflect.FileDescriptor
 
 const file_api_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\xf4\x02\n" +
+	"\x11api/changes.proto\x12\rledgerline.v1\x1a\rapi/ids.proto\"\x94\x03\n" +
 	"\x0eChangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x129\n" +
@@ -970,7 +1006,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\bconsumer\x18\b \x01(\tR\bconsumer\x121\n" +
 	"\x06backup\x18\t \x01(\v2\x19.ledgerline.v1.BackupReadR\x06backup\x12\x19\n" +
 	"\buntil_us\x18\n" +
-	" \x01(\x03R\auntilUs\"*\n" +
+	" \x01(\x03R\auntilUs\x12\x1e\n" +
+	"\vpasts_at_us\x18\v \x03(\x03R\tpastsAtUs\"*\n" +
 	"\x05Start\x12\n" +
 	"\n" +
 	"\x06OLDEST\x10\x00\x12\a\n" +
@@ -979,7 +1016,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"\n" +
 	"BackupRead\x12\x19\n" +
 	"\buntil_us\x18\x01 \x01(\x03R\auntilUs\x12!\n" +
-	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\xef\x01\n" +
+	"\x05table\x18\x02 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\"\x85\x02\n" +
 	"\fChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -988,7 +1025,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\vin_snapshot\x18\x05 \x01(\bR\n" +
 	"inSnapshot\x12\x15\n" +
 	"\x06now_us\x18\x06 \x01(\x03R\x05nowUs\x123\n" +
-	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"7\n" +
+	"\atrimmed\x18\a \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
+	"\x05pasts\x18\b \x03(\rR\x05pasts\"7\n" +
 	"\n" +
 	"ChangeRank\x12\x17\n" +
 	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -1010,7 +1048,7 @@ const file_api_changes_proto_rawDesc = "" +
 	"skipped_us\x18\x06 \x01(\x03R\tskippedUs\"G\n" +
 	"\x10SnapshotPosition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\x80\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\"\xa0\x02\n" +
 	"\x13ShardChangesRequest\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x04from\x129\n" +
 	"\x05start\x18\x02 \x01(\x0e2#.ledgerline.v1.ChangesRequest.StartR\x05start\x12\x14\n" +
@@ -1018,7 +1056,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x16\n" +
-	"\x06backup\x18\a \x01(\bR\x06backup\"\xf0\x01\n" +
+	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1e\n" +
+	"\vpasts_at_us\x18\b \x03(\x03R\tpastsAtUs\"\x86\x02\n" +
 	"\x11ShardChangesReply\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.ledgerline.v1.ChangeR\achanges\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.ledgerline.v1.FeedPositionR\x02to\x12\x12\n" +
@@ -1026,7 +1065,8 @@ const file_api_changes_proto_rawDesc = "" +
 	"\x06now_us\x18\x04 \x01(\x03R\x05nowUs\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\x05 \x01(\rR\tnextBytes\x123\n" +
-	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\"\x85\x01\n" +
+	"\atrimmed\x18\x06 \x01(\v2\x19.ledgerline.v1.ChangeRankR\atrimmed\x12\x14\n" +
+	"\x05pasts\x18\a \x03(\rR\x05pasts\"\x85\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

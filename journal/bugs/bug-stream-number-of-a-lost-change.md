@@ -5,10 +5,12 @@ write.
 
 **Cause.** `Resume` joined the number's time to the present timelines.
 
-**Fix.** It reads the record with that number first. One case is left: the number's own change was kept, and another
-shard lost an earlier one. To tell that, the number would need a digest of the timelines that cover its time on all
-shards.
+**Fix.** It reads the record with that number first. That misses a number whose own change was kept, while another
+shard lost an earlier one. So the number's four spare digits now hold a digest of the timelines that cover its time on
+all shards, which errs once in 9,973. Streams that exist keep their shorter numbers, or a record that is read again
+would have two. Refusing every number from just before a possible loss was rejected: it refuses good ones after a power cut.
 
-**Test.** `TestAStreamRefusesTheSequenceNumberOfALostChange`.
+**Test.** `TestAStreamRefusesTheSequenceNumberOfALostChange`, `TestAStreamRefusesANumberOnceAnotherShardHasLostAnEarlierChange`,
+`TestASequenceNumberOutlastsAllThatLosesNothing`.
 
-**Cost.** Two more reads of the feed in `GetShardIterator`.
+**Cost.** Three more reads of the feed in `GetShardIterator`, and one in a `GetRecords` that has records.

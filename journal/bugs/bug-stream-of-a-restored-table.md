@@ -5,9 +5,10 @@ undone ones.
 
 **Cause.** `Resume` compared only the number's time with the feed's floor.
 
-**Fix.** The number must be that of a record in the stream, or of the last that was trimmed. The restored stream still
-has the old ARN, since a name made from the table's id would change the ARNs of tables that were restored earlier.
+**Fix.** The number must be that of a record in the stream, or of the last that was trimmed. A restore also gives the stream
+a new ARN. A name made from the table's id would have changed the ARNs of tables that were restored earlier.
 
-**Test.** `TestAStreamRefusesTheSequenceNumberOfALostChange`, for the same check. It stages no restore from a backup.
+**Test.** `TestAStreamRefusesTheSequenceNumberOfALostChange`, and `TestARestoredStreamDiffersOnlyInItsName`.
+Neither stages a restore from a backup.
 
 **Cost.** Two more reads of the feed in `GetShardIterator`.

@@ -265,7 +265,7 @@ func (r *createTableRequest) check() error {
 }
 
 // table checks a request, and returns what it asks for.
-func (r *createTableRequest) table(createdMs int64) (*api.CreateTable, error) {
+func (r *createTableRequest) table(createdMs int64, format uint32) (*api.CreateTable, error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
@@ -288,7 +288,7 @@ func (r *createTableRequest) table(createdMs int64) (*api.CreateTable, error) {
 		}
 	}
 	if r.StreamSpecification.enabled() {
-		t.Labels = append(t.Labels, r.StreamSpecification.label(tags, 0, true))
+		t.Labels = append(t.Labels, r.StreamSpecification.label(tags, 0, true, format))
 		t.Changes = &api.ChangeRetention{KeepS: streamKeepS}
 	}
 	return t, r.addIndexes(t, k)
@@ -331,7 +331,7 @@ func (r *createTableRequest) addIndexes(t *api.CreateTable, k keySchema) error {
 
 // createTable answers once the table and its indexes serve, since some SDKs' waiters look only every twenty seconds.
 func (c *call) createTable(r *createTableRequest) error {
-	create, err := r.table(c.backend.ClusterTime().UnixMilli())
+	create, err := r.table(c.backend.ClusterTime().UnixMilli(), c.backend.Format())
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func newFake(t testing.TB) *fake {
 	if err := json.Unmarshal([]byte(createOrders), &r); err != nil {
 		t.Fatal(err)
 	}
-	c, err := r.table(0)
+	c, err := r.table(0, version.Format5)
 	if err = first(err, schema.CheckTable(c)); err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 )
@@ -39,4 +40,21 @@ func TestAnIndexThatIsReshardedCountsOnceInATransaction(t *testing.T) {
 		parts = append(parts, filled(id, 0, 25_000))
 	}
 	s.transact(ids[0], 1, parts...).succeeds()
+}
+
+func TestATransactionStaysValidOnceAMergeHasBroughtItsRecordsTogether(t *testing.T) {
+	s := begin(t)
+	s.keepChanges(true, false)
+	var parts []*api.WriteRequest
+	for _, home := range words("ann bob cat") {
+		for _, id := range s.neighbours(home, 5) {
+			s.write(id, filled(id, 0, 380_000)).succeeds()
+			parts = append(parts, addOne(id))
+		}
+	}
+	s.ready(&api.IndexDefinition{Partition: []string{"n"}, IncludeAll: true, Shards: 1})
+	s.transact("ann", 1, parts...).succeeds()
+	s.mergeAll().completes()
+	s.Run(time.Second)
+	s.transact("ann", 2, parts...).succeeds()
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
@@ -99,6 +100,14 @@ func TestTransactionsOfMegabytesCommitOrAreTooLarge(t *testing.T) {
 		deletes = append(deletes, client.Check(map[string]any{"id": 100 + id}, client.IfAbsent()).In("texts"))
 	}
 	commits(t, c, "a delete of 12 MB", deletes)
+
+	must(t, c.Table("texts").Drop(ctx))
+	must(t, c.Table("texts").Create(ctx, client.TableSpec{Key: []string{"id"}, Shards: 1}))
+	must(t, c.Table("texts").KeepChanges(ctx, client.Retention{Age: time.Hour}))
+	for i := 0; i < 30; i += 10 {
+		commits(t, c, "a put of 4 MB", puts[i:i+10])
+	}
+	commits(t, c, "a delete that logs 12 MB at one shard", deletes)
 }
 
 func TestATransactionGainsThousandsOfUniqueValuesOrIsTooLarge(t *testing.T) {

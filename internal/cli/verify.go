@@ -69,6 +69,9 @@ func (r *remote) verify(ctx context.Context, tableName, name string, repair bool
 	if err != nil {
 		return v, err
 	}
+	if status.Index.Definition.GetLocal() {
+		return v, fmt.Errorf("index %s is local, and changes in its records' own commits; `ledgerline replicas verify` compares its copies", name)
+	}
 	if status.Index.State != api.Index_READY {
 		return v, fmt.Errorf("index %s is not ready, so there is nothing to verify yet", name)
 	}

@@ -368,3 +368,6 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
 - [One reply lacked a record that changed its indexed value](bug-reply-lacks-a-row-that-changes-its-value.md)
+- [A split never ended if its child was slower than the writes](bug-split-outrun-by-its-parent.md)
+- [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [What is left in queries and feeds, and why](left-in-queries-and-feeds.md)

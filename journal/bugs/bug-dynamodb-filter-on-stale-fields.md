@@ -8,6 +8,6 @@ The test of DynamoDB's protocol found it.
 
 **The fix.** A filter beyond the keys reads current records.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestRepliesFromAGlobalIndex`.
 
 **The cost.** A read at the base shard for each row.

@@ -8,6 +8,6 @@ The test of DynamoDB's protocol found it.
 
 **The fix.** A reply from an index ends with its first native page of a value.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestRepliesFromAGlobalIndex`.
 
 **The cost.** Such replies end at 1,000 items.

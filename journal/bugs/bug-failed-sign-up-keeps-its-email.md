@@ -8,6 +8,6 @@ The test of others' leads found it.
 
 **The fix.** The next tick raises the watermark.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestTheEmailOfAFailedSignUpBecomesFreeOnAQuietShard`.
 
 **The cost.** One empty command.

@@ -8,6 +8,6 @@ The test of what the documents admit found it.
 
 **The fix.** At data format 3 they keep the old meaning.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestAShortConditionEntersNoListAtFormat3`.
 
 **The cost.** None.

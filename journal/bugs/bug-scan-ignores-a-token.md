@@ -8,6 +8,6 @@ The test of DynamoDB's protocol found it.
 
 **The fix.** Scans carry them to the shards. Below data format 5, a global index's scan refuses them.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestRepliesFromAGlobalIndex`.
 
 **The cost.** Such a scan waits for every index shard.

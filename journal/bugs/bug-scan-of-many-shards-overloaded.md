@@ -8,6 +8,6 @@ The test of indexes found it.
 
 **The fix.** Rows that cannot be in the page are dropped as replies come.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestAScanOfManyShardsKeepsOnlyTheLargeRowsThatItsPageCanHave`.
 
 **The cost.** Those rows are read again.

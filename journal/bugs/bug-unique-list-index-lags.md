@@ -8,6 +8,6 @@ The test of indexes found it.
 
 **The fix.** A change of 128 KB in all counts as large.
 
-**The test.** Only the script that first showed it was run again. The repository has no test of it yet.
+**The test** is `TestSmallUpdatesKeepAUniqueIndexOverLongListsWithinTwoSeconds`.
 
 **The cost.** Such writes are refused sooner.

@@ -37,6 +37,13 @@ func item(id, shop, price int, code string) client.Fields {
 
 func TestVerify(t *testing.T) {
 	p := newPlanter(t)
+	if err := p.client.Table("notes").Create(t.Context(), client.TableSpec{
+		Key: []string{"shop", "id"}, Partition: []string{"shop"}, Shards: 1,
+		Indexes: map[string]client.IndexSpec{"by_day": {Partition: []string{"shop"}, Sort: []string{"day"}, Local: true}},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	p.fails("index verify notes by_day", `is local`)
 	p.keepWriting()
 	p.wantDrift("by_shop", false)
 	p.wantDrift("by_code", false)

@@ -133,6 +133,7 @@ func (r *run) exercise(ctx context.Context) error {
 	for _, t := range r.tables {
 		r.users.Go(func() { t.Stampede(ctx, r.users.working) })
 		r.users.Go(func() { t.Reshard(r.users.working) })
+		r.users.Go(func() { t.ReadAllTeams(r.users.working) })
 		r.users.Go(func() { t.ListDuplicates(r.users.working) })
 		for range 3 {
 			r.consumers.Go(func() {

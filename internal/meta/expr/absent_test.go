@@ -3,6 +3,7 @@ package expr
 import (
 	"testing"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -20,6 +21,16 @@ func TestAnAbsentFieldIsNullInEveryTestOfEquality(t *testing.T) {
 		want, _ := new(Evaluator).Holds(c, absent.With("x", record.Null()))
 		if got != want || p.Err != nil || CheckCondition(c) != nil {
 			t.Errorf("%s is %v of an absent field, and %v of null", text, got, want)
+		}
+	}
+}
+
+func TestAShortConditionEntersNoListAtFormat3(t *testing.T) {
+	doc, _ := record.FromJSON([]byte(`{"tags":["a"]}`))
+	for _, old := range []bool{true, false} {
+		e := Evaluator{Format3: old}
+		if holds, err := e.Holds(&api.Condition{Field: "tags[0]", Value: record.Text("a")}, doc); holds == old || err != nil {
+			t.Errorf("with Format3 %v it is %v: %v", old, holds, err)
 		}
 	}
 }

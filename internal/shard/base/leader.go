@@ -95,7 +95,7 @@ func newLeader(m *machine, term shard.Term) *leader {
 	l.fullDisks = fullDisks{leader: l, own: term.FullDisk()}
 	l.wakes = wakes{leader: l, logEnd: m.state.LogEnd}
 	l.definer = definer{leader: l}
-	l.parent = parent{leader: l}
+	l.parent = parent{leader: l, paces: map[api.ShardID]pace{}}
 	l.watchers = watchers{leader: l}
 	l.retainer = retainer{leader: l}
 	l.trimmer = trimmer{leader: l}

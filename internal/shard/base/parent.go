@@ -12,7 +12,7 @@ import (
 
 // A split or a merge replaces some shards, the parents, by new ones, their children. The children pull the parents' rows
 // while those go on serving. A parent notes which rows each commit touches in a dirty log, and sends those again as they
-// are by then. It keeps nothing about a child: each pull says how far that has come, so any leader can answer it.
+// are by then. It stores nothing about a child: each pull says how far that has come, so any leader can answer it.
 //
 // That ends with its fence (fence.go). docs/design-splits.md has the whole protocol.
 
@@ -31,6 +31,8 @@ type parent struct {
 	leader *leader
 	// pulls are those of children that have caught up, and wait for the rows to be final.
 	pulls []*shard.Request
+	// paces has the children that have pulled in this term (brake.go).
+	paces map[api.ShardID]pace
 }
 
 // final reports whether children may serve from the rows as they are. The fence is not enough in two cases. A child
@@ -89,13 +91,18 @@ func (p *parent) answerPull(req *shard.Request) {
 			req.Reply(&wire.Reply{Result: &wire.Reply_Pulled{Pulled: &wire.Pulled{}}})
 			return
 		}
+		p.notePull(req.From.Shard, to)
 		rows := l.options.PullRows * len(step.Children) // It passes over the other children's.
 		span := spanIn(step, step.Children, child)
 		e := &export{
 			table: l.table, first: span.First, last: span.Last, rows: rows, bytes: maxPullBytes,
 			divides: l.hasFormat5(), lsn: l.state.Lsn, pulled: &wire.Pulled{To: to},
 		}
-		if doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings); doublings > 0 {
+		doublings := min(to.Behind/pullsPerDoubling, maxPullDoublings)
+		if l.term.Now() < p.paces[req.From.Shard].brakeEnds { // With small pulls it would fall behind again at once.
+			doublings = maxPullDoublings
+		}
+		if doublings > 0 {
 			e.rows, e.bytes = e.rows<<doublings, min(e.bytes<<doublings, e.bytes<<maxPullDoublings/len(step.Parents))
 		}
 		if !req.Reserve(l.term.Rand(), pullCopies*e.bytes) {

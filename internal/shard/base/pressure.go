@@ -35,6 +35,9 @@ func (t *throttle) pressure(c *wire.Commit) (time.Duration, *api.Error) {
 	if err := l.fullDisks.noRoom(c); err != nil {
 		return 0, err
 	}
+	if err := l.parent.brake(); err != nil {
+		return 0, err
+	}
 	var backlog time.Duration
 	s := scaleOf(c.Mutations)
 	for _, e := range c.Mutations {

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -38,7 +40,7 @@ func TestAnIndexThatWouldByMistakeBeEmptyIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnIndexIsReportedAsCreatedOnceEveryBaseShardEnforcesIt(t *testing.T) {
+func worldWithASlowBaseShard(t *testing.T) *world {
 	w := worldWithOrders(t, 5)
 	w.holdBase()
 	holdBase := w.tamper
@@ -47,6 +49,21 @@ func TestAnIndexIsReportedAsCreatedOnceEveryBaseShardEnforcesIt(t *testing.T) {
 			r.Index.Covered = false // No index covers a shard that has yet to log it.
 		}
 	}
+	return w
+}
+
+func TestAnIndexIsNotReportedAsCreatedBesideABaseShardThatIsFarBehind(t *testing.T) {
+	w := worldWithASlowBaseShard(t)
+	var early error
+	reply := w.send(w.createIndex(false))
+	if w.run(2 * maxEnforcementWait); *reply != nil && (*reply).Error == nil {
+		early = errors.New("it is reported before one shard refuses unindexable records")
+	}
+	xfail.Known(t, "a slow shard takes a write that fails a build", early)
+}
+
+func TestAnIndexIsReportedAsCreatedOnceEveryBaseShardEnforcesIt(t *testing.T) {
+	w := worldWithASlowBaseShard(t)
 	reply := w.send(w.createIndex(false))
 	if w.run(time.Second); *reply != nil {
 		t.Fatalf("got %v", *reply)

@@ -175,3 +175,26 @@ func TestAChildReportsAParentThatItCannotPullFrom(t *testing.T) {
 	r.catchesUp()
 	s.expect(report().StalledAt == 0, "got %v", report())
 }
+
+func TestAParentSlowsItsWritesForAChildThatCannotKeepUp(t *testing.T) {
+	s := begin(t, func(s *scenario) { s.baseOptions.PullRows = 1 })
+	ids := s.neighbours("ann", 200)
+	r := s.split(ids[0]).catchesUp()
+	held, written := s.Hold(sent(pull)), 0
+	behind := func(c *api.Range) bool { return !s.Shard(c.Shard).Report().Base.CaughtUp }
+	for round := 0; round < 10 || slices.ContainsFunc(r.Children, behind); round++ {
+		s.expect(round < 300, "the children never catch up")
+		for range 50 {
+			written++
+			code := s.put(ids[written%len(ids)], `"n":%d`, written).code()
+			s.expect(code == ok || code == api.Error_OVERLOADED && round > 20, "got %v in round %d", code, round)
+		}
+		s.Run(time.Second / 2)
+		pulls := held.Steal()
+		held = s.Hold(sent(pull))
+		takeAll(pulls)
+	}
+	held.Release()
+	r.cutsOver().ends()
+	s.put(ids[0], `"n":0`).succeeds()
+}

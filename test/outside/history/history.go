@@ -108,11 +108,13 @@ type Scope struct {
 	Owner string `json:",omitempty"`
 	Email string `json:",omitempty"`
 	Team  string `json:",omitempty"`
+	// AnyTeam is for a scan of the index by team. A record stays in that as it moves from one team to another.
+	AnyTeam bool `json:",omitempty"`
 }
 
 // Has reports whether a read of this scope should return the record.
 func (s Scope) Has(r Record) bool {
-	return r.Exists() && s.HasKey(r.Key) &&
+	return r.Exists() && s.HasKey(r.Key) && (!s.AnyTeam || r.Team != "") &&
 		(s.Email == "" || Overlap(s.Email, r.Email)) && (s.Team == "" || Overlap(s.Team, r.Team))
 }
 

@@ -55,6 +55,9 @@ func (t *Table) fetch(ctx context.Context, r *history.Read, tokens []string) err
 	case history.Partition:
 		return t.pages(ctx, "/query", byOwner, r)
 	case history.Local:
+		if r.Count != nil {
+			delete(byOwner, "limit") // Only then do the pages add up.
+		}
 		return t.pages(ctx, "/indexes/by_n/query", byOwner, r)
 	case history.Login:
 		return t.pages(ctx, "/indexes/by_email/query", object{"match": object{"email": r.Scope.Email}}, r)

@@ -30,7 +30,8 @@ func (t table) narrowByReads(calls []history.Call) {
 func (t table) checkRead(c history.Call) {
 	r, window := c.Read, span{c.Sent, c.Done}
 	// A row of the local index may move past the cursor between two pages, and so come twice or not at all.
-	mayMove := r.Kind == history.Local && r.Pages > 1
+	// A count has no such excuse.
+	mayMove := r.Kind == history.Local && r.Pages > 1 && r.Count == nil
 	listed := map[history.Key]bool{}
 	for _, row := range r.Rows {
 		states := t.lives[row.Key].during(window)
@@ -98,7 +99,7 @@ func (t table) checkIncluded(c history.Call, row history.Record) {
 }
 
 func inOrder(r *history.Read) bool {
-	return slices.IsSortedFunc(r.Rows, func(a, b history.Record) int {
+	return r.Scope.AnyTeam || slices.IsSortedFunc(r.Rows, func(a, b history.Record) int {
 		byKey := cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.ID, b.ID))
 		switch r.Kind {
 		case history.Partition, history.Global:

@@ -124,6 +124,14 @@ func TestEachOutsideRuleCanFail(t *testing.T) {
 		{"duplicate", "a free email is refused", func(s story) { s["duplicate"].Write.Args.Email = "f" }},
 		{"expiry", "it is early", func(s story) { at(s["renew"], 48, 49) }},
 		{"expiry", "it never comes", func(s story) { s["audit"].Read.Rows = records{bob, annPlus, lease} }},
+		{"global", "a scan lacks a record that moves between teams", func(s story) {
+			s["move"] = write(20, history.Put, record{Key: ann.Key, Stamp: 30, Team: "blue"}, history.OK, annPlus)
+			s["global"] = read(history.Global, history.Scope{AnyTeam: true}, bob)
+		}},
+		{"count", "the pages of a local index count a moving record twice", func(s story) {
+			s["move"] = write(20, history.Add, record{Key: ann.Key, Stamp: 30, N: 1}, history.OK, annPlus)
+			*s["count"].Read = history.Read{Kind: history.Local, Scope: history.Scope{Owner: "a"}, Pages: 2, Count: new(3)}
+		}},
 		{"get", "it is stale", func(s story) { s["get"].Read.Rows = records{ann} }},
 		{"get", "it goes back behind another read", func(s story) {
 			delete(s, "lost")

@@ -1,0 +1,74 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
+)
+
+// failsWithin returns why a call has not succeeded after some time, or nil.
+func (c *call) failsWithin(d time.Duration) error {
+	switch c.Run(d); {
+	case c.reply == nil:
+		return errors.New("the call still waits")
+	case c.reply.Error != nil:
+		return c.reply.Error
+	}
+	return nil
+}
+
+func TestAWalkWithATokenHasARowThatMovesBehindItsCursor(t *testing.T) {
+	s := begin(t)
+	orders := s.ready(openOrders())
+	tokens := []string{s.open("ann", 2).token(), s.open("bob", 3).token()}
+	first := orders.query(&api.QueryRequest{Limit: 1, Tokens: tokens})
+	first.shows("ann")
+	rest := orders.query(&api.QueryRequest{Cursor: first.reply.GetQuery().Cursor, Tokens: []string{s.open("bob", 1).token()}})
+	var missed error
+	if !slices.Contains(rest.ids(), "bob") {
+		missed = fmt.Errorf("the second page has %v", rest.ids())
+	}
+	xfail.Known(t, "a walk misses a row that moves between its pages", missed)
+}
+
+func TestARecordCanBeReadWhileItsTransactionsHomeIsSilent(t *testing.T) {
+	s := begin(t)
+	s.put("bob", `"n":1`).succeeds()
+	s.Hold(commits(s.home("ann")))
+	s.transact("ann", 1, addOne("ann"), addOne("bob"))
+	s.Run(time.Second)
+	xfail.Known(t, "an undecided transaction holds its records", s.get("bob").failsWithin(timeout))
+}
+
+func TestAMergeThatWaitsForOneParentTakesWritesToTheOthers(t *testing.T) {
+	s := begin(t)
+	silent := s.home("ann")
+	r := s.mergeAll().catchesUp()
+	s.Hold(of(silent, sent(pull)))
+	s.Run(time.Second)
+	r.cutsOver()
+	s.Run(time.Second)
+	xfail.Known(t, "a merge waits for one parent", s.put("bob", `"n":1`).failsWithin(timeout))
+}
+
+func TestAUniqueRebuildServesTheValuesThatAreNotShared(t *testing.T) {
+	s, x := annSignedUp(t)
+	s.signUp("cat", "c@x").succeeds()
+	restore := s.home("ann").BackUp()
+	s.signUp("ann", "b@x").succeeds()
+	s.signUp("bob", "a@x").succeeds()
+	restore()
+	x.expectLost(true)
+	x = x.rebuild()
+	s.Run(time.Minute)
+	var waits error
+	if report := x.shard().Report().Index; !report.Covered {
+		waits = fmt.Errorf("it waits for %v to be mended", report.Duplicates)
+	}
+	xfail.Known(t, "one shared value keeps a rebuilt unique index from serving", waits)
+}

@@ -1,0 +1,24 @@
+# What is left in queries and feeds, and why
+
+These were weighed by reading. No fix was built for them. Unless another is named, the expected failures are in
+`internal/shard/scenarios/known_test.go`.
+
+**A walk misses a row that moves behind its cursor.** No fix exists within the promises. The page before has been sent
+without the row. The next may not have it at its old place, since the row has left that (P4, and P3 with the token), nor at
+its new one, which is out of order. To refuse the cursor instead would end every walk of a busy value.
+
+**An undecided transaction holds its records.** A shard that has prepared cannot tell a home that has committed and answered
+from one that never will. Either version of the record could so be a wrong answer, and it must wait.
+
+**A merge that waits for one parent holds the others' writes.** [A fix is known](../cluster/resharding-tables.md#what-is-left).
+It changes who decides a cutover, and would need its own model.
+
+**A unique rebuild serves nothing until its duplicates are mended.** It could serve all other values. That needs a state
+between building and ready, in which claims and lookups are refused value by value.
+
+**A slow base shard can take a write that fails a new build.** The creation waits 3 s for it. To wait for good would make
+creating an index fail whenever one shard is down. See `TestAnIndexIsNotReportedAsCreatedBesideABaseShardThatIsFarBehind`.
+
+**The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
+just like one that has taken it and is about to die. So `watch` can do no better than [it does](bug-watch-cursor-passes-its-pipe.md),
+and `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.

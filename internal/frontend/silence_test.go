@@ -2,10 +2,13 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // A stall shows as a jump of the clock. The last ones come during the last checks.
@@ -31,4 +34,28 @@ func TestAGiveUpIsRefusedIfItsNodeStallsAtAnyMomentOfTheWatch(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAGiveUpNoticesANodeThatRunsOnlyBetweenTwoProbes(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		const stallAt, stall = time.Second, 500 * time.Millisecond
+		clock := func() time.Duration {
+			if time.Since(began) < stallAt {
+				return time.Since(began)
+			}
+			return time.Since(began) + stall
+		}
+		probe := func(context.Context) error {
+			if clock() > stallAt && clock() < stallAt+stall {
+				return notLost("n2")
+			}
+			return nil
+		}
+		if keepWatch(t.Context(), clock, 3*time.Second, func() error { return nil }, probe) == nil {
+			broken = errors.New("the watch passes")
+		}
+	})
+	xfail.Known(t, "a give-up misses a node that runs for an instant", broken)
 }

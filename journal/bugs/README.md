@@ -376,6 +376,14 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [One reply lacked a record that changed its indexed value](bug-reply-lacks-a-row-that-changes-its-value.md)
+- [A split never ended if its child was slower than the writes](bug-split-outrun-by-its-parent.md)
+- [`index verify` denied that a local index exists](bug-verify-denies-a-local-index.md)
+- [What is left in queries and feeds, and why](left-in-queries-and-feeds.md)
+- [The benchmark took an index that was still taking its load for a wrong one](bug-bench-dates-its-load-long-ago.md)
+- [A given-up pair of the catalog returned at the wrong moment, and led again](bug-given-up-pair-leads-again.md)
+- [`status` offered a give-up for a shard that served](bug-status-says-a-serving-shard-waits.md)
+- [Waits that stayed when the tie-breaks went (open)](bug-waits-left-after-the-tie-breaks.md)
 - [Cases of recovery that we looked at again, and did not fix](bug-recovery-cases-that-stay.md)
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
@@ -383,3 +391,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Writes beyond what the network carries were not refused](bug-writes-beyond-the-network.md)
 - [A node whose flushes or lanes hung stayed up](bug-hung-flush-or-lane.md)
 - [A busy large record timed out instead of refusing](bug-busy-large-record.md)
+- [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)

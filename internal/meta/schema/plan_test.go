@@ -199,3 +199,19 @@ func FuzzWrite(f *testing.F) {
 		}
 	})
 }
+
+func TestAScanPassesOverTheRestOfAnotherSegmentsValueAtOnce(t *testing.T) {
+	x := NewIndex(orders, &api.IndexDefinition{Partition: []string{"merchant"}})
+	key := func(merchant, id int) []byte {
+		key, _ := x.KeyOf(doc(fmt.Sprintf(`{"merchant":%d,"id":%d}`, merchant, id)))
+		return key
+	}
+	own := x.PartitionHash(key(2, 0))
+	p, _ := x.ScanPlan(&api.ScanRequest{Span: &api.HashSpan{First: own, Last: own}})
+	if at := p.AsScan(&api.QueryReply{}, nil, key(1, 0)).Cursor; bytes.Compare(at, key(1, 1e9)) < 0 || bytes.Compare(at, key(2, -1e9)) >= 0 {
+		t.Errorf("in a foreign value it goes on from %x", at)
+	}
+	if at := p.AsScan(&api.QueryReply{}, nil, key(2, 0)).Cursor; !bytes.Equal(at, key(2, 0)) {
+		t.Errorf("in its own value it goes on from %x", at)
+	}
+}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func summarize(t testing.TB, l *Log) {
@@ -383,5 +385,43 @@ func TestAGapDoesNotBringBackAnEntryThatWasReplacedInIt(t *testing.T) {
 	l = reopenLog(t, cfg)
 	if l.Align(2, 1); l.LastIndex() != 2 {
 		t.Errorf("the log shows %d entries, though the third is lost", l.LastIndex())
+	}
+}
+
+func TestDamageToTheLastSyncsIsReported(t *testing.T) {
+	cfg := config(vfs.NewMem())
+	s := fill(t, mustOpen(t, cfg), 30).store
+	last := s.directory.name(s.syncer.active.number, segmentSuffix)
+	content := readFile(t, cfg.FS, last)
+	clear(content[s.mu.tail.offset()-100:])
+	writeFile(t, cfg.FS, last, content)
+	var broken error
+	if len(mustOpen(t, cfg).Damage()) == 0 {
+		broken = errors.New("it passes for a torn write")
+	}
+	xfail.Known(t, "damage to a log's last second leaves no trace", broken)
+}
+
+// Each of five entries in a row is lost from one log, from the other, or from neither.
+func TestTwoLogsMendEachOtherHoweverTheirHolesAlternate(t *testing.T) {
+	for pattern := range 3 * 3 * 3 * 3 * 3 {
+		var lost [3][]uint64
+		for index, rest := uint64(10), pattern; index < 15; index, rest = index+1, rest/3 {
+			lost[rest%3] = append(lost[rest%3], index)
+		}
+		if len(lost[0]) == 0 || len(lost[1]) == 0 {
+			continue
+		}
+		logs := logsThatLost(t, lost[0], lost[1])
+		for round := range 6 {
+			l, from := logs[round%2], logs[1-round%2]
+			for _, hole := range slices.Collect(l.Holes) {
+				_, err := l.Mend(from.Lend(hole, 1<<20))
+				must(t, err)
+			}
+		}
+		if !logs[0].Intact() || !logs[1].Intact() {
+			t.Errorf("logs that have lost %v and %v stay damaged", lost[0], lost[1])
+		}
 	}
 }

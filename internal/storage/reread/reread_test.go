@@ -41,7 +41,8 @@ func TestASyncThatHangsShowsAsNoProgress(t *testing.T) {
 	var files *FS
 	var moved bool
 	files = New(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
-		moved = files.Writes.Progress() && files.Writes.Progress()
+		files.Writes.Progress() // This ends the round in which the call began.
+		moved = files.Writes.Progress()
 		return nil
 	})), nil)
 	file, err := files.Writes.Create("file", vfs.WriteCategoryUnspecified)

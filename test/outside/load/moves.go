@@ -17,7 +17,7 @@ func (t *Table) ReadAllTeams(ctx context.Context) {
 			r.Count, body = new(int), object{}
 		}
 		switch err := t.pages(ctx, "/indexes/"+r.Index+"/scan", body, r); {
-		case err != nil && !t.isExcused(err):
+		case err != nil && !t.isExcused(err, sent):
 			t.Log.Breachf("errors", "a scan of %s of %s: %v", r.Index, t.Name, err)
 		case err == nil && (r.Pages == 1 || r.Count != nil): // A row may move from one page to another.
 			t.Log.Add(history.Call{Sent: sent, Table: t.Name, Read: r})

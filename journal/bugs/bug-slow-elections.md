@@ -34,3 +34,21 @@ These are simulated times from the leader's crash to the next leader, as the med
    its sender's node has come up since the last campaign.
 
 With the first fix alone 4 of 1,208 seeds failed, and with both none of 2,408.
+
+## The rest was a bug too
+
+**Found by** a review of the known issues, which did not accept the table above.
+
+**Cause.** A candidate can tell a slow voter from a lost message after all: the vote arrives, too late. And it began again while its own request still waited for its own sync.
+
+**Fix.** No replica campaigns by its timer while its log is being synced. It times its own vote's sync, and each vote that it is sent, and gives the next term two to three times the longest (`timeVote`).
+With healthy disks that is less than the usual wait, and changes nothing. These are the median and the most of 24 seeds, with the crash at a random moment:
+
+| A sync takes | 0.4 s | 1 s | 2.8 s |
+|---|---|---|---|
+| Both survivors are slow: before | 3.5, 7 s | 11, 20 s | 42, 103 s |
+| After | 1.1, 1.7 s | 2.8, 4.3 s | 8.2, 12 s |
+| One is: before | 4.2, 7.5 s | 11, 22 s | 70, 137 s |
+| After | 1, 1.3 s | 2.9, 4.9 s | 8.3, 11 s |
+
+**Test.** `TestAnElectionOnVerySlowDisksTakesFewSyncs`.

@@ -117,7 +117,25 @@ func TestALeaderIsElectedThoughEveryDiskIsVerySlow(t *testing.T) {
 	}
 }
 
-// Elections take many syncs where every majority needs a very slow disk. One such disk beside a healthy majority must not slow them.
+// It takes the candidate's sync, a voter's, and that of the term's first entry. One term may be lost in learning the disks' pace.
+func TestAnElectionOnVerySlowDisksTakesFewSyncs(t *testing.T) {
+	t.Parallel()
+	const sync = 2800 * time.Millisecond
+	for seed := range uint64(8) {
+		w := plainWorld(t, seed, func(s *settings) { s.aim = aimAt(3) })
+		w.rest()
+		catalog := w.truths[api.CatalogShard]
+		lost := catalog.leader().machine
+		w.syncOnlyEvery(sync, w.othersThan(lost)[:1+seed%2])
+		w.sleep(w.upTo(2 * sync))
+		term := catalog.term
+		if lost.crash(false); !w.wait(8*sync, func() bool { return catalog.term > term }) {
+			w.fail("nobody is elected after eight syncs")
+		}
+	}
+}
+
+// Elections take some syncs where every majority needs a very slow disk. One such disk beside a healthy majority must not slow them.
 func TestOneVerySlowDiskDelaysNoElectionOfAHealthyMajority(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {

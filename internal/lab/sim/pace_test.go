@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/lab/history"
 	"github.com/ledgerline/ledgerline/internal/shard/catalog"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -73,6 +75,21 @@ func TestAHopelessRebuildStopsHoldingWritesUp(t *testing.T) {
 			w.fail("%d writes were still refused; status names the copy: %v", *refused-before, w.statusNamesSlowCopy())
 		}
 	}
+}
+
+func TestARebuildEndsHoweverSlowItsLinkIs(t *testing.T) {
+	t.Parallel()
+	w, leader, target := rebuilding(t, 0)
+	leader.keepDown(0, false)
+	for _, m := range w.othersThan(target) {
+		m.links[target.number].slow++
+	}
+	w.outrun()
+	var broken error
+	if w.sleep(30 * time.Second); w.statusNamesSlowCopy() {
+		broken = errors.New("the copy keeps starting again")
+	}
+	xfail.Known(t, "a copy that is far slower than the writes never ends", broken)
 }
 
 // The later the link slows, the more room the follower has earned.

@@ -1,13 +1,11 @@
 package liveness
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -319,7 +317,7 @@ func TestANodeStaysSickWhileItsHostWithholdsNearlyAsMuch(t *testing.T) {
 	}
 }
 
-// A node bears more stolen time while a peer is down. That ends as soon as the peer is heard, although it leads
+// A node bears more stolen time while a peer is down. That must not end as soon as the peer is heard, for it leads
 // nothing yet, and the third node still has a part of its work.
 func TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead(t *testing.T) {
 	const settleTime = 2 * time.Second // Package replica gives a node none of its leaderships back any sooner.
@@ -334,9 +332,7 @@ func TestASlowNodeLeadsOnUntilAPeerThatReturnsCanLead(t *testing.T) {
 	}
 
 	away.delay = step
-	var broken error
 	if slices.Contains(w.run(settleTime), slow.id) {
-		broken = errors.New("it is sick before the peer can have any of its leaderships back")
+		t.Error("it is sick before the peer can have any of its leaderships back")
 	}
-	xfail.Known(t, "a slow node hands over as soon as a zone is back", broken)
 }

@@ -54,6 +54,8 @@ type election struct {
 	// The term at this replica's last campaign, and its time.
 	campaignedIn api.Term
 	campaignedAt time.Duration
+	// When its term last rose, and the longest that a vote has been seen to take since it last knew a leader.
+	termRoseAt, voteTime time.Duration
 	// level says that it has led, or that a leader has found it caught up, since it was opened.
 	level bool
 	// A pre-vote that came while the leader seemed alive. Its sender may just have noticed sooner.
@@ -101,6 +103,10 @@ func (r *replica) receiveRaft(from api.NodeID, w *wire.RaftMessage) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.receiveVote(w)
 		return
+	case raftpb.MsgVoteResp:
+		if w.Term == r.raftTerm() {
+			r.timeVote()
+		}
 	case raftpb.MsgPreVoteResp:
 		if r.learnOfChange(w); r.leftWithRemoved(w) {
 			r.rejoin.RecoverAgain()
@@ -313,7 +319,7 @@ func (r *replica) roleChanged(state *raft.SoftState) {
 	switch {
 	case state.Lead != 0:
 		r.leader, r.heardAt, r.heldVote = api.ReplicaID(state.Lead), r.set.Lane.Now(), nil
-		r.succession.until = 0
+		r.succession.until, r.voteTime = 0, 0
 		r.deferredVote = nil // If its sender has won without it, it would pass for a sign that the leader has stepped down.
 		term := r.raftTerm()
 		r.withPromise(func(p *lease.Promise) { p.Resume(term) })
@@ -374,7 +380,8 @@ func (r *replica) tickFollower(now time.Duration) {
 	switch {
 	case r.term != nil:
 	case r.leader == 0:
-		if now >= max(r.campaignAt, r.succession.until) {
+		// No request for votes, nor any answer, leaves before the sync. To begin again meanwhile would only void them.
+		if now >= max(r.campaignAt, r.succession.until) && len(r.syncing) == 0 {
 			r.campaign()
 		}
 	case now > r.leaderDueAt() || r.set.Peer(r.nodeOf(r.leader)).Down:
@@ -399,6 +406,25 @@ func (r *replica) campaign() {
 	r.backoff, r.campaignedAt = min(r.backoff*3/2, longest), r.set.Lane.Now()
 	_ = r.raft.Campaign() // Raft ignores it for a learner.
 	r.touch()
+}
+
+// termRose is called when a new term is written to the log.
+func (r *replica) termRose() {
+	r.termRoseAt = r.set.Lane.Now()
+	r.timeVote()
+	r.set.AfterSync(r.timeVote)
+}
+
+// timeVote gives an election the time of two votes in a row, as slow as any that this replica has seen: its own sync, or
+// another's answer. A backoff alone would lose about eight terms before it had grown to suit a very slow disk.
+func (r *replica) timeVote() {
+	if r.leader != 0 {
+		return
+	}
+	now := r.set.Lane.Now()
+	if r.voteTime = min(max(r.voteTime, now-r.termRoseAt), maxElectionWait/2); r.voteTime > campaignWait {
+		r.campaignAt = max(r.campaignAt, now+r.voteTime+r.set.Lane.Jitter(r.voteTime))
+	}
 }
 
 // stepDown makes a leader a follower in the same term.

@@ -25,6 +25,7 @@ func (r *replica) store(m *raftpb.Message, mustSync bool) {
 		r.log.SetHardState(m.GetTerm(), m.GetVote(), m.GetCommit())
 		if m.GetTerm() != before {
 			r.publishTerm()
+			r.termRose()
 		}
 	}
 	if len(m.Entries) > 0 {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func configOn(disk vfs.FS) Config {
@@ -165,6 +167,25 @@ func TestASalvageThatIsToldToStopLosesNothing(t *testing.T) {
 			t.Errorf("only %x are left", left)
 		}
 	}
+}
+
+func TestABadSectorCostsOnlyItsOwnSpace(t *testing.T) {
+	dir := written(t)
+	tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+	must(t, writeFile(vfs.Default, filepath.Join(dir, unreadableFile), []byte(filepath.Base(tables[1]))))
+	cfg := configOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == tables[1] && op.Offset == 0 && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	cfg.Dir = dir
+	e, err := Open(cfg)
+	if !errors.Is(err, syscall.EIO) {
+		must(t, err)
+		must(t, e.Close())
+	}
+	xfail.Known(t, "one bad sector keeps a whole node down", err)
 }
 
 func TestASpaceKeepsNoBufferBetweenItsCommits(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -63,7 +64,7 @@ func (e *Evaluator) holds(c *api.Condition) bool {
 func (e *Evaluator) holdsShort(c *api.Condition) bool {
 	values, passed := AppendValues(make([]record.Value, 0, 2), e.doc, c.Field)
 	// A field that is really called "a[0]" comes first, as in data format 3. Otherwise that is an item of a list.
-	if e.spend(passed) && len(values) == 0 && !e.Format3 && strings.Contains(c.Field, "[") && e.spend(parseSteps*len(c.Field)) {
+	if e.spend(passed) && len(values) == 0 && !version.Behind(e.Format) && strings.Contains(c.Field, "[") && e.spend(parseSteps*len(c.Field)) {
 		values = e.values(values, ParsePath(c.Field))
 	}
 	if len(values) == 0 {

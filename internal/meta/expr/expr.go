@@ -18,6 +18,7 @@ package expr
 
 import (
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -33,12 +34,15 @@ const (
 type Evaluator struct {
 	// Work counts the steps of all its calls, so that a reader of many records can tell when to end its page.
 	Work int
-	// Format3 has a short condition take "a[0]" only for a name, as nodes of that data format do.
-	Format3 bool
+	// Format is the cluster's data format, or 0 for the newest. A tree means what it does to the release of
+	// that format, since its result would otherwise depend on which node leads the record's shard.
+	Format uint32
 
 	doc   record.Doc
 	limit int
 }
+
+func (e *Evaluator) hasFormat5() bool { return !version.Lacks(e.Format, version.Format5) }
 
 func (e *Evaluator) begin(doc record.Doc) { e.doc, e.limit = doc, e.Work+MaxWork+len(doc) }
 

@@ -71,7 +71,7 @@ func (e *Evaluator) size(v record.Value) (record.Value, *api.Error) {
 		n = utf8.RuneCount(v.Raw())
 	case kind == record.KindBytes:
 		n = len(v.Raw())
-	case v.IsSet(), v.IsEmptySet():
+	case v.IsSet(), v.IsEmptySet() && e.hasFormat5():
 		n = len(v.Members())
 	case kind == record.KindList:
 		for range v.Items() {

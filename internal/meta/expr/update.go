@@ -100,7 +100,7 @@ func (e *Evaluator) Update(doc record.Doc, w *api.WriteRequest) (record.Doc, err
 	if err := record.Check(doc); err != nil {
 		return nil, err
 	}
-	if u.root.madeSet() && !slices.ContainsFunc(w.Actions, isDotted) && len(inner) == 0 {
+	if e.hasFormat5() && u.root.madeSet() && !slices.ContainsFunc(w.Actions, isDotted) && len(inner) == 0 {
 		const text = "the update would leave a map whose only key is %s, with a list of one type, and Ledgerline reserves that for sets"
 		return nil, invalid(text, record.SetName)
 	}
@@ -114,7 +114,7 @@ func isDotted(a *api.Action) bool { return a.Path.Dotted != "" }
 // unambiguous returns an update's result, unless a new top-level field with dots in its name has a twin inside a map.
 // The old record had no such map, or the name would have entered it. So the update has set one path twice.
 func (e *Evaluator) unambiguous(doc record.Doc, fresh []string) (record.Doc, error) {
-	if len(fresh) == 0 {
+	if len(fresh) == 0 || !e.hasFormat5() {
 		return doc, nil
 	}
 	fields := map[string]record.Value{}
@@ -194,7 +194,7 @@ func (u *updater) plan(w *api.WriteRequest) *api.Error {
 	for _, a := range w.Actions {
 		// The name and the path would lead to two places in a record that has neither.
 		creates := a.Op == api.Action_SET || a.Op == api.Action_ADD
-		if creates && strings.Contains(a.Path.Dotted, ".") && u.spend(len(w.Remove)/8) && slices.Contains(w.Remove, a.Path.Dotted) {
+		if creates && u.hasFormat5() && strings.Contains(a.Path.Dotted, ".") && u.spend(len(w.Remove)/8) && slices.Contains(w.Remove, a.Path.Dotted) {
 			return about(a, overlap())
 		}
 		if err := u.act(a); err != nil {
@@ -338,7 +338,7 @@ func (u *updater) outcome(op api.Action_Op, old, operand record.Value) (record.V
 		return nil, invalid(text).Because(api.Error_WRONG_KIND)
 	case !isSet:
 		return nil, invalid("only a number or a set can be added, and only a set deleted, and not %v", operand.Kind()).Because(api.Error_WRONG_KIND)
-	case old != nil && !old.IsEmptySet() && KindName(old) != KindName(operand):
+	case old != nil && (!old.IsEmptySet() || !u.hasFormat5()) && KindName(old) != KindName(operand):
 		return nil, invalid("its kind is %s, and not %s", KindName(old), KindName(operand)).Because(api.Error_WRONG_KIND)
 	case !u.spendOn(old, operand):
 		return nil, errSpent

@@ -43,8 +43,8 @@ type Plan struct {
 	Whole bool
 	// Total asks for the number of rows in all of the range.
 	Total bool
-	// Format3 gives the filter the meaning that it has at a node of that data format.
-	Format3 bool
+	// Format is the cluster's data format, which settles what the filter means.
+	Format uint32
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor
@@ -122,7 +122,7 @@ func (p *Plan) Filtered() bool { return p.filter != nil }
 
 // Accepts reports whether a whole record passes the filter. It fails if that is too much work.
 func (p *Plan) Accepts(doc record.Doc) (bool, error) {
-	e := expr.Evaluator{Format3: p.Format3}
+	e := expr.Evaluator{Format: p.Format}
 	holds, err := e.Holds(p.filter, doc)
 	p.work += e.Work
 	return holds, err

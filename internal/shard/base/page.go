@@ -122,7 +122,7 @@ type page struct {
 }
 
 func (r *reads) readPage(o order, p *schema.Plan) (pg page, err error) {
-	pg.QueryReply = &api.QueryReply{LagMs: new(uint32)}
+	pg.QueryReply, p.Format = &api.QueryReply{LagMs: new(uint32)}, r.term.View().Format
 	var last []byte
 	var size, examined, examinedBytes, hidden int
 	r.visit(o, p, func(key []byte, stored *wire.Stored) bool {

@@ -7,7 +7,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
@@ -30,11 +29,11 @@ func newPlan(s *state.State, catalog *topology.View, q *api.QueryRequest) (_ pla
 	if err != nil {
 		return plan{}, shard.AsError(err)
 	}
-	checked.Format3 = version.Behind(catalog.Format)
 	return withTokens(s, catalog, checked, q.Tokens)
 }
 
 func withTokens(s *state.State, catalog *topology.View, checked *schema.Plan, tokens []string) (plan, *api.Error) {
+	checked.Format = catalog.Format
 	demand, err := token.DemandOf(tokens, catalog, s.Table)
 	if err != nil {
 		return plan{}, shard.AsError(err)

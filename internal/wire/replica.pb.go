@@ -1594,7 +1594,9 @@ type NodeMeta struct {
 	// Set from a planned stop until the next start has redeemed it, or failed to.
 	Ticket *Ticket `protobuf:"bytes,185,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Those that it holds as a witness.
-	Deposits      []*Deposit `protobuf:"bytes,186,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	Deposits []*Deposit `protobuf:"bytes,186,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// The peers that had left a deposit, with whichever witnesses, when they were last heard.
+	PlannedStops  []api.NodeID `protobuf:"varint,187,rep,packed,name=planned_stops,json=plannedStops,proto3" json:"planned_stops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1711,13 @@ func (x *NodeMeta) GetTicket() *Ticket {
 func (x *NodeMeta) GetDeposits() []*Deposit {
 	if x != nil {
 		return x.Deposits
+	}
+	return nil
+}
+
+func (x *NodeMeta) GetPlannedStops() []api.NodeID {
+	if x != nil {
+		return x.PlannedStops
 	}
 	return nil
 }
@@ -3003,7 +3012,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\v2\x1a.ledgerline.wire.RaftEntryR\aentries\x12%\n" +
 	"\x06lender\x18\x05 \x01(\x04B\r\xca\xf3\x18\tReplicaIDR\x06lender\x12?\n" +
 	"\flogged_under\x18\x06 \x03(\v2\x1c.ledgerline.wire.IncarnationR\vloggedUnder\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\"\xe1\x03\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"\x93\x04\n" +
 	"\bNodeMeta\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -3019,7 +3028,9 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\vgiven_up_by\x18F \x01(\x06R\tgivenUpBy\x12(\n" +
 	"\bgiven_up\x18G \x03(\x04B\r\xca\xf3\x18\tReplicaIDR\agivenUp\x120\n" +
 	"\x06ticket\x18\xb9\x01 \x01(\v2\x17.ledgerline.wire.TicketR\x06ticket\x125\n" +
-	"\bdeposits\x18\xba\x01 \x03(\v2\x18.ledgerline.wire.DepositR\bdeposits\"l\n" +
+	"\bdeposits\x18\xba\x01 \x03(\v2\x18.ledgerline.wire.DepositR\bdeposits\x120\n" +
+	"\rplanned_stops\x18\xbb\x01 \x03(\rB\n" +
+	"\xca\xf3\x18\x06NodeIDR\fplannedStops\"l\n" +
 	"\x06Ticket\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\x06R\bclaimant\x124\n" +

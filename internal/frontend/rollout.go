@@ -9,6 +9,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/shard/catalog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -51,7 +52,8 @@ func (s *Server) mayRollOn() error {
 	if err != nil {
 		return err
 	}
-	if len(needed) > 0 {
+	// A cluster of one or two nodes can never spare one, so its nodes would never be put into service.
+	if len(needed) > 0 && len(s.backend.Load().Host.View().Nodes()) >= api.DefaultReplicas {
 		return api.Errorf(api.Error_UNAVAILABLE, "some shard cannot spare another node; see `ledgerline status`")
 	}
 	s.rollout.passed.Store(true)
@@ -67,18 +69,26 @@ func (s *Server) neededNodes() ([]api.NodeID, error) {
 	if b.JustLostPeer != nil && b.JustLostPeer() {
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "another node has only just gone down")
 	}
-	if version.Behind(b.Host.View().Format) {
-		return nil, nil // The catalog's leader may not know the question, and the upgrade must get on.
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Now().After(r.until) {
-		question := &wire.CatalogRequest{Op: &wire.CatalogRequest_NeededNodes{NeededNodes: true}}
-		reply, err := s.askCatalog(context.Background(), probeTimeout, question)
-		r.needed, r.err, r.until = reply.GetNeeded(), err, time.Now().Add(neededLasts)
+		r.needed, r.err = s.askNeededNodes(b.Host.View().Format)
+		r.until = time.Now().Add(neededLasts)
 	}
 	if r.err != nil {
 		return nil, api.Errorf(api.Error_UNAVAILABLE, "the catalog does not say which nodes can be spared")
 	}
 	return r.needed, nil
+}
+
+func (s *Server) askNeededNodes(format uint32) ([]api.NodeID, error) {
+	// During an upgrade the catalog's leader may not know the question, or may overlook some nodes. Any release gives its status.
+	if version.Lacks(format, version.Format5) {
+		question := &wire.CatalogRequest{Op: &wire.CatalogRequest_Status{Status: &api.StatusRequest{}}}
+		reply, err := s.askCatalog(context.Background(), probeTimeout, question)
+		return catalog.NeededNodes(reply.GetStatus()), err
+	}
+	question := &wire.CatalogRequest{Op: &wire.CatalogRequest_NeededNodes{NeededNodes: true}}
+	reply, err := s.askCatalog(context.Background(), probeTimeout, question)
+	return reply.GetNeeded(), err
 }

@@ -219,6 +219,7 @@ func (r *reading) limit() int {
 
 func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 	limit := r.limit()
+	pg.evaluator.Format = c.backend.Format()
 	// A page may end anywhere, and does so rather than run out of time.
 	end, _ := c.ctx.Deadline()
 	enoughAt := end.Add(-dataTimeout / 2)

@@ -41,7 +41,8 @@ func allReads(statements []*statement) (bool, error) {
 func (c *call) answerSelected(s *statement, item record.Doc) (err error) {
 	var holds bool
 	c.turns.Do(len(item), func() {
-		if holds, err = new(expr.Evaluator).Holds(s.Where, item); holds {
+		e := expr.Evaluator{Format: c.backend.Format()}
+		if holds, err = e.Holds(s.Where, item); holds {
 			item, err = c.project(s, item)
 		}
 	})

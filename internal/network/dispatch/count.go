@@ -14,6 +14,9 @@ import (
 // A count without a limit has each record that matches all along exactly once, also over several calls. The pages of
 // an index cannot be added up for that, since a row may move from one into another. So an index is counted in one reply of
 // its shard, or else by a census of its table (schema/census.go). journal/indexes/one-reading.md has the alternatives.
+//
+// A node of data format 4 cannot go on with a census. Until the format rises, one that does not end within its first call
+// is therefore dropped, and the index's pages are added up, as such a node does with every count.
 
 func countsAllPages(req *api.QueryRequest) bool { return req.Count && (req.Limit == 0 || req.Total) }
 
@@ -42,7 +45,7 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 	req = req.CloneVT()
 	req.Limit, req.Total, req.MaxBytes = schema.MaxLimit, false, 0
 	if req.Index == "" {
-		return d.countPartition(b, req)
+		return d.countPages(b, req)
 	}
 	if schema.IsCensusCursor(req.Cursor) {
 		return d.census(b, req)
@@ -51,26 +54,37 @@ func (d *Dispatcher) count(ctx context.Context, req *api.QueryRequest) (*api.Que
 		return nil, err
 	}
 	req.Total = !version.Lacks(d.View().Format, version.Format5)
+	if !req.Total && req.Cursor != "" {
+		return d.countPages(b, req)
+	}
 	page, err := d.page(b.context(), req)
 	if err != nil {
 		return nil, err
-	} else if page.Cursor != "" || page.StoppedEarly {
-		return d.census(b, req)
 	}
-	return &api.QueryReply{Count: page.Count, LagMs: page.LagMs}, nil
+	if page.Cursor != "" || page.StoppedEarly {
+		if counted, err := d.census(b, req); req.Total || counted.GetCursor() == "" {
+			return counted, err
+		}
+	}
+	return &api.QueryReply{Count: page.Count, Cursor: page.Cursor, StoppedEarly: page.Cursor != "", LagMs: page.LagMs}, nil
 }
 
-func (d *Dispatcher) countPartition(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
+func (d *Dispatcher) countPages(b *budget, req *api.QueryRequest) (*api.QueryReply, error) {
+	lag := new(uint32)
 	total, cursor, err := addUp(b, []byte(req.Cursor), func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
 		asked := req.CloneVT() // A try that was withdrawn from a shard on this node may still hold the last request.
 		asked.Cursor = string(cursor)
 		page, err := d.page(ctx, asked)
-		return page.GetCount(), []byte(page.GetCursor()), err
+		if err != nil {
+			return 0, nil, err
+		}
+		lag = greaterLag(lag, page.LagMs)
+		return page.Count, []byte(page.Cursor), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, LagMs: new(uint32)}, nil
+	return &api.QueryReply{Count: total, Cursor: string(cursor), StoppedEarly: len(cursor) > 0, LagMs: lag}, nil
 }
 
 // indexOf returns the index that a query names.
@@ -177,6 +191,9 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 		return nil, err
 	}
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
+		if version.Lacks(s.View().Format, version.Format5) {
+			s.page.Count, s.at.inTable = 0, nil
+		}
 		s.page.Cursor = s.at.encode(s.req)
 	}
 	return s.page, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/network/liveness"
 	"github.com/ledgerline/ledgerline/internal/replication/deposit"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
@@ -180,6 +181,23 @@ func (c *control) giveUpWitnesses(nodes []api.NodeID) {
 		claim.GiveUp(nodes)
 		c.endClaimIfDue()
 	}
+}
+
+// notePlannedStop reports whether a peer has stopped with a deposit. Only its last heartbeats say so, and so that is stored
+// for this node's later runs. It need not be vouched for, since an entry that is out of date merely delays a demotion.
+func (c *control) notePlannedStop(node api.NodeID, peer liveness.Peer) bool {
+	stored := slices.Contains(c.meta.PlannedStops, node)
+	if !peer.Heard {
+		return stored
+	}
+	if peer.Deposited != stored && !version.Lacks(c.View().Format, version.Format5) {
+		ended := func(other api.NodeID) bool { return other == node || c.View().Node(other) == nil }
+		if c.meta.PlannedStops = slices.DeleteFunc(c.meta.PlannedStops, ended); peer.Deposited {
+			c.meta.PlannedStops = append(c.meta.PlannedStops, node)
+		}
+		c.storeMeta(func() {})
+	}
+	return peer.Deposited
 }
 
 // withoutReplicasTalk keeps the replicas of an unproven disk out of their groups, as if the process still hung. They

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/contain"
@@ -30,7 +31,7 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 	case w.repair != nil:
 		return l.addRepair(w, old)
 	}
-	if err := w.checkConditions(old); err != nil || w.Op == api.WriteRequest_CHECK {
+	if err := w.checkConditions(l.evaluator(), old); err != nil || w.Op == api.WriteRequest_CHECK {
 		return err
 	}
 	if w.MayBeAbsent && old.Version == 0 && !w.Upsert && w.Op != api.WriteRequest_PUT {
@@ -73,8 +74,8 @@ func (l *leader) evaluate(w *write) (refusal *api.Error) {
 }
 
 // checkConditions refuses a write whose record is not as it requires.
-func (w *write) checkConditions(old *wire.Stored) (refusal *api.Error) {
-	switch holds, err := w.holds(old.Record); {
+func (w *write) checkConditions(e expr.Evaluator, old *wire.Stored) (refusal *api.Error) {
+	switch holds, err := w.holds(e, old.Record); {
 	case w.IfAbsent && old.Version != 0:
 		refusal = api.Errorf(api.Error_CONDITION_FAILED, "the record exists, at version %d", old.Version)
 	case w.IfVersion != nil && *w.IfVersion != old.Version:
@@ -108,7 +109,7 @@ func (l *leader) makeRecord(w *write, old *wire.Stored) *api.Error {
 		c.Op = wire.Commit_DELETE
 	default:
 		var err error
-		if c.Record, err = w.updated(before); err != nil {
+		if c.Record, err = w.updated(l.evaluator(), before); err != nil {
 			return shard.AsError(err)
 		}
 		if l.table.NarrowNumbers && len(w.Actions) > 0 {

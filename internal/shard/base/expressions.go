@@ -26,25 +26,26 @@ type memo[T any] struct {
 	err    error
 }
 
-func (w *write) holds(old record.Doc) (bool, error) {
+func (l *leader) evaluator() expr.Evaluator { return expr.Evaluator{Format: l.term.View().Format} }
+
+func (w *write) holds(e expr.Evaluator, old record.Doc) (bool, error) {
 	if w.memos == nil {
-		return new(expr.Evaluator).Holds(w.Condition, old)
+		return e.Holds(w.Condition, old)
 	}
-	return remember(w.memos, &w.memos.conditions, old, func(e *expr.Evaluator) (bool, error) { return e.Holds(w.Condition, old) })
+	return remember(w.memos, &w.memos.conditions, e, old, func(e *expr.Evaluator) (bool, error) { return e.Holds(w.Condition, old) })
 }
 
-func (w *write) updated(old record.Doc) (record.Doc, error) {
+func (w *write) updated(e expr.Evaluator, old record.Doc) (record.Doc, error) {
 	if w.memos == nil {
-		return new(expr.Evaluator).Update(old, w.WriteRequest)
+		return e.Update(old, w.WriteRequest)
 	}
-	return remember(w.memos, &w.memos.updates, old, func(e *expr.Evaluator) (record.Doc, error) { return e.Update(old, w.WriteRequest) })
+	return remember(w.memos, &w.memos.updates, e, old, func(e *expr.Evaluator) (record.Doc, error) { return e.Update(old, w.WriteRequest) })
 }
 
-func remember[T any](m *memos, kept *map[int]memo[T], input record.Doc, evaluate func(*expr.Evaluator) (T, error)) (T, error) {
+func remember[T any](m *memos, kept *map[int]memo[T], e expr.Evaluator, input record.Doc, evaluate func(*expr.Evaluator) (T, error)) (T, error) {
 	if known, ok := (*kept)[m.part]; ok && bytes.Equal(known.input, input) {
 		return known.result, known.err
 	}
-	var e expr.Evaluator
 	result, err := evaluate(&e)
 	if e.Work > cheapWork+len(input)/8 { // To keep a result costs about as much as to copy its record.
 		if m.work += e.Work; *kept == nil {

@@ -139,6 +139,9 @@ func (l *leader) subject(t *api.Table, x *api.Index, lanes int) (s sizing.Subjec
 
 // narrowable returns a shard's cool values that a new build would make narrower. It would keep what was declared, and what it samples.
 func narrowable(x *api.Index, r *wire.IndexReport) (values []string) {
+	if x.GetCreatedShards() == 0 { // It is from data format 3, so any of them may have been declared.
+		return nil
+	}
 	for _, s := range r.GetCool() {
 		kept := func(k *api.Spread) bool { return string(k.Value) == string(s.Value) && k.Width >= s.Width }
 		if !slices.ContainsFunc(x.Declared, kept) && !slices.ContainsFunc(x.Sampled, kept) {

@@ -79,7 +79,7 @@ func TestACoolSpreadEndsUnlessItWasDeclared(t *testing.T) {
 	if frozen := w.named().Frozen; len(frozen) != 1 || !frozen[0].EqualVT(spreads[1]) {
 		t.Errorf("it has the spreads %v", frozen)
 	}
-	if values := narrowable(&api.Index{Declared: spreads[:1]}, &wire.IndexReport{Cool: spreads}); len(values) != 1 || values[0] != "hot" {
+	if values := narrowable(&api.Index{CreatedShards: 8, Declared: spreads[:1]}, &wire.IndexReport{Cool: spreads}); len(values) != 1 || values[0] != "hot" {
 		t.Errorf("%q would be narrowed", values)
 	}
 }

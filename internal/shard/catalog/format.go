@@ -35,7 +35,8 @@ func settingsAt(format uint32, n *api.Node) *api.Node {
 
 // raiseFormat takes the cluster to the newest data format that every node knows.
 // They must all be up, since one that is down may be on its way back to an older
-// program. Only a node that is gone for good has no say: replaced, or drained and down.
+// program. Only a node that is gone for good has no say: replaced, or drained and long silent.
+// A new leader has heard nobody yet, so a short silence shows nothing.
 func (l *leader) raiseFormat(e *edit) {
 	format := uint32(math.MaxUint32)
 	for _, n := range l.ahead.Nodes() {
@@ -43,7 +44,7 @@ func (l *leader) raiseFormat(e *edit) {
 		case !current(n):
 		case l.roll.heard.up(n.Id):
 			format = min(format, n.NewestFormat)
-		case n.State != api.Node_DRAINING, l.ahead.CountOn(n.Id) > 0:
+		case n.State != api.Node_DRAINING, l.ahead.CountOn(n.Id) > 0, l.roll.silence(n.Id) < l.machine.options.AwayAfter:
 			return
 		}
 	}

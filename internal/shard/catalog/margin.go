@@ -1,11 +1,11 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
-	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -25,30 +25,59 @@ type margin struct {
 func (l *leader) neededNodes(r *shard.Request) {
 	l.await(r, l.roll.called, func() {
 		if now := l.term.Now(); now >= l.margin.until {
-			l.margin = margin{l.roll.heard.neededNodes(l.machine.view), now + marginLasts}
+			l.margin = margin{NeededNodes(l.roll.heard.status(l.machine.view, true)), now + marginLasts}
 		}
 		answer(r, &wire.CatalogReply{Needed: l.margin.needed})
 	})
 }
 
-// neededNodes returns the nodes of each shard that has no healthy replica to spare, in order.
-// A shard of one or two replicas never has one, so to wait would not help.
-func (c census) neededNodes(view *topology.View) (needed []api.NodeID) {
-	for _, s := range view.Shards() {
-		voters := len(s.Members) - len(s.Joining)
-		for _, m := range s.Members {
-			if m.GivenUp {
-				voters--
+// NeededNodes returns the nodes without which some shard might have no healthy majority, in order.
+func NeededNodes(status *api.StatusReply) []api.NodeID {
+	detours, needed := map[api.NodeID][]api.NodeID{}, map[api.NodeID]bool{}
+	for _, n := range status.GetNodes() {
+		detours[n.Node.GetId()] = n.Detours
+	}
+	for _, s := range status.GetShards() {
+		members, broken := s.Shard.GetMembers(), brokenLinks(s.Shard, detours)
+		for _, m := range members {
+			// Each broken link between two of the others may cost the shard one of them.
+			others := slices.DeleteFunc(slices.Clone(broken), func(ends [2]api.NodeID) bool { return slices.Contains(ends[:], m.Node) })
+			if surplus(s) < 1+len(others) {
+				needed[m.Node] = true
 			}
 		}
-		_, report := c.leader(s)
-		if len(s.Members) < api.DefaultReplicas || int(report.GetHealthyReplicas())-1 > voters/2 {
+		if len(broken) == 0 || surplus(s) >= len(broken) {
 			continue
 		}
-		for _, m := range s.Members {
-			needed = append(needed, m.Node)
+		// Its majority may rest on a detour, and nobody reports which node carries that.
+		for node := range detours {
+			if !slices.ContainsFunc(members, func(m *api.Member) bool { return m.Node == node }) {
+				needed[node] = true
+			}
 		}
 	}
-	slices.Sort(needed)
-	return slices.Compact(needed)
+	return slices.Sorted(maps.Keys(needed))
+}
+
+// surplus returns how many healthy replicas a shard has beyond its majority.
+func surplus(s *api.ShardStatus) int {
+	voters := len(s.Shard.GetMembers()) - len(s.Shard.GetJoining())
+	for _, m := range s.Shard.GetMembers() {
+		if m.GivenUp {
+			voters--
+		}
+	}
+	return int(s.HealthyReplicas) - (voters/2 + 1)
+}
+
+// brokenLinks returns the pairs of a shard's nodes of which one reaches the other only by way of a third.
+func brokenLinks(s *api.Shard, detours map[api.NodeID][]api.NodeID) (broken [][2]api.NodeID) {
+	for i, a := range s.GetMembers() {
+		for _, b := range s.Members[:i] {
+			if slices.Contains(detours[a.Node], b.Node) || slices.Contains(detours[b.Node], a.Node) {
+				broken = append(broken, [2]api.NodeID{a.Node, b.Node})
+			}
+		}
+	}
+	return broken
 }

@@ -180,7 +180,8 @@ func (l *leader) drain(e *edit, name string, start bool) *api.Error {
 	if others < wanted {
 		return api.Errorf(api.Error_INVALID, "draining %q would leave %d active nodes for %d replicas; add a node first", name, others, wanted)
 	}
-	if activeZones(l.ahead, n.Id).crowd(wanted) && !activeZones(l.ahead, 0).crowd(wanted) {
+	// Three replicas crowd only once a whole zone is gone. That is how an operator gives one up, and zoneNotes says what it costs.
+	if wanted > api.DefaultReplicas && activeZones(l.ahead, 0).outliveOne(wanted) && !activeZones(l.ahead, n.Id).outliveOne(wanted) {
 		return api.Errorf(api.Error_INVALID, "draining %q would put most of some shards' %d replicas in one zone; add a node to zone %q first", name, wanted, n.Zone)
 	}
 	e.node(n.Id).State, e.node(n.Id).KnowsDrained = api.Node_DRAINING, false

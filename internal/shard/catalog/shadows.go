@@ -47,7 +47,7 @@ func awaitsShadow(t *api.Table, x *api.Index) bool {
 
 func (l *leader) addShadow(e *edit, t *api.Table, x *api.Index, shards uint32, frozen []*api.Spread, isolated [][]byte) {
 	l.term.Log().Info("resharding index", "table", t.Name, "index", x.Name, "from", x.Definition.Shards, "to", shards)
-	x = wantIndexShards(e, t, x, shards)
+	x = l.wantIndexShards(e, t, x, shards)
 	addBuild(e, t, shadowOf(x, shards, frozen, isolated))
 }
 

@@ -57,7 +57,7 @@ func (l *leader) reshardIndex(e *edit, c *api.Reshard) *api.Error {
 		if err := l.checkChange(t, x, x.WantedShards, c.Shards); err != nil {
 			return err
 		}
-		wantIndexShards(e, t, x, c.Shards)
+		l.wantIndexShards(e, t, x, c.Shards)
 	}
 	next := e.index(t.Id, x.Build)
 	next.MinShards, next.Failure = c.Shards, ""
@@ -74,10 +74,13 @@ func wantTableShards(e *edit, t *api.Table, shards uint32) {
 }
 
 // wantIndexShards is the same for an index. It returns the build as it is to be logged.
-func wantIndexShards(e *edit, t *api.Table, x *api.Index, shards uint32) *api.Index {
+func (l *leader) wantIndexShards(e *edit, t *api.Table, x *api.Index, shards uint32) *api.Index {
 	next := e.index(t.Id, x.Build)
 	if next.WantedShards = shards; next.CreatedShards == 0 {
 		next.CreatedShards, next.MinShards = x.Definition.Shards, x.Definition.Shards
+		// Data format 3 did not record who chose a spread either.
+		all := widestWithin(spreads(x, l.roll.heard.reports(l.ahead, x.Ranges)), maxFrozenBytes)
+		next.Declared = widest(schema.MaxShards, x.Declared, all)
 	}
 	return next
 }

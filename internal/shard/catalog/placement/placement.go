@@ -29,7 +29,7 @@ const Replicas = 3
 const MaxSize = 8
 
 // sizeUnit can be divided by every size.
-const sizeUnit = 12
+const sizeUnit = 840
 
 // The catalog's work grows with the cluster.
 const (

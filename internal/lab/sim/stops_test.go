@@ -222,3 +222,22 @@ func TestACopiedDirectoryRedeemsNoDeposit(t *testing.T) {
 		w.fail("the copy serves")
 	}
 }
+
+// Only processes that have since ended heard of the stop.
+func TestAPlannedStopKeepsItsVotesThoughEveryPartnerRestarts(t *testing.T) {
+	t.Parallel()
+	w, _ := worldWithOneShard(t, 4)
+	holders := w.holders(api.CatalogShard)
+	patched, dead := holders[0], holders[1]
+	patched.stopAndWait()
+	for _, m := range holders[1:] {
+		w.sleep(time.Second)
+		m.crash(false)
+		m.startAgain(false)
+	}
+	w.sleep(30 * time.Second)
+	switchOff(dead)
+	w.sleep(time.Second)
+	patched.startAgain(true)
+	w.allCommit(3*time.Second, "after the planned reboot")
+}

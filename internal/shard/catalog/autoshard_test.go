@@ -120,3 +120,23 @@ func TestBusyValuesGetShardsOfTheirOwnOnlyWhileTheirBytesFit(t *testing.T) {
 		t.Errorf("%d values of 1,000 bytes are kept", kept)
 	}
 }
+
+func TestTheSpreadsOfAnIndexFromFormat3CountAsDeclared(t *testing.T) {
+	var spreads []*api.Spread
+	w := impatientWorld(t, func(s *api.Shard, r *wire.Report) {
+		if s.Build != 0 {
+			r.Index.Spreads, r.Index.Cool = spreads, spreads
+		}
+	})
+	l := w.leader.(*leader)
+	l.change(func(e *edit) { e.index(w.orders().Id, 1).CreatedShards = 0 })
+	spreads = []*api.Spread{{Value: []byte("cool"), Width: 4}}
+	if w.run(30 * time.Second); w.named().Build != 1 {
+		t.Fatalf("it was built again as %v", w.named())
+	}
+	l.change(func(e *edit) { l.wantIndexShards(e, w.orders(), w.named(), 16) })
+	w.reaches(16)
+	if w.run(time.Minute); len(w.named().Frozen) != 1 {
+		t.Errorf("after a resharding it is %v", w.named())
+	}
+}

@@ -60,3 +60,15 @@ func TestStatusNamesACrowdedZone(t *testing.T) {
 	w.setZones("abcaba")
 	w.awaitNoProblem()
 }
+
+func TestTheLastNodeOfAThirdZoneIsNeverDrainedSilently(t *testing.T) {
+	w := newWorld(t, 6)
+	w.setZones("abcaba")
+	w.do(w.createFive())
+	w.refused(w.ask(w.drain("n3")).Error, api.Error_INVALID)
+
+	w = newWorld(t, 4)
+	w.setZones("abca")
+	w.do(w.drain("n3"))
+	w.until("a note of the zone", func() bool { return strings.Contains(strings.Join(w.status().Notes, ""), "without zone a") })
+}

@@ -102,3 +102,13 @@ func TestTheSmallestLoadsSettle(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareInProportionWeighsTheSameAtEverySize(t *testing.T) {
+	var smallest, n node
+	smallest.Size = 1
+	for n.Size = 1; n.Size <= MaxSize; n.Size++ {
+		if got, want := n.weigh(n.Size), smallest.weigh(1); got != want {
+			t.Errorf("at size %d it weighs %d, not %d", n.Size, got, want)
+		}
+	}
+}

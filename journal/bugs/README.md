@@ -5,6 +5,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
+- [Export fails over ten megabits](export-fails-over-ten-megabits.md)
+- [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)
 - [A session outgrows its queries by dropped tables](session-outgrows-its-queries-by-dropped-tables.md)
 - [The first scan of a table that was made again is invalid](first-scan-of-a-table-made-again-is-invalid.md)
 - [A parallel Scan never passes a large partition](parallel-scan-never-passes-a-large-partition.md)
@@ -297,6 +300,11 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` missed nodes that served while its node stalled](bug-give-up-during-a-stall.md)
 - [The directories that a move had left became the cluster](bug-directory-left-by-a-move.md)
 - [A power cut after a move lost acknowledged writes](bug-power-cut-after-a-move.md)
+- [Copies from before the upgrade became the cluster](bug-copy-from-before-the-upgrade.md)
+- [Copies on a file system without birth times became the cluster](bug-copy-without-birth-times.md)
+- [A snapshot's files from the last seconds became the cluster](bug-files-of-the-last-seconds.md)
+- [A backup that was copied over its directory was adopted, and never served](bug-backup-mixed-with-later-files.md)
+- [A give-up left half of each transaction, and named none](bug-half-a-transaction-unnamed.md)
 - [One jump of the clock at the catalog's leader expired live records](bug-clock-jump-at-the-catalog.md)
 - [One fast clock at a start made restores lack writes](bug-fast-clock-at-a-start.md)
 - [A mended clock still voted, and live records expired](bug-mended-clock-still-votes.md)
@@ -366,7 +374,12 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import` chose one of two readings](bug-quotes-swallow-rows.md)
 - [`import` put a fragment of a malformed file over a record](bug-import-puts-a-fragment.md)
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
+- [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [A given-up pair of the catalog returned at the wrong moment, and led again](bug-given-up-pair-leads-again.md)
+- [`status` offered a give-up for a shard that served](bug-status-says-a-serving-shard-waits.md)
+- [Waits that stayed when the tie-breaks went (open)](bug-waits-left-after-the-tie-breaks.md)
+- [Cases of recovery that we looked at again, and did not fix](bug-recovery-cases-that-stay.md)
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)

@@ -233,7 +233,7 @@ func TestAPlannedStopKeepsItsVotesThoughEveryPartnerRestarts(t *testing.T) {
 	for _, m := range holders[1:] {
 		w.sleep(time.Second)
 		m.crash(false)
-		m.startAgain(false)
+		m.boot()
 	}
 	w.sleep(30 * time.Second)
 	switchOff(dead)

@@ -376,6 +376,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`import`, run again, undid or skipped writes](bug-import-again-undoes-writes.md)
 - [A node and its running copy both gave way](bug-node-and-copy-both-give-way.md)
 - [A single backup ended a follower's holds, and a follower missed a lost file](bug-backups-beside-each-other.md)
+- [The benchmark took an index that was still taking its load for a wrong one](bug-bench-dates-its-load-long-ago.md)
 - [A given-up pair of the catalog returned at the wrong moment, and led again](bug-given-up-pair-leads-again.md)
 - [`status` offered a give-up for a shard that served](bug-status-says-a-serving-shard-waits.md)
 - [Waits that stayed when the tie-breaks went (open)](bug-waits-left-after-the-tie-breaks.md)
@@ -383,3 +384,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
+- [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)

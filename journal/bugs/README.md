@@ -385,3 +385,11 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)
+- [The stop probe allowed stops that cost every shard its majority](bug-stop-probe-takes-unknown-for-safe.md)
+- [A partner's restart forgot a planned stop](bug-restart-forgets-a-planned-stop.md)
+- [A drain put three of five replicas in one zone](bug-drain-of-a-zones-last-node.md)
+- [The format rose beside a drained node that ran the old release](bug-format-rises-beside-a-drained-node.md)
+- [A spread that was declared at format 3 ended by itself](bug-declared-spread-ends-after-the-upgrade.md)
+- [Nodes with nine cores got twice the share of those with eight](bug-nine-cores-get-twice-the-share.md)
+- [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
+- [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)

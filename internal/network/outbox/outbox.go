@@ -7,8 +7,10 @@ package outbox
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 )
 
 const (
@@ -25,7 +27,16 @@ type Queue struct {
 	mu      sync.Mutex
 	batches []*[]byte
 	first   [1]*[]byte // holds the list until that grows
+	meter   drain.Meter
+	// sending is the size of a large batch that has been taken. Later pieces wait for it too.
+	sending int
 }
+
+var epoch = time.Now()
+
+type clock struct{}
+
+func (clock) Now() time.Duration { return time.Since(epoch) }
 
 // Batch is one or more pieces in a pooled buffer.
 type Batch struct{ data *[]byte }
@@ -57,6 +68,7 @@ func (q *Queue) PutQuietly(size int, fill func(piece []byte)) {
 	q.mu.Lock()
 	fill(q.extend(size))
 	q.bytes.Add(int64(size))
+	q.meter.Add(size, clock{})
 	q.mu.Unlock()
 }
 
@@ -95,6 +107,13 @@ func newBuffer(capacity int) *[]byte {
 // Bytes returns how much is queued.
 func (q *Queue) Bytes() int { return int(q.bytes.Load()) }
 
+// Wait returns how long a new piece would be queued, or 0 if there is little before it.
+func (q *Queue) Wait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.meter.Wait(clock{})
+}
+
 // Ready tells the sender to Take until nothing is left.
 func (q *Queue) Ready() <-chan struct{} { return q.ready }
 
@@ -102,7 +121,7 @@ func (q *Queue) Ready() <-chan struct{} { return q.ready }
 func (q *Queue) Take() (Batch, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.batches) == 0 {
+	if q.sent(); len(q.batches) == 0 {
 		return Batch{}, false
 	}
 	b := q.batches[0]
@@ -110,7 +129,24 @@ func (q *Queue) Take() (Batch, bool) {
 	q.batches[rest] = nil
 	q.batches = q.batches[:rest]
 	q.bytes.Add(-int64(len(*b)))
+	if q.sending = len(*b); q.sending <= drain.ShortBytes {
+		q.sent()
+	}
 	return Batch{b}, true
+}
+
+// Sent says that the batches which were taken, of so many bytes, have left.
+func (q *Queue) Sent(bytes int) {
+	if bytes > drain.ShortBytes {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.sent()
+	}
+}
+
+func (q *Queue) sent() {
+	q.meter.Remove(q.sending, clock{})
+	q.sending = 0
 }
 
 // Discard drops all that is queued.

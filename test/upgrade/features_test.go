@@ -8,7 +8,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// feature is a call that the last release does not know. Each succeeds at format 4, in this order.
+// feature is a call that data format 3 lacks. Each succeeds at format 4, in this order.
 type feature struct{ call, body string }
 
 var features = []feature{

@@ -13,26 +13,28 @@ import (
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
 )
 
-// The fixture is the directory of a cluster of one node, as the last release left it, and what its client was told.
+// A fixture is the directory of a cluster of one node, as a release left it, and what its client was told.
 // It needs no history, and goes on testing stored data once that release can no longer be built.
-const (
-	fixtureDirectory = "testdata/" + lastRelease + ".tar.gz"
-	fixturePast      = "testdata/" + lastRelease + ".json"
-)
+func fixtureDirectory(format uint32) string { return "testdata/" + commits[format] + ".tar.gz" }
+func fixturePast(format uint32) string      { return "testdata/" + commits[format] + ".json" }
 
-var update = flag.Bool("update", false, "have the last release write the fixture again")
+var update = flag.Bool("update", false, "have the earlier releases write their fixtures again")
 
 func TestADirectoryOfTheLastReleaseOpensInPlace(t *testing.T) {
 	t.Parallel()
+	forEachRelease(t, openFixture)
+}
+
+func openFixture(t *testing.T, format uint32) {
 	if *update {
-		writeFixture(t)
+		writeFixture(t, format)
 	}
 	var past past
-	text, err := os.ReadFile(fixturePast)
+	text, err := os.ReadFile(fixturePast(format))
 	must(t, err)
 	must(t, json.Unmarshal(text, &past))
 	dir, this := t.TempDir(), thisRelease(t)
-	tar(t, "-C", dir, "-xzf", fixtureDirectory)
+	tar(t, "-C", dir, "-xzf", fixtureDirectory(format))
 	_, err = datadir.Adopt(filepath.Join(dir, "n1")) // It has just been copied out of an archive.
 	must(t, err)
 
@@ -68,14 +70,14 @@ func checkCopiesOfOddRecords(f *fleet, program string) {
 }
 
 // writeFixture leaves some of the data in the engine's tables, and some only in the Raft log.
-func writeFixture(t *testing.T) {
+func writeFixture(t *testing.T, format uint32) {
 	dir := t.TempDir()
 	shortLog := func(int) []string { return []string{"--log-retain", "1MiB"} }
-	f := startFleet(t, oldRelease(t), local.Config{Nodes: 1, Dir: dir, Args: shortLog})
+	f := startFleet(t, oldRelease(t, format), local.Config{Nodes: 1, Dir: dir, Args: shortLog})
 	g := f.gateway(0)
-	text, err := json.MarshalIndent(makePast(g), "", "  ")
+	text, err := json.MarshalIndent(makePast(f, format), "", "  ")
 	must(t, err)
-	must(t, os.WriteFile(fixturePast, append(text, '\n'), 0o644))
+	must(t, os.WriteFile(fixturePast(format), append(text, '\n'), 0o644))
 	eventually(t, "a flush of the engine", func() bool {
 		g.do("POST again/put", `{"record": {"id": 1, "filler": %q}}`, strings.Repeat("x", 300_000))
 		g.do("POST again/delete", `{"key": {"id": 1}}`)
@@ -84,7 +86,7 @@ func writeFixture(t *testing.T) {
 	})
 	checkOddRecords(g)
 	f.Terminate(0)
-	tar(t, "-C", dir, "--exclude=BALLAST", "--exclude=audit", "--owner=0", "--group=0", "-czf", fixtureDirectory, "n1")
+	tar(t, "-C", dir, "--exclude=BALLAST", "--exclude=audit", "--owner=0", "--group=0", "-czf", fixtureDirectory(format), "n1")
 }
 
 func tar(t *testing.T, args ...string) {

@@ -1,4 +1,4 @@
-// Package upgrade tests this program beside a real build of the last release, and on a directory that that wrote.
+// Package upgrade tests this program beside real builds of earlier releases, and on directories that those wrote.
 package upgrade
 
 import (
@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,8 @@ type reply struct {
 	Version    uint64
 	Token      string
 	Rows       []struct{ Record json.RawMessage }
+	Duplicates []struct{ Keys []json.RawMessage }
+	Count      int
 	Cursor     string
 	State      string
 	Resharding bool
@@ -131,7 +134,9 @@ func (g gateway) send(method, path, body string, header ...string) (r reply) {
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)
 	must(g.t, err)
-	must(g.t, json.Unmarshal(text, &r))
+	if !strings.HasPrefix(path, "/readyz") {
+		must(g.t, json.Unmarshal(text, &r))
+	}
 	r.Status, r.text = resp.StatusCode, string(text)
 	return r
 }
@@ -147,6 +152,16 @@ func (g gateway) try(call, body string) (r reply) {
 	eventually(g.t, "an answer to "+call, func() bool {
 		r = g.send(method, "/v1/tables/"+path+"?timeout_ms=60000", body)
 		return r.Status != http.StatusTooManyRequests && (writesRecords || r.Status != http.StatusGatewayTimeout)
+	})
+	return r
+}
+
+// post is try for a call that is not about one table.
+func (g gateway) post(path, body string) (r reply) {
+	g.t.Helper()
+	eventually(g.t, "an answer from "+path, func() bool {
+		r = g.send(http.MethodPost, path+"?timeout_ms=60000", body)
+		return r.Status != http.StatusTooManyRequests
 	})
 	return r
 }
@@ -171,6 +186,14 @@ func (g gateway) rest(call, body, cursor string) (records []string) {
 		if cursor = page.Cursor; cursor == "" {
 			return records
 		}
+	}
+}
+
+// wantRows compares rows in any order.
+func (g gateway) wantRows(what string, got, want []string) {
+	g.t.Helper()
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		g.t.Errorf("through %s, %s has %d of %d rows: %q", g.node.Name, what, len(got), len(want), got)
 	}
 }
 

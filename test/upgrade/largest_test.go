@@ -11,7 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/record"
 )
 
-// The last release stored no record in more than 400 KB, and its windows and batches were sized for that.
+// Data format 3 stored no record in more than 400 KB, and its windows and batches were sized for that.
 func TestTheLargestRecordOfThisReleaseGoesEverywhere(t *testing.T) {
 	t.Parallel()
 	program := localtest.PlainBinary(t)

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/google/uuid"
+
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 		`"e.f":1,"l":[7],"n":5}`
 )
 
-// past is what an application has kept from its calls to the last release.
+// past is what an application has kept from its calls to an earlier release.
 type past struct {
 	Token string
 	// The first pages of a scan and of a query, and their cursors.
@@ -28,14 +30,20 @@ type past struct {
 	// A write and a drop that may be retried, and the version that the write got.
 	WriteID, DropID string
 	Version         uint64
+	// Format4 is nil if that release lacks its calls.
+	Format4 *past4 `json:",omitempty"`
 }
 
 func order(id int) string {
 	return fmt.Sprintf(`{"id":%d,"merchant":%d,"status":"open"}`, id, id%4)
 }
 
-// makePast fills a cluster. It makes only calls that the last release knows.
-func makePast(g gateway) (p past) {
+// makePast fills a cluster. It makes only calls that a data format has.
+func makePast(f *fleet, format uint32) (p past) {
+	if format >= version.Format4 {
+		p.Format4 = makePast4(f)
+	}
+	g := f.gateway(0)
 	g.do("PUT orders", `{"key": ["id"], "shards": 3}`)
 	g.do("PUT orders/indexes/open", `{"partition": ["merchant"], "where": {"status": "open"}, "shards": 2}`)
 	g.do("PUT odd", `{"key": ["id"], "shards": 1}`)
@@ -73,11 +81,14 @@ func (p past) write(g gateway, retry bool) reply {
 
 func (p past) drop(g gateway) { g.do("DELETE again", `{"request_id": %q}`, p.DropID) }
 
-// check shows that all of the past means to a node what it meant to the last release.
+// check shows that all of the past means to a node what it meant to an earlier release.
 func (p past) check(g gateway) {
 	p.checkPages(g)
 	p.checkRetries(g)
 	checkOddRecords(g)
+	if p.Format4 != nil {
+		p.Format4.check(g)
+	}
 }
 
 func (p past) checkPages(g gateway) {
@@ -88,19 +99,10 @@ func (p past) checkPages(g gateway) {
 		}
 	}
 	withToken := fmt.Sprintf(`%s, "tokens": [%q]`, openOrders, p.Token)
-	for _, read := range []struct {
-		what      string
-		got, want []string
-	}{
-		{"a scan", g.rest("POST orders/scan", `"limit": 17`, ""), all},
-		{"the old scan", slices.Concat(p.Scanned, g.rest("POST orders/scan", `"limit": 17`, p.ScanCursor)), all},
-		{"a query with the old token", g.rest(queryOpenOrders, withToken, ""), open},
-		{"the old query", slices.Concat(p.Queried, g.rest(queryOpenOrders, openOrders, p.QueryCursor)), open},
-	} {
-		if !slices.Equal(slices.Sorted(slices.Values(read.got)), slices.Sorted(slices.Values(read.want))) {
-			g.t.Errorf("through %s, %s has %d of %d rows: %q", g.node.Name, read.what, len(read.got), len(read.want), read.got)
-		}
-	}
+	g.wantRows("a scan", g.rest("POST orders/scan", `"limit": 17`, ""), all)
+	g.wantRows("the old scan", slices.Concat(p.Scanned, g.rest("POST orders/scan", `"limit": 17`, p.ScanCursor)), all)
+	g.wantRows("a query with the old token", g.rest(queryOpenOrders, withToken, ""), open)
+	g.wantRows("the old query", slices.Concat(p.Queried, g.rest(queryOpenOrders, openOrders, p.QueryCursor)), open)
 }
 
 func (p past) checkRetries(g gateway) {

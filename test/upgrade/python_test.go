@@ -14,10 +14,12 @@ func TestThisPythonClientWorksWithANodeOfTheLastRelease(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip(err)
 	}
-	f := startFleet(t, oldRelease(t), local.Config{Nodes: 1})
-	python := exec.CommandContext(t.Context(), "python3", "-B", "plain_calls.py", f.Nodes()[0].HTTP)
-	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src")
-	if output, err := python.CombinedOutput(); err != nil {
-		t.Errorf("%v\n%s", err, output)
-	}
+	forEachRelease(t, func(t *testing.T, format uint32) {
+		f := startFleet(t, oldRelease(t, format), local.Config{Nodes: 1})
+		python := exec.CommandContext(t.Context(), "python3", "-B", "plain_calls.py", f.Nodes()[0].HTTP)
+		python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python/src")
+		if output, err := python.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+	})
 }

@@ -15,8 +15,17 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
-// lastRelease is the commit from which clusters are upgraded.
-const lastRelease = "07279f2b"
+// commits has the releases from which clusters are upgraded, by their data formats.
+var commits = map[uint32]string{version.FirstFormat: "07279f2b", version.Format4: "dd52f38e"}
+
+func forEachRelease(t *testing.T, test func(t *testing.T, format uint32)) {
+	for format, commit := range commits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, format)
+		})
+	}
+}
 
 // release is a program, and the newest data format that it knows.
 type release struct {
@@ -26,23 +35,29 @@ type release struct {
 
 func thisRelease(t *testing.T) release { return release{localtest.Binary(t), version.Known.Newest} }
 
-func oldRelease(t *testing.T) release {
+func oldRelease(t *testing.T, format uint32) release {
 	t.Helper()
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease).Run(); err != nil {
-		t.Skipf("this copy of the source lacks commit %s: test a full clone (%v)", lastRelease, err)
+	commit := commits[format]
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
+		t.Skipf("this copy of the source lacks commit %s: test a full clone (%v)", commit, err)
 	}
-	program, err := buildLastRelease()
+	program, err := build(commit)
 	must(t, err)
-	return release{program, version.FirstFormat}
+	return release{program, format}
 }
 
-// buildLastRelease keeps the program in the user's cache, since a commit never changes.
-var buildLastRelease = sync.OnceValues(func() (string, error) {
+// building keeps several tests from building the same program.
+var building sync.Mutex
+
+// build keeps the program in the user's cache, since a commit never changes.
+func build(commit string) (string, error) {
+	building.Lock()
+	defer building.Unlock()
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		cache = os.TempDir()
 	}
-	dir := filepath.Join(cache, "ledgerline-test", lastRelease)
+	dir := filepath.Join(cache, "ledgerline-test", commit)
 	program := filepath.Join(dir, "ledgerline")
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
@@ -57,7 +72,7 @@ var buildLastRelease = sync.OnceValues(func() (string, error) {
 	defer os.RemoveAll(source)
 	archive := filepath.Join(source, "source.tar")
 	for _, argv := range [][]string{
-		{"git", "-C", "../..", "archive", "-o", archive, lastRelease},
+		{"git", "-C", "../..", "archive", "-o", archive, commit},
 		{"tar", "-C", source, "-xf", archive},
 		{"go", "build", "-C", source, "-buildvcs=false", "-o", "built", "./cmd/ledgerline"},
 	} {
@@ -66,7 +81,7 @@ var buildLastRelease = sync.OnceValues(func() (string, error) {
 		}
 	}
 	return program, os.Rename(filepath.Join(source, "built"), program)
-})
+}
 
 // fleet is a cluster whose nodes may run different releases.
 type fleet struct {

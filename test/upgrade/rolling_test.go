@@ -10,14 +10,15 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/client"
 	"github.com/ledgerline/ledgerline/internal/lab/local"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
 func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	t.Parallel()
-	old, this := oldRelease(t), thisRelease(t)
+	old, this := oldRelease(t, version.FirstFormat), thisRelease(t)
 	f := startFleet(t, old, local.Config{})
-	past := makePast(f.gateway(0))
+	past := makePast(f, old.format)
 	f.gateway(0).do("PUT new", `{"key": ["id"], "shards": 3}`)
 	load := startLoad(t, f.client)
 	install := func(node int, r release) {
@@ -32,6 +33,7 @@ func TestAClusterUpgradesNodeByNodeUnderLoadAndCanGoBack(t *testing.T) {
 	f.changeSchema(1, "beside_one")
 	install(0, this) // The first node is the one that the catalog prefers as its leader.
 	f.changeSchema(0, "beside_two")
+	f.checkProbesBesideADeadNode()
 	checkLeadersRefuse(f.gateway(2))
 	past.check(f.gateway(2))
 	run(t, old.program, f.Cluster, "replicas", "verify")
@@ -100,7 +102,7 @@ func checkTheGoClientRefuses(t *testing.T, c *client.Client) {
 	}
 }
 
-// checkTheOldCommand runs the last release's command line, and with it that release's Go client.
+// checkTheOldCommand runs an old command line, and with it that release's Go client.
 func checkTheOldCommand(t *testing.T, program string, cluster *local.Cluster) {
 	run(t, program, cluster, "update", "orders", "id=8", "--set", "note=seen")
 	got := run(t, program, cluster, "query", "orders", "open", "merchant=0", "--filter", "note=seen", "--full", "--json")
@@ -141,7 +143,7 @@ func (f *fleet) queryWhileAnIndexIsResharded(program string) {
 	})
 }
 
-// lookUpCombiningAccents uses a new index, whose keys for such text are not those by which the last release routes.
+// lookUpCombiningAccents uses a new index, whose keys for such text are not those by which format 3 routes.
 func (f *fleet) lookUpCombiningAccents(program string) {
 	g := f.gateway(0)
 	g.do("PUT people", `{"key": ["id"], "shards": 1, "indexes": [
@@ -158,7 +160,7 @@ func (f *fleet) lookUpCombiningAccents(program string) {
 // An operator may well give a node its new flag together with its new program.
 func TestANodeBecomesAnIndexNodeOnlyOnceTheFormatHasRisen(t *testing.T) {
 	t.Parallel()
-	old, this := oldRelease(t), thisRelease(t)
+	old, this := oldRelease(t, version.FirstFormat), thisRelease(t)
 	var flagged atomic.Bool
 	f := startFleet(t, old, local.Config{Nodes: 4, Args: func(node int) []string {
 		if node == 3 && flagged.Load() {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -27,10 +28,10 @@ func TestAnAbsentFieldIsNullInEveryTestOfEquality(t *testing.T) {
 
 func TestAShortConditionEntersNoListAtFormat3(t *testing.T) {
 	doc, _ := record.FromJSON([]byte(`{"tags":["a"]}`))
-	for _, old := range []bool{true, false} {
-		e := Evaluator{Format3: old}
+	for format, old := range map[uint32]bool{version.FirstFormat: true, version.Format4: false} {
+		e := Evaluator{Format: format}
 		if holds, err := e.Holds(&api.Condition{Field: "tags[0]", Value: record.Text("a")}, doc); holds == old || err != nil {
-			t.Errorf("with Format3 %v it is %v: %v", old, holds, err)
+			t.Errorf("at format %d it is %v: %v", format, holds, err)
 		}
 	}
 }

@@ -5,6 +5,9 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [Open: limits of exports, trust and memory](limits-of-exports-trust-and-memory.md)
+- [A full disk leaves a change out of the audit log](full-disk-leaves-a-change-out-of-the-audit-log.md)
+- [A client reads revocations only at its start](client-reads-revocations-only-at-its-start.md)
 - [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
 - [Export fails over ten megabits](export-fails-over-ten-megabits.md)
 - [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)

@@ -7,7 +7,7 @@
 //     only be refused, or only change one table, cannot push out the record of anything more.
 //
 // If the disk refuses an entry, it goes to the process's log and the change goes on:
-// an operator must be able to drop a table from a full disk.
+// an operator must be able to drop a table from a full disk. The entry is written once there is room again.
 package audit
 
 import (
@@ -54,7 +54,9 @@ type Log struct {
 	process   *slog.Logger
 
 	// files is held to write or rotate any of them.
-	files    sync.Mutex
+	files sync.Mutex
+	// owed has the lines that the disk has refused, under that lock.
+	owed     map[Topic][]byte
 	refusals limiter
 
 	unwritten atomic.Uint64
@@ -62,7 +64,7 @@ type Log struct {
 
 // New returns the log of a named node, in a directory that it makes when it first writes.
 func New(dir, node string, process *slog.Logger) *Log {
-	return &Log{dir: dir, node: node, process: process}
+	return &Log{dir: dir, node: node, process: process, owed: map[Topic][]byte{}}
 }
 
 // Begin records a change that is about to be attempted. Its outcome must be given to end.

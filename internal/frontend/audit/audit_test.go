@@ -127,3 +127,16 @@ func TestOneCallersChangesDoNotPushOutAnothers(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatTheDiskRefusedIsWrittenOnceThereIsRoom(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "audit")
+	_ = os.WriteFile(dir, nil, 0o600) // It stands in the directory's way.
+	l := New(dir, "n1", slog.New(slog.DiscardHandler))
+	l.Begin(Schemas, &api.AuditEntry{Action: "drop_table"})(nil)
+	_ = os.Remove(dir)
+	l.flush(false)
+	l.flush(false)
+	if entries := read(t, l, &api.AuditRequest{}); len(entries) != 1 || entries[0].Outcome != Done {
+		t.Errorf("it has %v", entries)
+	}
+}

@@ -19,6 +19,8 @@ import (
 const (
 	filesPerTopic = 4
 	maxFileBytes  = 8 << 20
+	// maxOwedBytes bounds what waits in memory for a full disk.
+	maxOwedBytes = 256 << 10
 )
 
 // The number of entries in one reply.
@@ -42,9 +44,34 @@ func (l *Log) write(topic Topic, entries ...*api.AuditEntry) {
 	}
 	l.files.Lock()
 	defer l.files.Unlock()
-	if err := errors.Join(l.makeRoom(topic, len(lines)), appendLines(l.path(topic, 0), lines)); err != nil {
+	if err := l.store(topic, lines); err != nil {
+		if len(l.owed[topic])+len(lines) <= maxOwedBytes {
+			l.owed[topic] = append(l.owed[topic], lines...)
+		}
 		l.unwritten.Add(uint64(len(entries)))
 		l.process.Error("the audit log cannot be written", "error", err, "entries", string(lines))
+	}
+}
+
+// store appends what a topic is owed, and then some more lines.
+func (l *Log) store(topic Topic, lines []byte) error {
+	lines = slices.Concat(l.owed[topic], lines)
+	full, err := l.makeRoom(topic, len(lines)), appendLines(l.path(topic, 0), lines)
+	if err != nil {
+		return errors.Join(full, err)
+	}
+	if delete(l.owed, topic); full != nil {
+		l.process.Error("the audit log cannot begin a new file", "error", full)
+	}
+	return nil
+}
+
+// catchUp tries again with what the disk has refused.
+func (l *Log) catchUp() {
+	l.files.Lock()
+	defer l.files.Unlock()
+	for topic := range l.owed {
+		_ = l.store(topic, nil) // The first failure has been logged.
 	}
 }
 
@@ -123,14 +150,18 @@ func appendLines(path string, lines []byte) error {
 	}
 	// A crash or a full disk may have left half a line, which must not spoil the next.
 	last := []byte{'\n'}
-	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+	info, err := file.Stat()
+	if err == nil && info.Size() > 0 {
 		_, _ = file.ReadAt(last, info.Size()-1)
 	}
 	if last[0] != '\n' {
 		lines = append([]byte{'\n'}, lines...)
 	}
 	_, err = file.Write(lines)
-	return errors.Join(err, file.Sync(), file.Close())
+	if err = errors.Join(err, file.Sync()); err != nil && info != nil {
+		_ = file.Truncate(info.Size()) // The lines come again, and would be there twice.
+	}
+	return errors.Join(err, file.Close())
 }
 
 // Read returns the newest entries that a request asks for, oldest first, and each change once.

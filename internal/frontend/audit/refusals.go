@@ -75,6 +75,7 @@ func (l *Log) Run(ctx context.Context) {
 }
 
 func (l *Log) flush(endWindow bool) {
+	l.catchUp()
 	r := &l.refusals
 	r.mu.Lock()
 	entries := r.pending

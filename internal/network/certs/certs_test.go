@@ -138,3 +138,17 @@ func TestAnAdminsConnectionEndsWithItsCertificate(t *testing.T) {
 		refused(t, err, "certs renew db1")
 	})
 }
+
+func TestARunningClientHeedsAListThatIsPutBesideItsCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := withNodes(t, "db1", "db2")
+		config, stolen, honest := must(LoadClient(a.dir)), a.load("db1").Own(), a.load("db2").Own()
+		list := must(a.Revoke(Serial(stolen)))
+		for _, text := range [][]byte{list, list[:len(list)/2]} { // The second is a copy that is under way.
+			must(0, os.WriteFile(filepath.Join(a.dir, ListFile), text, 0o600))
+			time.Sleep(recheckInterval)
+			refused(t, config.VerifyConnection(showing(stolen)), "has been revoked")
+			must(0, config.VerifyConnection(showing(honest)))
+		}
+	})
+}

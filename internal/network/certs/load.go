@@ -23,6 +23,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 )
 
 // Role is what a certificate's holder is. It is also the name of the files.
@@ -72,7 +74,7 @@ func Describe(cert *x509.Certificate) string {
 }
 
 // LoadClient returns a client's settings, with the admin's certificate if the directory
-// has it. If it has a revocation list, they refuse the nodes on that.
+// has it. If it has a revocation list, or later gets one, they refuse the nodes on that.
 func LoadClient(dir string) (*tls.Config, error) {
 	t, err := loadTrust(dir)
 	if err != nil {
@@ -82,6 +84,15 @@ func LoadClient(dir string) (*tls.Config, error) {
 		return nil, err
 	}
 	config := t.dialling()
+	verify, loaded, readAt := config.VerifyConnection, time.Now(), new(atomic.Int64)
+	config.VerifyConnection = func(conn tls.ConnectionState) error {
+		if now := time.Since(loaded); now-time.Duration(readAt.Load()) >= recheckInterval {
+			// A list that cannot be read may be half copied. What is known stays, and it is read again.
+			_, _ = t.learnFile(filepath.Join(dir, ListFile))
+			readAt.Store(int64(now))
+		}
+		return verify(conn)
+	}
 	if own, err := loadPair(dir, Admin); err == nil {
 		config.Certificates = []tls.Certificate{own}
 	} else if !errors.Is(err, fs.ErrNotExist) {

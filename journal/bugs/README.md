@@ -5,6 +5,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [A request is read while a probe sends it](request-is-read-while-a-probe-sends-it.md)
 - [Open: limits of exports, trust and memory](limits-of-exports-trust-and-memory.md)
 - [A full disk leaves a change out of the audit log](full-disk-leaves-a-change-out-of-the-audit-log.md)
 - [A client reads revocations only at its start](client-reads-revocations-only-at-its-start.md)

@@ -157,7 +157,7 @@ func (k *call) tooLarge() bool {
 
 func (k *call) locateBy(view *topology.View) (target, error) {
 	k.view = view
-	if refusal := permit(view, &k.request); refusal != nil {
+	if refusal := k.permitted(view); refusal != nil {
 		return target{}, refusal
 	}
 	found, err := k.locator(view)
@@ -165,6 +165,15 @@ func (k *call) locateBy(view *topology.View) (target, error) {
 		err = api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
 	}
 	return found, err
+}
+
+// permitted reads all of the request during an upgrade. Once the call has begun, a probe may be changing that under the stripe's lock.
+func (k *call) permitted(view *topology.View) *api.Error {
+	if k.stripe != nil {
+		k.stripe.mu.Lock()
+		defer k.stripe.mu.Unlock()
+	}
+	return permit(view, &k.request)
 }
 
 // run sends the call, and returns once it has ended.

@@ -392,4 +392,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
+- [Writes beyond what the network carries were not refused](bug-writes-beyond-the-network.md)
+- [A node whose flushes or lanes hung stayed up](bug-hung-flush-or-lane.md)
+- [A busy large record timed out instead of refusing](bug-busy-large-record.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)

@@ -69,3 +69,23 @@ func TestAnswersToWithdrawnTriesDoNotBlockTheNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayRefusesOnlyLargeWritesForALinkThatIsFull(t *testing.T) {
+	d := New(Config{Local: &forwardingNode{view: new(topology.View)}})
+	defer d.Close()
+	l := d.link(2)
+	l.hangUp, l.watching = func(error) {}, true // Its connection takes nothing, and is never suspected.
+	send := func(bytes int) *api.Error {
+		k := d.newCall()
+		k.request.Write = &api.WriteRequest{Fields: make([]byte, bytes)}
+		id, refusal := l.send(k)
+		l.withdraw(id, false)
+		return refusal
+	}
+	for send(300<<10) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if refusal := send(100); refusal != nil || l.queue.Bytes() > 8<<20 {
+		t.Errorf("%d bytes are queued, and a small write gets %v", l.queue.Bytes(), refusal)
+	}
+}

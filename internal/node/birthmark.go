@@ -25,14 +25,7 @@ func (n *node) openBirthmark() error {
 	if err != nil || n.birthmark.Unproven() {
 		return err
 	}
-	return n.renewUnlessBlind()
-}
-
-// renewUnlessBlind fails only where no birthmark can ever be made. Any other failure is logged by the next renewal.
-func (n *node) renewUnlessBlind() error {
-	if err := n.birthmark.Renew(); errors.Is(err, birthmark.ErrBlind) {
-		return err
-	}
+	n.renewBirthmark()
 	return nil
 }
 
@@ -56,6 +49,8 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 	if n.birthmark.Origin() != birthmark.Own {
 		n.Log.Warn("this directory is a copy, so the node only catches up from the others; " +
 			"if the cluster is to go on from it, stop the node and run `ledgerline adopt`")
+	} else if n.birthmark.Blind() {
+		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a restored copy would pass for the node's own disk")
 	}
 	if rewritten {
 		return birthmark.ForgetWatermarks(n.dataDir.LogDir())
@@ -77,6 +72,9 @@ func (n *node) noteOriginal() {
 // keepWatermark keeps the log from confirming a write that a restore in place could take back unnoticed.
 // Where the segment cannot be given a watermark, only a new birthmark at every sync ensures that.
 func (n *node) keepWatermark(logs *raftlog.Store) {
+	if n.birthmark.Blind() {
+		return // One birthmark is like another there.
+	}
 	var marked uint32
 	var failure error
 	logs.OnSync(func(durable uint64) {

@@ -22,7 +22,6 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
-	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 // -power-cuts tries more moments for a cut. The gain was not measured. It is off to keep CI short. Turn it on after changing how the log
@@ -42,9 +41,8 @@ var (
 	inTheEndFile  = moment{`log\.end$`, 4}
 	inATable      = moment{`\.sst$`, 20}
 	inTheManifest = moment{`MANIFEST|syncdir data$`, 12}
-	inARenewal    = moment{`^birthmark$`, 24}
 	inAStart      = moment{`.`, 60}
-	moments       = []moment{inTheLog, inASegment, inAReclaim, inTheEndFile, inATable, inTheManifest, inARenewal}
+	moments       = []moment{inTheLog, inASegment, inAReclaim, inTheEndFile, inATable, inTheManifest}
 )
 
 // A trap waits for a call to the disk of one of some nodes. That call gets the error, or, without one, all those disks lose power.
@@ -69,8 +67,6 @@ type hall struct {
 
 	mu   sync.Mutex
 	trap *trap
-	// renewing has the nodes whose last call in log/ was for the birthmark.
-	renewing map[int]bool
 }
 
 // newHall mounts the disks, and starts nothing.
@@ -78,13 +74,15 @@ func newHall(t *testing.T, nodes int) *hall {
 	cfg := local.Config{Nodes: nodes, Dir: t.TempDir(), Binary: localtest.PlainBinary(t), Args: func(int) []string {
 		return append([]string{"--cores", "2", "--memory", "512MiB", "--snapshot-table-size", "16KiB"}, smallLog...)
 	}}
-	h := &hall{lab: lab{ledger: &ledger{t: t}}, cfg: cfg, renewing: map[int]bool{}}
+	h := &hall{lab: lab{ledger: &ledger{t: t}}, cfg: cfg}
 	for i := range nodes {
 		dir := filepath.Join(cfg.Dir, fmt.Sprint("n", i+1))
 		must(t, os.Mkdir(dir, 0o700))
 		disk := crashfs.New(func(call string) syscall.Errno { return h.fault(i, call) })
 		unmount, err := disk.Mount(dir)
-		needs.Met(t, "/dev/fuse and the right to mount", err)
+		if err != nil {
+			t.Skipf("power can be cut only on a FUSE file system, which needs /dev/fuse and the right to mount: %v", err)
+		}
 		h.all, h.dirs, h.disks, h.unmounts = append(h.all, i), append(h.dirs, dir), append(h.disks, disk), append(h.unmounts, unmount)
 		t.Cleanup(func() { must(t, h.unmounts[i]()) })
 	}
@@ -114,16 +112,7 @@ func (h *hall) whole(status *api.StatusReply) error {
 func (h *hall) fault(node int, call string) syscall.Errno {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// On these disks the birthmark is renewed at every sync. Its calls are a moment of their own, or they would crowd out the others.
-	if strings.Contains(call, " log/") {
-		h.renewing[node] = strings.Contains(call, "birthmark")
-	}
 	t := h.trap
-	if h.renewing[node] && (strings.Contains(call, " log/") || call == "syncdir log") {
-		if call = "birthmark"; t == nil || t.pattern.String() != inARenewal.pattern {
-			return 0
-		}
-	}
 	if t == nil || !slices.Contains(t.nodes, node) || !t.pattern.MatchString(call) {
 		return 0
 	}

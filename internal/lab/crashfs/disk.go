@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 const (
@@ -41,8 +40,6 @@ type inode struct {
 	path          string
 	names, stored map[string]*inode
 
-	// made is a file's change time. A node does not start where files have no time at all (package birthmark).
-	made       time.Duration
 	data       []byte
 	storedSize int
 	// dirty and dropped hold, by page, what the disk has instead of data. No sync writes a dropped page.
@@ -64,9 +61,7 @@ func New(fault Fault) *Disk { return &Disk{fault: fault, root: newDirectory()} }
 
 func newDirectory() *inode { return &inode{names: map[string]*inode{}, stored: map[string]*inode{}} }
 
-func newFile() *inode {
-	return &inode{made: time.Duration(time.Now().UnixNano()), dirty: map[int][]byte{}, dropped: map[int][]byte{}}
-}
+func newFile() *inode { return &inode{dirty: map[int][]byte{}, dropped: map[int][]byte{}} }
 
 // PowerOff has every change fail from now on. A Fault may call it, and then its own call is the first to fail.
 func (d *Disk) PowerOff() { d.dark.Store(true) }

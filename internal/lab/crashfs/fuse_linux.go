@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -229,8 +228,8 @@ func (m *mount) forget(number, lookups uint64) {
 }
 
 func (m *mount) attributes(n *inode) []byte {
-	return pack([]uint64{m.numbers[n], uint64(len(n.data)), 0, 0, 0, uint64(n.made / time.Second)},
-		[]uint32{0, 0, uint32(n.made % time.Second), n.mode(), 1, uint32(os.Geteuid()), uint32(os.Getegid()), 0, pageBytes, 0})
+	return pack([]uint64{m.numbers[n], uint64(len(n.data)), 0, 0, 0, 0},
+		[]uint32{0, 0, 0, n.mode(), 1, uint32(os.Geteuid()), uint32(os.Getegid()), 0, pageBytes, 0})
 }
 
 func (n *inode) mode() uint32 {

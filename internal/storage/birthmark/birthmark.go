@@ -104,6 +104,8 @@ type File struct {
 	unproven bool
 	// original, unless empty, is of the birthmark that a Copied one was made from.
 	original identity
+	// blind says that the last renewal found nothing to record.
+	blind bool
 }
 
 // Open judges the birthmark in a directory, and writes nothing.
@@ -142,7 +144,7 @@ func (f *File) judge(stored content) error {
 		}
 		f.unproven, f.original = true, stored.Identity
 	default:
-		if actual, err := f.identify(f.path); err != nil || stored.Identity.fits(actual) {
+		if actual, err := f.identify(f.path); err != nil || stored.Identity.fits(actual) || stored.Identity == cmp.Or(actual, blind) {
 			return err
 		}
 		f.origin, f.original = Copied, stored.Identity
@@ -193,6 +195,13 @@ func (f *File) Renew() error {
 	return f.replace(f.verdict())
 }
 
+// Blind reports whether the file system has said nothing of the latest birthmark by which a copy would differ.
+func (f *File) Blind() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.blind
+}
+
 func (f *File) replace(origin Origin) error {
 	dir, temp := filepath.Dir(f.path), f.path+".tmp"
 	if origin != Copied && f.original != (identity{}) {
@@ -212,7 +221,7 @@ func (f *File) replace(origin Origin) error {
 	if err := os.Rename(temp, f.path); err != nil {
 		return err
 	}
-	f.origin, f.unproven = origin, false
+	f.origin, f.unproven, f.blind = origin, false, born == blind
 	if err := syncPath(dir); err != nil || born.Volume != twinVolume {
 		return err
 	}

@@ -23,13 +23,13 @@ const (
 	twinVolume = 0x7477696e
 )
 
-// ErrBlind says that no birthmark can be made in a directory.
-var ErrBlind = errors.New("the file system has no birth times, lasting inodes or change times, " +
-	"so an old copy would pass for the node's own disk; move the directory to another, such as ext4 or XFS")
+// blind is the identity of every birthmark on a file system that lacks change times too. A copy within it shows in
+// nothing that a program can read, just as a block-exact snapshot does not.
+var blind = identity{Volume: 0x626c696e64}
 
 func twinName(id identity) string { return fmt.Sprintf("%s%016x", twinPrefix, id.Handle) }
 
-// makeTwin returns the identity of a new twin, which is durable.
+// makeTwin returns the identity of a new twin, which is durable, or else blind.
 func makeTwin(dir string) (identity, error) {
 	id := identity{Handle: rand.Uint64(), Volume: twinVolume}
 	path := filepath.Join(dir, twinName(id))
@@ -44,7 +44,7 @@ func makeTwin(dir string) (identity, error) {
 	}
 	changed, err := changeTime(path)
 	if err == nil && (changed.Unix() <= 0 || changed.Sub(past).Abs() < time.Minute) {
-		err = errors.Join(fmt.Errorf("%s: %w", dir, ErrBlind), os.Remove(path))
+		return blind, os.Remove(path)
 	}
 	id.Born = uint64(changed.UnixNano())
 	return id, err

@@ -22,6 +22,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 // -power-cuts tries more moments for a cut. The gain was not measured. It is off to keep CI short. Turn it on after changing how the log
@@ -80,9 +81,7 @@ func newHall(t *testing.T, nodes int) *hall {
 		must(t, os.Mkdir(dir, 0o700))
 		disk := crashfs.New(func(call string) syscall.Errno { return h.fault(i, call) })
 		unmount, err := disk.Mount(dir)
-		if err != nil {
-			t.Skipf("power can be cut only on a FUSE file system, which needs /dev/fuse and the right to mount: %v", err)
-		}
+		needs.Met(t, "/dev/fuse and the right to mount", err)
 		h.all, h.dirs, h.disks, h.unmounts = append(h.all, i), append(h.dirs, dir), append(h.disks, disk), append(h.unmounts, unmount)
 		t.Cleanup(func() { must(t, h.unmounts[i]()) })
 	}

@@ -67,6 +67,9 @@ func (a admin) GiveUp(ctx context.Context, req *api.GiveUpRequest) (*api.GiveUpR
 	if len(req.Nodes) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "name the nodes that are lost")
 	}
+	if len(lost.Replicas) > 0 {
+		spareServing(lost, view, a.inspectAll(ctx, b.Host, view, lost))
+	}
 	// This is checked before the watch too, so that a refusal comes at once.
 	if _, _, err := a.checkSurvivors(ctx, b.Host, view, lost); err != nil {
 		return nil, err
@@ -195,6 +198,23 @@ func addLost(lost *wire.Lost, view *topology.View, alive map[api.NodeID]catalog.
 		return notLost(name)
 	}
 	return nil
+}
+
+// spareServing takes out the damaged replicas whose shards have a majority, since the give-up is meant for others.
+// If there are no others, the operator can only mean those.
+func spareServing(lost *wire.Lost, view *topology.View, heard map[api.NodeID]catalog.Heard) {
+	serving := map[api.ReplicaID]bool{}
+	for _, node := range heard {
+		for _, report := range node.Reports {
+			for _, m := range view.Shard(report.Shard).GetMembers() {
+				serving[m.Replica] = serving[m.Replica] || report.HasMajority
+			}
+		}
+	}
+	needed := slices.DeleteFunc(slices.Clone(lost.Replicas), func(r api.ReplicaID) bool { return serving[r] })
+	if len(needed)+len(lost.Nodes) > 0 {
+		lost.Replicas = needed
+	}
 }
 
 func notLost(name string) error {

@@ -389,3 +389,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)
+- [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)

@@ -5,6 +5,10 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [A request is read while a probe sends it](request-is-read-while-a-probe-sends-it.md)
+- [Open: limits of exports, trust and memory](limits-of-exports-trust-and-memory.md)
+- [A full disk leaves a change out of the audit log](full-disk-leaves-a-change-out-of-the-audit-log.md)
+- [A client reads revocations only at its start](client-reads-revocations-only-at-its-start.md)
 - [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
 - [Export fails over ten megabits](export-fails-over-ten-megabits.md)
 - [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)
@@ -388,5 +392,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [One transaction of checks held a lane for two seconds](bug-costly-transaction-holds-its-lane.md)
 - [One table's admin could leave no room for other tables](bug-kept-tables-take-all-room.md)
 - [A drained node let a revoked key into a restored cluster](bug-drained-node-ends-a-doubt.md)
+- [Writes beyond what the network carries were not refused](bug-writes-beyond-the-network.md)
+- [A node whose flushes or lanes hung stayed up](bug-hung-flush-or-lane.md)
+- [A busy large record timed out instead of refusing](bug-busy-large-record.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/network/router"
 	"github.com/ledgerline/ledgerline/internal/sys/deadline"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
 )
@@ -157,7 +158,7 @@ func (k *call) tooLarge() bool {
 
 func (k *call) locateBy(view *topology.View) (target, error) {
 	k.view = view
-	if refusal := permit(view, &k.request); refusal != nil {
+	if refusal := k.permitted(view); refusal != nil {
 		return target{}, refusal
 	}
 	found, err := k.locator(view)
@@ -165,6 +166,15 @@ func (k *call) locateBy(view *topology.View) (target, error) {
 		err = api.Errorf(api.Error_UNAVAILABLE, "shard %d has not been placed yet", found.shard)
 	}
 	return found, err
+}
+
+// permitted reads all of the request during an upgrade. Once the call has begun, a probe may be changing that under the stripe's lock.
+func (k *call) permitted(view *topology.View) *api.Error {
+	if k.stripe != nil {
+		k.stripe.mu.Lock()
+		defer k.stripe.mu.Unlock()
+	}
+	return permit(view, &k.request)
 }
 
 // run sends the call, and returns once it has ended.
@@ -240,8 +250,15 @@ func (k *call) lockAndStart(ctx context.Context, to target, retry bool) *stripe 
 	return k.stripe
 }
 
+func (k *call) isLargeWrite() bool {
+	return k.request.Writes() && k.request.SizeVT() > drain.LargeWriteBytes
+}
+
 // dwell returns how long the shard may hold the call without that being a sign of trouble.
 func (k *call) dwell() time.Duration {
+	if k.isLargeWrite() {
+		return 2 * time.Second // It is slow when the links are full, and each probe would send all of it twice more.
+	}
 	if k.request.BulkWrite != nil || k.request.Load != nil {
 		return time.Second // These wait for the time that other clients leave over.
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/replication/admission"
 	"github.com/ledgerline/ledgerline/internal/shard"
 	"github.com/ledgerline/ledgerline/internal/sys/bufpool"
+	"github.com/ledgerline/ledgerline/internal/sys/drain"
 	"github.com/ledgerline/ledgerline/internal/sys/failpoint"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -33,13 +34,14 @@ const (
 func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, respond func(*wire.Reply)) {
 	w := h.workerOf(id)
 	if w.hangs() && req.NextHop == 0 {
-		refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
-		refusal.Avoid = true
-		respond(&wire.Reply{Error: refusal})
+		respond(&wire.Reply{Error: h.tryElsewhere()})
 		return
 	}
 	if err := w.admit(req); err != nil {
 		h.refused.Add(1)
+		if h.stuck.Load() && req.NextHop == 0 {
+			err = h.tryElsewhere() // Others lead by now, and a caller that is told to slow down would only come back.
+		}
 		respond(&wire.Reply{Error: err})
 		return
 	}
@@ -54,6 +56,12 @@ func (h *Host) Submit(id api.ShardID, req *wire.Request, cancelled func() bool, 
 		}
 	}
 	w.post(req.Priority() == wire.Urgent, serve)
+}
+
+func (h *Host) tryElsewhere() *api.Error {
+	refusal := api.Errorf(api.Error_NOT_LEADER, "the disk of node %d does not answer", h.cfg.Node)
+	refusal.Avoid = true
+	return refusal
 }
 
 // countOpen counts an admitted request as open until it is answered through the function that is returned.
@@ -73,12 +81,14 @@ func (w *worker) countOpen(req *wire.Request, respond func(*wire.Reply)) func(*w
 
 // hangs reports whether a lane is waiting for a stuck disk, and so cannot even send its callers elsewhere.
 func (w *worker) hangs() bool {
-	h := w.host
-	return h.stuck.Load() && h.cfg.Clock.Now()-time.Duration(w.tickedAt.Load()) > hangsAfter
+	return w.host.stuck.Load() && w.stalled()
 }
 
 func (w *worker) admit(req *wire.Request) *api.Error {
 	cfg := &w.host.cfg
+	if w.host.linkWait(req.NextHop) > drain.LargeWriteWait && req.SizeVT() > drain.LargeWriteBytes {
+		return shard.Overloaded(rand.New(rand.NewPCG(req.Account, w.host.refused.Load())), "the link from node %d to node %d is full", cfg.Node, req.NextHop)
+	}
 	w.accounts.Arrived(req.Account)
 	arrival := admission.Arrival{
 		Write: req.Writes() || req.Bulk(), Backlog: w.lane.Backlog(),

@@ -36,3 +36,20 @@ func TestReadsOutlastAnySpellOfErrorsUntilTheyStopWaiting(t *testing.T) {
 		files.StopWaiting()
 	}
 }
+
+func TestASyncThatHangsShowsAsNoProgress(t *testing.T) {
+	var files *FS
+	var moved bool
+	files = New(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		files.Writes.Progress() // This ends the round in which the call began.
+		moved = files.Writes.Progress()
+		return nil
+	})), nil)
+	file, err := files.Writes.Create("file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := file.Sync(); err != nil || moved || !files.Writes.Progress() {
+		t.Errorf("it got %v, and there was progress meanwhile: %t", err, moved)
+	}
+}

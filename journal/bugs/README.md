@@ -5,6 +5,10 @@ tables of further bugs, by the kind of test that found each, with the test that 
 
 ## What clients and protocols told their callers
 
+- [A request is read while a probe sends it](request-is-read-while-a-probe-sends-it.md)
+- [Open: limits of exports, trust and memory](limits-of-exports-trust-and-memory.md)
+- [A full disk leaves a change out of the audit log](full-disk-leaves-a-change-out-of-the-audit-log.md)
+- [A client reads revocations only at its start](client-reads-revocations-only-at-its-start.md)
 - [Restore fails over ten megabits](restore-fails-over-ten-megabits.md)
 - [Export fails over ten megabits](export-fails-over-ten-megabits.md)
 - [Refused checks of a read key starve other keys](refused-checks-of-a-read-key-starve-other-keys.md)
@@ -392,3 +396,13 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A node whose flushes or lanes hung stayed up](bug-hung-flush-or-lane.md)
 - [A busy large record timed out instead of refusing](bug-busy-large-record.md)
 - [Seed 81001390 was audited while two machines were still cut apart](bug-audit-beside-a-late-cut.md)
+- [Slow nodes overloaded their peers when a zone returned (half is fixed)](bug-slow-nodes-and-returning-peers.md)
+- [The stop probe allowed stops that cost every shard its majority](bug-stop-probe-takes-unknown-for-safe.md)
+- [A partner's restart forgot a planned stop](bug-restart-forgets-a-planned-stop.md)
+- [A drain put three of five replicas in one zone](bug-drain-of-a-zones-last-node.md)
+- [The format rose beside a drained node that ran the old release](bug-format-rises-beside-a-drained-node.md)
+- [A spread that was declared at format 3 ended by itself](bug-declared-spread-ends-after-the-upgrade.md)
+- [Nodes with nine cores got twice the share of those with eight](bug-nine-cores-get-twice-the-share.md)
+- [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
+- [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)
+- [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)

@@ -46,10 +46,10 @@ type Plan struct {
 	Whole bool
 	// Total asks for the number of rows in all of the range.
 	Total bool
+	// Format is the cluster's data format, which settles what the filter means.
+	Format uint32
 	// LookBack also asks for the records that have left the range for another value within so long.
 	LookBack time.Duration
-	// Format3 gives the filter the meaning that it has at a node of that data format.
-	Format3 bool
 
 	// start is where the page begins. It has no key on a first page.
 	start cursor
@@ -129,7 +129,7 @@ func (p *Plan) Filtered() bool { return p.filter != nil }
 
 // Accepts reports whether a whole record passes the filter. It fails if that is too much work.
 func (p *Plan) Accepts(doc record.Doc) (bool, error) {
-	e := expr.Evaluator{Format3: p.Format3}
+	e := expr.Evaluator{Format: p.Format}
 	holds, err := e.Holds(p.filter, doc)
 	p.work += e.Work
 	return holds, err

@@ -1434,7 +1434,9 @@ type ScanRequest struct {
 	// The scan of a table takes only the time that other clients leave over, and is among the first calls to be refused.
 	// That keeps lookups quick beside it. It is off since its own pages may then wait. Turn it on to read a whole table
 	// with many readers, as `ledgerline export` does. See journal/features/bulk-speed.md.
-	Bulk          bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Bulk bool `protobuf:"varint,255,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// The reply has, in place of rows, the latest changes of the segment. It is for `ledgerline export`.
+	Follow        *Follow `protobuf:"bytes,32,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1590,298 @@ func (x *ScanRequest) GetBulk() bool {
 	return false
 }
 
+func (x *ScanRequest) GetFollow() *Follow {
+	if x != nil {
+		return x.Follow
+	}
+	return nil
+}
+
+// Follow asks for changes that the shards' leaders keep only in memory, and only while somebody asks. If some are gone,
+// as after a failover or resharding, the call fails with CURSOR_EXPIRED.
+type Follow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless 0, the table must have this id.
+	Table TableID `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// A random number that all of a reader's calls for one segment share.
+	Reader uint64 `protobuf:"fixed64,2,opt,name=reader,proto3" json:"reader,omitempty"`
+	// As the last reply gave them. Without any, the reader begins at the present.
+	From          []*FollowPosition `protobuf:"bytes,3,rep,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Follow) Reset() {
+	*x = Follow{}
+	mi := &file_api_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Follow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Follow) ProtoMessage() {}
+
+func (x *Follow) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Follow.ProtoReflect.Descriptor instead.
+func (*Follow) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Follow) GetTable() TableID {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Follow) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *Follow) GetFrom() []*FollowPosition {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type FollowPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard ShardID                `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The reader has the shard's changes up to this version, but for the last `left` of them.
+	Version       LSN    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Left          uint32 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowPosition) Reset() {
+	*x = FollowPosition{}
+	mi := &file_api_data_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowPosition) ProtoMessage() {}
+
+func (x *FollowPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowPosition.ProtoReflect.Descriptor instead.
+func (*FollowPosition) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FollowPosition) GetShard() ShardID {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FollowPosition) GetVersion() LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FollowPosition) GetLeft() uint32 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+type Followed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of one key are in order.
+	Changes []*FollowedChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	To      []*FollowPosition `protobuf:"bytes,2,rep,name=to,proto3" json:"to,omitempty"`
+	// Without this, the reader now has the segment's part of all that had committed before the call.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Followed) Reset() {
+	*x = Followed{}
+	mi := &file_api_data_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Followed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Followed) ProtoMessage() {}
+
+func (x *Followed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Followed.ProtoReflect.Descriptor instead.
+func (*Followed) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Followed) GetChanges() []*FollowedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Followed) GetTo() []*FollowPosition {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Followed) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type FollowedChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The encoded key.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A Document. A delete has none.
+	Record  []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	Version LSN    `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// All changes of a transaction have the same bytes here, and no others do. A single write has none.
+	Transaction []byte `protobuf:"bytes,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The unique values that the record takes and lets go of. They are only good for comparing with each other.
+	Gains    [][]byte `protobuf:"bytes,5,rep,name=gains,proto3" json:"gains,omitempty"`
+	Releases [][]byte `protobuf:"bytes,6,rep,name=releases,proto3" json:"releases,omitempty"`
+	// The leader's clock, in microseconds since 1970. It is only a hint at the order of different shards' changes.
+	TimeUs        int64 `protobuf:"varint,7,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedChange) Reset() {
+	*x = FollowedChange{}
+	mi := &file_api_data_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedChange) ProtoMessage() {}
+
+func (x *FollowedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_data_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedChange.ProtoReflect.Descriptor instead.
+func (*FollowedChange) Descriptor() ([]byte, []int) {
+	return file_api_data_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FollowedChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FollowedChange) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *FollowedChange) GetVersion() LSN {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FollowedChange) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *FollowedChange) GetGains() [][]byte {
+	if x != nil {
+		return x.Gains
+	}
+	return nil
+}
+
+func (x *FollowedChange) GetReleases() [][]byte {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *FollowedChange) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
 // HashSpan holds the partitions whose hashes are from `first` to `last`, both included.
 type HashSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1599,7 +1893,7 @@ type HashSpan struct {
 
 func (x *HashSpan) Reset() {
 	*x = HashSpan{}
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1905,7 @@ func (x *HashSpan) String() string {
 func (*HashSpan) ProtoMessage() {}
 
 func (x *HashSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[17]
+	mi := &file_api_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1918,7 @@ func (x *HashSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashSpan.ProtoReflect.Descriptor instead.
 func (*HashSpan) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{17}
+	return file_api_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HashSpan) GetFirst() uint64 {
@@ -1658,14 +1952,16 @@ type ScanReply struct {
 	// As in QueryReply.
 	ForgottenMs uint32 `protobuf:"varint,23,opt,name=forgotten_ms,json=forgottenMs,proto3" json:"forgotten_ms,omitempty"`
 	// Only if they were asked for. The keys of the last may go on in the first of the next page.
-	Duplicates    []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	Duplicates []*Duplicate `protobuf:"bytes,275,rep,name=duplicates,proto3" json:"duplicates,omitempty"`
+	// Only if it was asked for.
+	Followed      *Followed `protobuf:"bytes,24,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1973,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[18]
+	mi := &file_api_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1986,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{18}
+	return file_api_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanReply) GetRecords() [][]byte {
@@ -1756,6 +2052,13 @@ func (x *ScanReply) GetDuplicates() []*Duplicate {
 	return nil
 }
 
+func (x *ScanReply) GetFollowed() *Followed {
+	if x != nil {
+		return x.Followed
+	}
+	return nil
+}
+
 type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1796,7 +2099,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2111,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[19]
+	mi := &file_api_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2124,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{19}
+	return file_api_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *QueryRequest) GetTable() string {
@@ -1962,7 +2265,7 @@ type Bound struct {
 
 func (x *Bound) Reset() {
 	*x = Bound{}
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2277,7 @@ func (x *Bound) String() string {
 func (*Bound) ProtoMessage() {}
 
 func (x *Bound) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[20]
+	mi := &file_api_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2290,7 @@ func (x *Bound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bound.ProtoReflect.Descriptor instead.
 func (*Bound) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{20}
+	return file_api_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Bound) GetFields() []byte {
@@ -2030,7 +2333,7 @@ type QueryReply struct {
 
 func (x *QueryReply) Reset() {
 	*x = QueryReply{}
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2345,7 @@ func (x *QueryReply) String() string {
 func (*QueryReply) ProtoMessage() {}
 
 func (x *QueryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[21]
+	mi := &file_api_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2358,7 @@ func (x *QueryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryReply.ProtoReflect.Descriptor instead.
 func (*QueryReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{21}
+	return file_api_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *QueryReply) GetRecords() [][]byte {
@@ -2139,7 +2442,7 @@ type NativeHello struct {
 
 func (x *NativeHello) Reset() {
 	*x = NativeHello{}
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2454,7 @@ func (x *NativeHello) String() string {
 func (*NativeHello) ProtoMessage() {}
 
 func (x *NativeHello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[22]
+	mi := &file_api_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2467,7 @@ func (x *NativeHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeHello.ProtoReflect.Descriptor instead.
 func (*NativeHello) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{22}
+	return file_api_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NativeHello) GetCluster() uint64 {
@@ -2228,7 +2531,7 @@ type NativeRequest struct {
 
 func (x *NativeRequest) Reset() {
 	*x = NativeRequest{}
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2543,7 @@ func (x *NativeRequest) String() string {
 func (*NativeRequest) ProtoMessage() {}
 
 func (x *NativeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[23]
+	mi := &file_api_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2556,7 @@ func (x *NativeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeRequest.ProtoReflect.Descriptor instead.
 func (*NativeRequest) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{23}
+	return file_api_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NativeRequest) GetId() uint64 {
@@ -2391,7 +2694,7 @@ type NativeReply struct {
 
 func (x *NativeReply) Reset() {
 	*x = NativeReply{}
-	mi := &file_api_data_proto_msgTypes[24]
+	mi := &file_api_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2706,7 @@ func (x *NativeReply) String() string {
 func (*NativeReply) ProtoMessage() {}
 
 func (x *NativeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_data_proto_msgTypes[24]
+	mi := &file_api_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2719,7 @@ func (x *NativeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NativeReply.ProtoReflect.Descriptor instead.
 func (*NativeReply) Descriptor() ([]byte, []int) {
-	return file_api_data_proto_rawDescGZIP(), []int{24}
+	return file_api_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NativeReply) GetId() uint64 {
@@ -2647,7 +2950,7 @@ const file_api_data_proto_rawDesc = "" +
 	"\x12TransactGetRequest\x12-\n" +
 	"\x04gets\x18\x01 \x03(\v2\x19.ledgerline.v1.GetRequestR\x04gets\"F\n" +
 	"\x10TransactGetReply\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\xe3\x03\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.ledgerline.v1.GetResultR\aresults\"\x92\x04\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -2668,10 +2971,31 @@ const file_api_data_proto_rawDesc = "" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x01(\bR\n" +
 	"duplicates\x12\x13\n" +
-	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\"4\n" +
+	"\x04bulk\x18\xff\x01 \x01(\bR\x04bulk\x12-\n" +
+	"\x06follow\x18  \x01(\v2\x15.ledgerline.v1.FollowR\x06follow\"v\n" +
+	"\x06Follow\x12!\n" +
+	"\x05table\x18\x01 \x01(\rB\v\xca\xf3\x18\aTableIDR\x05table\x12\x16\n" +
+	"\x06reader\x18\x02 \x01(\x06R\x06reader\x121\n" +
+	"\x04from\x18\x03 \x03(\v2\x1d.ledgerline.v1.FollowPositionR\x04from\"j\n" +
+	"\x0eFollowPosition\x12!\n" +
+	"\x05shard\x18\x01 \x01(\rB\v\xca\xf3\x18\aShardIDR\x05shard\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12\x12\n" +
+	"\x04left\x18\x03 \x01(\rR\x04left\"\x86\x01\n" +
+	"\bFollowed\x127\n" +
+	"\achanges\x18\x01 \x03(\v2\x1d.ledgerline.v1.FollowedChangeR\achanges\x12-\n" +
+	"\x02to\x18\x02 \x03(\v2\x1d.ledgerline.v1.FollowPositionR\x02to\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xca\x01\n" +
+	"\x0eFollowedChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12!\n" +
+	"\aversion\x18\x03 \x01(\x04B\a\xca\xf3\x18\x03LSNR\aversion\x12 \n" +
+	"\vtransaction\x18\x04 \x01(\fR\vtransaction\x12\x14\n" +
+	"\x05gains\x18\x05 \x03(\fR\x05gains\x12\x1a\n" +
+	"\breleases\x18\x06 \x03(\fR\breleases\x12\x17\n" +
+	"\atime_us\x18\a \x01(\x03R\x06timeUs\"4\n" +
 	"\bHashSpan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x06R\x04last\"\xb6\x02\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"\xeb\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12#\n" +
 	"\bversions\x18\x02 \x03(\x04B\a\xca\xf3\x18\x03LSNR\bversions\x12\x16\n" +
@@ -2683,7 +3007,8 @@ const file_api_data_proto_rawDesc = "" +
 	"\fforgotten_ms\x18\x17 \x01(\rR\vforgottenMs\x129\n" +
 	"\n" +
 	"duplicates\x18\x93\x02 \x03(\v2\x18.ledgerline.v1.DuplicateR\n" +
-	"duplicatesB\t\n" +
+	"duplicates\x123\n" +
+	"\bfollowed\x18\x18 \x01(\v2\x17.ledgerline.v1.FollowedR\bfollowedB\t\n" +
 	"\a_lag_ms\"\x87\x04\n" +
 	"\fQueryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
@@ -2789,7 +3114,7 @@ func file_api_data_proto_rawDescGZIP() []byte {
 }
 
 var file_api_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_data_proto_goTypes = []any{
 	(Error_Code)(0),             // 0: ledgerline.v1.Error.Code
 	(Error_Reason)(0),           // 1: ledgerline.v1.Error.Reason
@@ -2811,31 +3136,35 @@ var file_api_data_proto_goTypes = []any{
 	(*TransactGetRequest)(nil),  // 17: ledgerline.v1.TransactGetRequest
 	(*TransactGetReply)(nil),    // 18: ledgerline.v1.TransactGetReply
 	(*ScanRequest)(nil),         // 19: ledgerline.v1.ScanRequest
-	(*HashSpan)(nil),            // 20: ledgerline.v1.HashSpan
-	(*ScanReply)(nil),           // 21: ledgerline.v1.ScanReply
-	(*QueryRequest)(nil),        // 22: ledgerline.v1.QueryRequest
-	(*Bound)(nil),               // 23: ledgerline.v1.Bound
-	(*QueryReply)(nil),          // 24: ledgerline.v1.QueryReply
-	(*NativeHello)(nil),         // 25: ledgerline.v1.NativeHello
-	(*NativeRequest)(nil),       // 26: ledgerline.v1.NativeRequest
-	(*NativeReply)(nil),         // 27: ledgerline.v1.NativeReply
-	nil,                         // 28: ledgerline.v1.TransactReply.TokensEntry
-	(*Condition)(nil),           // 29: ledgerline.v1.Condition
-	(*Action)(nil),              // 30: ledgerline.v1.Action
-	(*Duplicate)(nil),           // 31: ledgerline.v1.Duplicate
-	(*ShardChangesRequest)(nil), // 32: ledgerline.v1.ShardChangesRequest
-	(*LoadRequest)(nil),         // 33: ledgerline.v1.LoadRequest
-	(*ShardChangesReply)(nil),   // 34: ledgerline.v1.ShardChangesReply
-	(*ChangesRequest)(nil),      // 35: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),        // 36: ledgerline.v1.ChangesReply
+	(*Follow)(nil),              // 20: ledgerline.v1.Follow
+	(*FollowPosition)(nil),      // 21: ledgerline.v1.FollowPosition
+	(*Followed)(nil),            // 22: ledgerline.v1.Followed
+	(*FollowedChange)(nil),      // 23: ledgerline.v1.FollowedChange
+	(*HashSpan)(nil),            // 24: ledgerline.v1.HashSpan
+	(*ScanReply)(nil),           // 25: ledgerline.v1.ScanReply
+	(*QueryRequest)(nil),        // 26: ledgerline.v1.QueryRequest
+	(*Bound)(nil),               // 27: ledgerline.v1.Bound
+	(*QueryReply)(nil),          // 28: ledgerline.v1.QueryReply
+	(*NativeHello)(nil),         // 29: ledgerline.v1.NativeHello
+	(*NativeRequest)(nil),       // 30: ledgerline.v1.NativeRequest
+	(*NativeReply)(nil),         // 31: ledgerline.v1.NativeReply
+	nil,                         // 32: ledgerline.v1.TransactReply.TokensEntry
+	(*Condition)(nil),           // 33: ledgerline.v1.Condition
+	(*Action)(nil),              // 34: ledgerline.v1.Action
+	(*Duplicate)(nil),           // 35: ledgerline.v1.Duplicate
+	(*ShardChangesRequest)(nil), // 36: ledgerline.v1.ShardChangesRequest
+	(*LoadRequest)(nil),         // 37: ledgerline.v1.LoadRequest
+	(*ShardChangesReply)(nil),   // 38: ledgerline.v1.ShardChangesReply
+	(*ChangesRequest)(nil),      // 39: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),        // 40: ledgerline.v1.ChangesReply
 }
 var file_api_data_proto_depIdxs = []int32{
 	0,  // 0: ledgerline.v1.Error.code:type_name -> ledgerline.v1.Error.Code
 	1,  // 1: ledgerline.v1.Error.reason:type_name -> ledgerline.v1.Error.Reason
 	3,  // 2: ledgerline.v1.Error.others:type_name -> ledgerline.v1.Error
 	2,  // 3: ledgerline.v1.WriteRequest.op:type_name -> ledgerline.v1.WriteRequest.Op
-	29, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
-	30, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
+	33, // 4: ledgerline.v1.WriteRequest.condition:type_name -> ledgerline.v1.Condition
+	34, // 5: ledgerline.v1.WriteRequest.actions:type_name -> ledgerline.v1.Action
 	6,  // 6: ledgerline.v1.BatchGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 7: ledgerline.v1.BatchGetReply.results:type_name -> ledgerline.v1.GetResult
 	7,  // 8: ledgerline.v1.GetResult.reply:type_name -> ledgerline.v1.GetReply
@@ -2847,58 +3176,63 @@ var file_api_data_proto_depIdxs = []int32{
 	3,  // 14: ledgerline.v1.WriteResult.error:type_name -> ledgerline.v1.Error
 	4,  // 15: ledgerline.v1.TransactRequest.writes:type_name -> ledgerline.v1.WriteRequest
 	5,  // 16: ledgerline.v1.TransactReply.results:type_name -> ledgerline.v1.WriteReply
-	28, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
+	32, // 17: ledgerline.v1.TransactReply.tokens:type_name -> ledgerline.v1.TransactReply.TokensEntry
 	6,  // 18: ledgerline.v1.TransactGetRequest.gets:type_name -> ledgerline.v1.GetRequest
 	10, // 19: ledgerline.v1.TransactGetReply.results:type_name -> ledgerline.v1.GetResult
-	29, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
-	20, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
-	31, // 22: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
-	23, // 23: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
-	23, // 24: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
-	29, // 25: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
-	4,  // 26: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
-	6,  // 27: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
-	19, // 28: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
-	22, // 29: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
-	32, // 30: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
-	33, // 31: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
-	13, // 32: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
-	15, // 33: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
-	17, // 34: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
-	3,  // 35: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
-	5,  // 36: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
-	7,  // 37: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
-	21, // 38: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
-	24, // 39: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
-	34, // 40: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
-	12, // 41: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
-	16, // 42: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
-	18, // 43: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
-	4,  // 44: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
-	6,  // 45: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
-	8,  // 46: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
-	11, // 47: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
-	15, // 48: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
-	17, // 49: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
-	19, // 50: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
-	22, // 51: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
-	35, // 52: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
-	35, // 53: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
-	5,  // 54: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
-	7,  // 55: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
-	9,  // 56: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
-	12, // 57: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
-	16, // 58: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
-	18, // 59: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
-	21, // 60: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
-	24, // 61: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
-	36, // 62: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
-	36, // 63: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
-	54, // [54:64] is the sub-list for method output_type
-	44, // [44:54] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	33, // 20: ledgerline.v1.ScanRequest.filter:type_name -> ledgerline.v1.Condition
+	24, // 21: ledgerline.v1.ScanRequest.span:type_name -> ledgerline.v1.HashSpan
+	20, // 22: ledgerline.v1.ScanRequest.follow:type_name -> ledgerline.v1.Follow
+	21, // 23: ledgerline.v1.Follow.from:type_name -> ledgerline.v1.FollowPosition
+	23, // 24: ledgerline.v1.Followed.changes:type_name -> ledgerline.v1.FollowedChange
+	21, // 25: ledgerline.v1.Followed.to:type_name -> ledgerline.v1.FollowPosition
+	35, // 26: ledgerline.v1.ScanReply.duplicates:type_name -> ledgerline.v1.Duplicate
+	22, // 27: ledgerline.v1.ScanReply.followed:type_name -> ledgerline.v1.Followed
+	27, // 28: ledgerline.v1.QueryRequest.lower:type_name -> ledgerline.v1.Bound
+	27, // 29: ledgerline.v1.QueryRequest.upper:type_name -> ledgerline.v1.Bound
+	33, // 30: ledgerline.v1.QueryRequest.filter:type_name -> ledgerline.v1.Condition
+	4,  // 31: ledgerline.v1.NativeRequest.write:type_name -> ledgerline.v1.WriteRequest
+	6,  // 32: ledgerline.v1.NativeRequest.get:type_name -> ledgerline.v1.GetRequest
+	19, // 33: ledgerline.v1.NativeRequest.scan:type_name -> ledgerline.v1.ScanRequest
+	26, // 34: ledgerline.v1.NativeRequest.query:type_name -> ledgerline.v1.QueryRequest
+	36, // 35: ledgerline.v1.NativeRequest.changes:type_name -> ledgerline.v1.ShardChangesRequest
+	37, // 36: ledgerline.v1.NativeRequest.load:type_name -> ledgerline.v1.LoadRequest
+	13, // 37: ledgerline.v1.NativeRequest.bulk_write:type_name -> ledgerline.v1.BulkWriteRequest
+	15, // 38: ledgerline.v1.NativeRequest.transact:type_name -> ledgerline.v1.TransactRequest
+	17, // 39: ledgerline.v1.NativeRequest.transact_get:type_name -> ledgerline.v1.TransactGetRequest
+	3,  // 40: ledgerline.v1.NativeReply.error:type_name -> ledgerline.v1.Error
+	5,  // 41: ledgerline.v1.NativeReply.write:type_name -> ledgerline.v1.WriteReply
+	7,  // 42: ledgerline.v1.NativeReply.get:type_name -> ledgerline.v1.GetReply
+	25, // 43: ledgerline.v1.NativeReply.scan:type_name -> ledgerline.v1.ScanReply
+	28, // 44: ledgerline.v1.NativeReply.query:type_name -> ledgerline.v1.QueryReply
+	38, // 45: ledgerline.v1.NativeReply.changes:type_name -> ledgerline.v1.ShardChangesReply
+	12, // 46: ledgerline.v1.NativeReply.bulk_write:type_name -> ledgerline.v1.BatchWriteReply
+	16, // 47: ledgerline.v1.NativeReply.transact:type_name -> ledgerline.v1.TransactReply
+	18, // 48: ledgerline.v1.NativeReply.transact_get:type_name -> ledgerline.v1.TransactGetReply
+	4,  // 49: ledgerline.v1.Records.Write:input_type -> ledgerline.v1.WriteRequest
+	6,  // 50: ledgerline.v1.Records.Get:input_type -> ledgerline.v1.GetRequest
+	8,  // 51: ledgerline.v1.Records.BatchGet:input_type -> ledgerline.v1.BatchGetRequest
+	11, // 52: ledgerline.v1.Records.BatchWrite:input_type -> ledgerline.v1.BatchWriteRequest
+	15, // 53: ledgerline.v1.Records.Transact:input_type -> ledgerline.v1.TransactRequest
+	17, // 54: ledgerline.v1.Records.TransactGet:input_type -> ledgerline.v1.TransactGetRequest
+	19, // 55: ledgerline.v1.Records.Scan:input_type -> ledgerline.v1.ScanRequest
+	26, // 56: ledgerline.v1.Records.Query:input_type -> ledgerline.v1.QueryRequest
+	39, // 57: ledgerline.v1.Records.Changes:input_type -> ledgerline.v1.ChangesRequest
+	39, // 58: ledgerline.v1.Records.Watch:input_type -> ledgerline.v1.ChangesRequest
+	5,  // 59: ledgerline.v1.Records.Write:output_type -> ledgerline.v1.WriteReply
+	7,  // 60: ledgerline.v1.Records.Get:output_type -> ledgerline.v1.GetReply
+	9,  // 61: ledgerline.v1.Records.BatchGet:output_type -> ledgerline.v1.BatchGetReply
+	12, // 62: ledgerline.v1.Records.BatchWrite:output_type -> ledgerline.v1.BatchWriteReply
+	16, // 63: ledgerline.v1.Records.Transact:output_type -> ledgerline.v1.TransactReply
+	18, // 64: ledgerline.v1.Records.TransactGet:output_type -> ledgerline.v1.TransactGetReply
+	25, // 65: ledgerline.v1.Records.Scan:output_type -> ledgerline.v1.ScanReply
+	28, // 66: ledgerline.v1.Records.Query:output_type -> ledgerline.v1.QueryReply
+	40, // 67: ledgerline.v1.Records.Changes:output_type -> ledgerline.v1.ChangesReply
+	40, // 68: ledgerline.v1.Records.Watch:output_type -> ledgerline.v1.ChangesReply
+	59, // [59:69] is the sub-list for method output_type
+	49, // [49:59] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_data_proto_init() }
@@ -2912,15 +3246,15 @@ func file_api_data_proto_init() {
 	file_api_ids_proto_init()
 	file_api_data_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_data_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_data_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_data_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_data_proto_rawDesc), len(file_api_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,7 +59,7 @@ type exportedPage struct {
 	records int
 }
 
-// Export writes every record of a table, and tells progress the count after each
+// Export writes every record of a table as it is read, and tells progress the count after each
 // page. It is no snapshot, but a record that exists throughout is written once.
 //
 // Several readers each go through some of the table's segments. Their pages are written in strict turns,
@@ -69,16 +69,7 @@ func Export(
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	readers := min(segments, maxReaders)
-	link, successes := window.New(), new(atomic.Int64)
-	scan := func(req *api.ScanRequest) (page *api.ScanReply, _ error) {
-		err := persistBeside(ctx, successes, func() error {
-			return link.Do(ctx, func(ctx context.Context) (err error) {
-				page, err = cluster.Scan(ctx, req)
-				return err
-			})
-		})
-		return page, err
-	}
+	scan := newScanner(cluster)
 	var turns []chan exportedPage
 	for first := range readers {
 		pages := make(chan exportedPage, 4)
@@ -86,11 +77,7 @@ func Export(
 		group.Go(func() (err error) {
 			defer close(pages)
 			for segment := first; segment < segments && err == nil; segment += readers {
-				req := &api.ScanRequest{Table: table, Limit: uint32(min(rowsUnderWay/readers, schema.MaxLimit))}
-				if segments > 1 {
-					req.Segment, req.Segments, req.Bulk = uint32(segment), uint32(segments), true
-				}
-				err = readSegment(ctx, scan, req, pages)
+				err = scan.segment(ctx, table, segment, segments, func(page *api.ScanReply) error { return sendPage(ctx, page, pages) })
 			}
 			return err
 		})
@@ -112,25 +99,47 @@ func Export(
 	return group.Wait()
 }
 
-func readSegment(
-	ctx context.Context, scan func(*api.ScanRequest) (*api.ScanReply, error), req *api.ScanRequest, pages chan<- exportedPage,
-) error {
+func sendPage(ctx context.Context, page *api.ScanReply, pages chan<- exportedPage) error {
+	text := make([]byte, 0, page.SizeVT()*5/4)
+	for _, doc := range page.Records {
+		text = append(record.Doc(doc).AppendJSON(text), '\n')
+	}
+	select {
+	case pages <- exportedPage{text, len(page.Records)}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// scanner is what the readers of one export share.
+type scanner struct {
+	cluster   Cluster
+	link      *window.Window
+	successes *atomic.Int64
+}
+
+func newScanner(cluster Cluster) scanner { return scanner{cluster, window.New(), new(atomic.Int64)} }
+
+// segment visits each page of one of a table's segments.
+func (s scanner) segment(ctx context.Context, table string, segment, segments int, visit func(*api.ScanReply) error) error {
+	req := &api.ScanRequest{Table: table, Limit: uint32(min(rowsUnderWay/min(segments, maxReaders), schema.MaxLimit))}
+	if segments > 1 {
+		req.Segment, req.Segments, req.Bulk = uint32(segment), uint32(segments), true
+	}
 	for {
-		page, err := scan(req)
-		if err != nil {
+		var page *api.ScanReply
+		err := persistBeside(ctx, s.successes, func() error {
+			return s.link.Do(ctx, func(ctx context.Context) (err error) {
+				page, err = s.cluster.Scan(ctx, req)
+				return err
+			})
+		})
+		if err == nil {
+			err = visit(page)
+		}
+		if req.Cursor = page.GetCursor(); err != nil || len(req.Cursor) == 0 {
 			return err
-		}
-		text := make([]byte, 0, page.SizeVT()*5/4)
-		for _, doc := range page.Records {
-			text = append(record.Doc(doc).AppendJSON(text), '\n')
-		}
-		select {
-		case pages <- exportedPage{text, len(page.Records)}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if req.Cursor = page.Cursor; len(req.Cursor) == 0 {
-			return nil
 		}
 	}
 }

@@ -23,6 +23,9 @@ const (
 
 // scanPart is what one shard has of a span.
 type scanPart struct {
+	// follow is nil unless the scan asks for changes.
+	follow *api.Follow
+
 	span  *api.HashSpan
 	shard api.ShardID
 	// unread is what is left of the shard's last reply, which had replyBytes.

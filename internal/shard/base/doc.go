@@ -33,6 +33,7 @@
 //	locks/           who may change a record, and when an answer may show it
 //	reader.go        reads by key
 //	page.go          scans, and queries of a partition
+//	follow/          the latest changes, kept in memory for exports (with followed.go)
 //	oversize.go      refusing a read of a record that it has no room for
 //	standstill.go    reads while nothing can commit
 //

@@ -202,6 +202,9 @@ func (l *leader) Tick() {
 	l.expirer.Tick()
 	l.watchers.tick(now)
 	l.retainer.tick(now)
+	if l.followed != nil && !l.followed.Tidy(now) {
+		l.followed = nil
+	}
 }
 
 func (l *leader) Report(r *wire.Report) {

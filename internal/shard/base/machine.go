@@ -92,6 +92,8 @@ type machine struct {
 
 	// tail is nil unless somebody follows the change feed here.
 	tail *captured.Tail
+	// followed is nil unless an export reads the shard here.
+	followed *followed
 
 	// The open change batch, which is not yet in the space, and the last one's LSN.
 	batch    []byte
@@ -168,6 +170,7 @@ func (m *machine) Begin(term api.Term) {
 	}
 	invariant.Check(term > m.state.Resolved.GetTerm(), "the resolved watermark only rises")
 	m.state.Resolved = &wire.Attempt{Term: term}
+	m.followed = nil
 }
 
 // Apply returns a commit that took effect, which is valid until the next call.
@@ -238,6 +241,9 @@ func (m *machine) commit(c *wire.Commit) bool {
 	}
 	if m.store(c); c.Capture != nil {
 		m.capture(c)
+	}
+	if m.followed != nil {
+		m.noteFollowed(c, c.Mutations, nil)
 	}
 	m.appendChange(c)
 	return true

@@ -80,7 +80,11 @@ func (r *reads) answer(req *shard.Request) {
 	case *wire.Request_Read:
 		r.readMany(req, op.Read)
 	case *wire.Request_Scan:
-		r.scan(req, op.Scan)
+		if op.Scan.GetFollow() != nil {
+			r.follow(req, op.Scan)
+		} else {
+			r.scan(req, op.Scan)
+		}
 	case *wire.Request_Query:
 		r.query(req)
 	}

@@ -38,7 +38,7 @@ func (m *machine) applyTxn(c *wire.TxnCommand) any {
 			c.Decision.TimeUs = c.Commit.TimeUs
 			m.ledger.Decide(c.Decision)
 		}
-		return m.applyBranch(c.Commit, c.Timeline)
+		return m.applyBranch(c.Commit, c.Decision.GetId(), c.Timeline)
 	case c.Resolve != nil:
 		b := m.ledger.Take(c.Resolve.Id)
 		invariant.Check(b.Change.TableVersion == m.table.Version, "no definition is logged while a branch is prepared")
@@ -46,7 +46,7 @@ func (m *machine) applyTxn(c *wire.TxnCommand) any {
 			b = &wire.TxnBranch{Change: &wire.Commit{Attempt: b.Change.Attempt, Mutations: releasesOf(b.Change.Mutations)}}
 		}
 		b.TimeUs = c.Resolve.TimeUs
-		return m.applyBranch(b, c.Timeline)
+		return m.applyBranch(b, c.Resolve.Id, c.Timeline)
 	}
 	return nil
 }
@@ -62,7 +62,7 @@ func (m *machine) fixLeastTime(b *wire.TxnBranch) {
 }
 
 // applyBranch gives all of a branch's records one LSN, and the transaction's commit time.
-func (m *machine) applyBranch(b *wire.TxnBranch, timeline uint64) *wire.TxnBranch {
+func (m *machine) applyBranch(b *wire.TxnBranch, id *wire.TxnID, timeline uint64) *wire.TxnBranch {
 	m.takeLSN(timeline)
 	if b.Trail != nil { // The trail stays behind at a split, so the dirty log must not have it.
 		m.state.TrailEnd = trail.Rows(trailPrefix).Append(m.space, m.state.TrailEnd, b.Trail)
@@ -78,6 +78,7 @@ func (m *machine) applyBranch(b *wire.TxnBranch, timeline uint64) *wire.TxnBranc
 			m.keepChange(part, b.TimeUs)
 		}
 	}
+	m.noteFollowedBranch(b, id)
 	m.appendChange(b.Change)
 	return b
 }

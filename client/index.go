@@ -64,8 +64,8 @@ type IndexSpec struct {
 	Shards int
 }
 
-// Create starts to build the index, and returns at once. Writes go on meanwhile,
-// and queries get [ErrIndexNotReady]. It succeeds if the same index exists.
+// Create starts to build the index, and returns once every shard of the table knows of it. Writes go on during the
+// build, and queries get [ErrIndexNotReady]. It succeeds if the same index exists.
 func (x Index) Create(ctx context.Context, spec IndexSpec) error {
 	definition, err := spec.definition()
 	if err != nil {

@@ -16,9 +16,6 @@ It changes who decides a cutover, and would need its own model.
 **A unique rebuild serves nothing until its duplicates are mended.** It could serve all other values. That needs a state
 between building and ready, in which claims and lookups are refused value by value.
 
-**A slow base shard can take a write that fails a new build.** The creation waits 3 s for it. To wait for good would make
-creating an index fail whenever one shard is down. See `TestAnIndexIsNotReportedAsCreatedBesideABaseShardThatIsFarBehind`.
-
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
 just like one that has taken it and is about to die. So `watch` can do no better than [it does](bug-watch-cursor-passes-its-pipe.md),
 and `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.

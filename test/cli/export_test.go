@@ -56,7 +56,14 @@ func TestExportsAreConsistentBesideWritesASplitAndAKill(t *testing.T) {
 	check := func() {
 		for range 5 {
 			seats, lines, sum := map[int]bool{}, 0, 0
-			for line := range strings.Lines(s.ok("export accounts", `.*`)) {
+			var notes strings.Builder
+			export := s.command("export accounts")
+			export.Stderr = &notes
+			out, err := export.Output()
+			if err != nil {
+				t.Fatalf("%v: %s", err, &notes)
+			}
+			for line := range strings.Lines(string(out)) {
 				var account struct{ Cents, Seat int }
 				if err := json.Unmarshal([]byte(line), &account); err != nil {
 					t.Fatalf("%q: %v", line, err)

@@ -1,13 +1,11 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -54,12 +52,14 @@ func worldWithASlowBaseShard(t *testing.T) *world {
 
 func TestAnIndexIsNotReportedAsCreatedBesideABaseShardThatIsFarBehind(t *testing.T) {
 	w := worldWithASlowBaseShard(t)
-	var early error
-	reply := w.send(w.createIndex(false))
-	if w.run(2 * maxEnforcementWait); *reply != nil && (*reply).Error == nil {
-		early = errors.New("it is reported before one shard refuses unindexable records")
+	create := w.createIndex(true)
+	for range 3 {
+		if err := w.ask(create).Error; err.GetCode() != api.Error_UNAVAILABLE || !err.Logged {
+			t.Fatalf("while one shard still takes unindexable records, the answer is %v", err)
+		}
 	}
-	xfail.Known(t, "a slow shard takes a write that fails a build", early)
+	w.release()
+	w.must(w.ask(create).Error)
 }
 
 func TestAnIndexIsReportedAsCreatedOnceEveryBaseShardEnforcesIt(t *testing.T) {

@@ -139,14 +139,29 @@ func checkNewIndexes(c *api.CreateTable) (err *api.Error) {
 	return err
 }
 
-// maxEnforcementWait is how long the creation of an index waits for isEnforced.
-const maxEnforcementWait = 3 * time.Second
+// maxTextRuleWait is how long the creation of an index waits while awaitsTextRule holds.
+const maxTextRuleWait = 3 * time.Second
 
-// isEnforced reports whether every base shard has logged a new build, and so refuses the writes that would make it fail.
-func (l *leader) isEnforced(name *api.IndexName) bool {
+// awaitsTextRule reports whether an index serves, and is still to be given the new text rule, as just after an upgrade.
+func (l *leader) awaitsTextRule(name *api.IndexName) bool {
 	t, x, err := findIndex(l.machine.view, name)
-	if err == nil && x.State == api.Index_READY {
-		return !l.mustNormalize(t, x) // Just after an upgrade, a repeated creation waits for the new text rule.
+	return err == nil && x.State == api.Index_READY && l.mustNormalize(t, x)
+}
+
+// untilEnforced returns an obstacle that lasts until every base shard has logged a new build, and so refuses the writes
+// that would make it fail. A shard that is silent may still be taking writes, so no wait is long enough to pass it over.
+func (l *leader) untilEnforced(name *api.IndexName) func() *api.Error {
+	var untilLogged func() *api.Error
+	return func() *api.Error {
+		t, x, err := findIndex(l.machine.view, name)
+		switch {
+		case err == nil && x.State == api.Index_SAMPLING:
+			return underWay("index %q still waits for a sample of table %q; see `ledgerline status`", x.Name, t.Name)
+		case err != nil || x.State != api.Index_BUILDING:
+			return nil
+		case untilLogged == nil:
+			untilLogged = l.untilLogged(t.Id)
+		}
+		return untilLogged()
 	}
-	return err != nil || x.State != api.Index_SAMPLING && (x.State != api.Index_BUILDING || l.untilLogged(t.Id)() == nil)
 }

@@ -60,7 +60,7 @@ for more. If that reader only hands changes on, as in a longer pipeline, give th
 		if *command != "" {
 			out = delivery.Command{Line: *command, Stdout: r.out, Stderr: r.notes}
 		} else if *cursorFile != "" {
-			if out, err = delivery.To(r.out); err != nil {
+			if out, err = delivery.To(r.out, lastChange(*cursorFile)); err != nil {
 				return err
 			}
 		}
@@ -109,6 +109,39 @@ func readCursor(path string) (string, error) {
 		return "", nil
 	}
 	return strings.TrimSpace(string(text)), err
+}
+
+// lastChange is the delivery.Memo beside the cursor file with this path.
+type lastChange string
+
+func (c lastChange) path() string { return string(c) + ".last" }
+
+// Load drops the line if its cursor has been removed, which is how one begins anew.
+func (c lastChange) Load() ([]byte, error) {
+	if cursor, err := readCursor(string(c)); err == nil && cursor == "" {
+		return nil, c.Save(nil)
+	}
+	line, err := os.ReadFile(c.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return line, err
+}
+
+func (c lastChange) Save(line []byte) error {
+	if len(line) > 0 {
+		return replaceFile(c.path(), func(w io.Writer) error {
+			_, err := w.Write(line)
+			return err
+		})
+	}
+	if err := os.Remove(c.path()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// If a power cut brought the line back, it would be delivered after later changes of its key.
+	return syncDirectoryOf(c.path())
 }
 
 func writeLine(w io.Writer, line string) error {

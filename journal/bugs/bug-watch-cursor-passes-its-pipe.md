@@ -15,3 +15,11 @@ code.
 
 **Cost.** With `--cursor-file` and a pipe, the reader's pace bounds the command's, and `--exit` ends up to a second
 later. Outside Linux that pairing is refused.
+
+## The last line before a quiet time
+
+The wait of a second still lost a line whenever the feed fell quiet and the reader died over that line later. The cursor cannot
+just stay behind the line, since it would expire on a quiet feed. So the line is now saved beside the cursor before that passes
+it, removed when the reader comes back for more, and otherwise printed first by the next run.
+`TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain` shows it. The cost is one repeated change after an interruption, and two
+more syncs for each quiet time. [Two cases are left](left-in-queries-and-feeds.md).

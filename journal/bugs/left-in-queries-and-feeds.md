@@ -6,6 +6,9 @@ These were weighed by reading. No fix was built for them. Unless another is name
 **A walk misses a row that moves behind its cursor.** No fix exists within the promises. The page before has been sent
 without the row. The next may not have it at its old place, since the row has left that (P4, and P3 with the token), nor at
 its new one, which is out of order. To refuse the cursor instead would end every walk of a busy value.
+A row that moves ahead of the cursor belongs in a later page from then on, so to leave it out there would break P5, and P3 with
+the token. Pages from a snapshot would have each row once, but also rows that have stopped matching, against P4. To refuse only
+when the token is later than the cursor would end the plainest use of a session: closing each order of a page, and reading on.
 
 **An undecided transaction holds its records.** A shard that has prepared cannot tell a home that has committed and answered
 from one that never will. Either version of the record could so be a wrong answer, and it must wait.
@@ -17,5 +20,11 @@ It changes who decides a cutover, and would need its own model.
 between building and ready, in which claims and lookups are refused value by value.
 
 **The reader of a pipe can lose what it has read.** A reader that has taken a line and finished with it looks to the writer
-just like one that has taken it and is about to die. So `watch` can do no better than [it does](bug-watch-cursor-passes-its-pipe.md),
-and `--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.
+just like one that has taken it and is about to die. `watch` therefore [keeps that line](bug-watch-cursor-passes-its-pipe.md)
+for its next run. Two cases are left. With `--exit`, every run would then repeat the last change for good, though nothing had
+failed. And a reader that hands lines on may hold any number of them, so no cursor could ever be saved.
+`--exec` is the way to be sure. A further byte as a probe would show that a reader had come back, but would spoil the output.
+
+**A failed `BatchWriteItem` has made its other writes.** DynamoDB's batch is no transaction either, and its reply has no place for
+one item's refusal. To list a duplicate as unprocessed would have callers send it for good, and to make the batch a transaction
+would fail all of it for one slow shard. **`ItemCount` is always 0.** No fix was tried.

@@ -5,12 +5,13 @@
 //   - A command that is run for the page has it once it has succeeded.
 //   - The reader of a pipe or a socket says nothing, and may read far ahead of its work. But it reads again only when it
 //     has run out of whole lines. So a page's last newline is held back until all else has been read, and to read that
-//     shows that the reader has dealt with every line but the last. That one is safe when the reader next reads, or has
-//     stayed for a while.
+//     shows that the reader has dealt with every line but the last. That one is safe when the reader next reads, or once
+//     it is kept for the next run. At the end of the output it is taken for safe if the reader stays for a while.
 package delivery
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"time"
@@ -25,8 +26,8 @@ type Outlet interface {
 	Finish(ctx context.Context) error
 }
 
-// To returns the outlet that suits a writer.
-func To(w io.Writer) (Outlet, error) {
+// To returns the outlet that suits a writer. Only that of a pipe uses the memo.
+func To(w io.Writer, memo Memo) (Outlet, error) {
 	file, isFile := w.(*os.File)
 	if !isFile {
 		return Plain{w}, nil
@@ -37,9 +38,9 @@ func To(w io.Writer) (Outlet, error) {
 	case info.Mode().IsRegular():
 		return synced{file}, endLastLine(file, info.Size())
 	case info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0:
-		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second}
+		p := &pipe{file: file, socket: info.Mode()&os.ModeSocket != 0, stay: time.Second, last: lastLine{memo: memo}}
 		_, err := p.unread()
-		return p, err
+		return p, errors.Join(err, p.last.load())
 	}
 	return Plain{w}, nil
 }

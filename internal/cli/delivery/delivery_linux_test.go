@@ -3,6 +3,7 @@ package delivery
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -40,7 +41,7 @@ func TestNoLineThatAReaderHasYetToDealWithPassesForSafe(t *testing.T) {
 				_, _ = lines.ReadString('\n')
 			}
 		}()
-		out, err := To(w)
+		out, err := To(w, new(memo))
 		if p, isPipe := out.(*pipe); isPipe {
 			p.stay = time.Hour
 		}
@@ -57,6 +58,47 @@ func TestNoLineThatAReaderHasYetToDealWithPassesForSafe(t *testing.T) {
 		}
 		if w.Close(); safe > dealtWith || safe < dealtWith-2*mostLines {
 			t.Fatalf("seed %d: %d lines pass for safe, and the reader has dealt with %d", seed, safe, dealtWith)
+		}
+	}
+}
+
+type memo []byte
+
+func (m *memo) Load() ([]byte, error) { return *m, nil }
+
+func (m *memo) Save(line []byte) error {
+	*m = line
+	return nil
+}
+
+// Each run's reader takes all that comes. The first may still be at work on its last line when the cursor passes that.
+func TestALineThatMayNotHaveBeenDealtWithIsDeliveredAgain(t *testing.T) {
+	var kept memo
+	for i, run := range []struct {
+		page, want string
+		finishes   bool
+	}{{"a\nb\n", "a\nb\n", false}, {"", "b\n", false}, {"c\n", "b\nc\n", false}, {"", "c\n", true}, {"", "", true}} {
+		r, w := connected(t, false)
+		read := make(chan []byte)
+		go func() {
+			defer r.Close()
+			text, _ := io.ReadAll(r)
+			read <- text
+		}()
+		out, err := To(w, &kept)
+		out.(*pipe).stay = 0
+		passed := false
+		pass := func() error {
+			passed = true
+			return nil
+		}
+		err = errors.Join(err, out.Deliver(t.Context(), []byte(run.page), pass), out.Deliver(t.Context(), nil, pass))
+		if run.finishes {
+			err = errors.Join(err, out.Finish(t.Context()))
+		}
+		w.Close()
+		if got := <-read; err != nil || !passed || string(got) != run.want {
+			t.Fatalf("run %d delivered %q, and ended with %v; the cursor has passed: %v", i, got, err, passed)
 		}
 	}
 }
@@ -79,7 +121,7 @@ func TestAFileIsSyncedFirstAndACutLineIsEnded(t *testing.T) {
 	}
 	defer file.Close()
 	fmt.Fprint(file, "whole\ncu")
-	out, err := To(file)
+	out, err := To(file, nil)
 	if text, _ := os.ReadFile(path); err != nil || out != (synced{file}) || string(text) != "whole\ncu\n" {
 		t.Fatalf("got %T and %v, and the file has %q", out, err, text)
 	}

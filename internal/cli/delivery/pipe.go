@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -20,26 +22,41 @@ type pipe struct {
 	// pending, unless nil, is for the page whose last line the reader took at takenAt.
 	pending func() error
 	takenAt time.Time
+	// last is the line that the reader may still be at work on.
+	last lastLine
 }
 
 func (p *pipe) Deliver(ctx context.Context, page []byte, safe func() error) error {
+	if p.last.inherited {
+		page, p.last.inherited = slices.Concat(p.last.text, page), false
+	}
 	if len(page) == 0 {
 		if p.pending = safe; time.Since(p.takenAt) < p.stay {
 			return nil
 		}
-		return p.Finish(ctx)
+		if _, err := p.unread(); err != nil {
+			return err
+		}
+		// The cursor of a quiet feed must move on, or it would expire. But a reader that stays may yet die over its line.
+		if err := p.last.keep(); err != nil {
+			return err
+		}
+		return p.settle()
 	}
 	last := len(page) - 1
 	if err := p.hand(ctx, page[:last]); err != nil {
 		return err
 	}
-	if err := p.settle(); err != nil {
-		return err
+	if !p.takenAt.IsZero() { // The reader has come back after an earlier page.
+		if err := p.confirm(); err != nil {
+			return err
+		}
 	}
 	if err := p.hand(ctx, page[last:]); err != nil {
 		return err
 	}
 	p.pending, p.takenAt = safe, time.Now()
+	p.last.text = bytes.Clone(page[bytes.LastIndexByte(page[:last], '\n')+1:])
 	return nil
 }
 
@@ -48,6 +65,14 @@ func (p *pipe) Finish(ctx context.Context) error {
 		return err
 	}
 	if _, err := p.unread(); err != nil {
+		return err
+	}
+	return p.confirm()
+}
+
+// confirm takes every line for dealt with. The kept one goes first, so that it can never follow a later one.
+func (p *pipe) confirm() error {
+	if err := p.last.forget(); err != nil {
 		return err
 	}
 	return p.settle()

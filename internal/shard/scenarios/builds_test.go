@@ -178,6 +178,25 @@ func TestAnEmailThatChangedHandsDuringTheBuildIsNoDuplicate(t *testing.T) {
 	emails.finish().lookUp("a@x").shows("bob")
 }
 
+func TestAnEmailThatChangedHandsBeyondTheListIsNotCounted(t *testing.T) {
+	s := begin(t)
+	const shared = api.MaxListed + 2
+	for i := range 2 * shared {
+		s.signUp(fmt.Sprint("user", i), fmt.Sprint(i/2, "@x")).succeeds()
+	}
+	s.signUp("ann", "z@x").succeeds()
+	s.signUp("bob", "z@x").succeeds()
+	unfinished := s.Hold(of(s.home("cat"), sent(scanDone)))
+	emails := s.startBuild(unique("email"))
+	s.Run(time.Second)
+	s.Hold(sent(push))
+	s.delete("ann").succeeds()
+	unfinished.Release()
+	s.RunUntil(func() bool { return len(emails.shard().Report().Index.Duplicates) > 0 })
+	count := emails.shard().Report().Index.DuplicateCount
+	s.expect(count == shared, "%d values are counted, and %d are shared", count, shared)
+}
+
 func TestAClaimGrantedBeforeTheScanFoundItsRivalHoldsUpTheBuild(t *testing.T) {
 	s := begin(t)
 	s.signUp("ann", "a@x").succeeds()

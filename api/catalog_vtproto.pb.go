@@ -566,6 +566,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.Local = m.Local
 	r.Normalized = m.Normalized
 	r.Each = m.Each
+	r.PlainNames = m.PlainNames
 	if rhs := m.Partition; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1865,6 +1866,9 @@ func (this *IndexDefinition) EqualVT(that *IndexDefinition) bool {
 		}
 	}
 	if this.Local != that.Local {
+		return false
+	}
+	if this.PlainNames != that.PlainNames {
 		return false
 	}
 	if this.Normalized != that.Normalized {
@@ -3879,6 +3883,18 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.PlainNames {
+		i--
+		if m.PlainNames {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Local {
 		i--
 		if m.Local {
@@ -5497,6 +5513,9 @@ func (m *IndexDefinition) SizeVT() (n int) {
 		}
 	}
 	if m.Local {
+		n += 3
+	}
+	if m.PlainNames {
 		n += 3
 	}
 	if m.Normalized {
@@ -9896,6 +9915,26 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Local = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlainNames", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PlainNames = bool(v != 0)
 		case 110:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Normalized", wireType)

@@ -22,6 +22,7 @@ func TestRepliesFromAGlobalIndex(t *testing.T) {
 	t.Run("pages of several values", r.pagesOfValues)
 	t.Run("filters and tokens", r.filtersAndTokens)
 	t.Run("a reply is one reading", r.oneReading)
+	t.Run("a name with a dot is no path", r.dottedNames)
 }
 
 func withToken(token string) func(*dynamodb.Options) {

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/ledgerline/ledgerline/api"
+	"github.com/ledgerline/ledgerline/internal/meta/schema"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 )
 
 const (
@@ -291,7 +293,16 @@ func (r *createTableRequest) table(createdMs int64, format uint32) (*api.CreateT
 		t.Labels = append(t.Labels, r.StreamSpecification.label(tags, 0, true, format))
 		t.Changes = &api.ChangeRetention{KeepS: streamKeepS}
 	}
-	return t, r.addIndexes(t, k)
+	err := r.addIndexes(t, k)
+	for _, x := range t.Indexes {
+		takeNamesAsPlain(t.Key, x.Definition, format)
+	}
+	return t, err
+}
+
+// takeNamesAsPlain keeps a new index from reading a name with a dot as a path, once every node can honour that.
+func takeNamesAsPlain(key []string, def *api.IndexDefinition, format uint32) {
+	def.PlainNames = schema.HasDots(key, def) && !version.Lacks(format, version.Format5)
 }
 
 func (r *createTableRequest) addIndexes(t *api.CreateTable, k keySchema) error {

@@ -184,7 +184,7 @@ func (pg *page) add(r *reading, rows [][]byte, limit int) (full bool, _ error) {
 	}
 	var cutDown func(record.Doc) record.Doc
 	if r.global() && r.projected != nil && (r.index.Definition.Unique || r.whole()) {
-		cutDown = schema.Projection(r.projected)
+		cutDown = schema.Projection(r.index.Definition, r.projected)
 	}
 	for _, row := range rows {
 		item := record.Doc(row)

@@ -144,6 +144,9 @@ func (c *call) updateTable(r *updateTableRequest) error {
 	u, err := r.plan(t, IsRetry(c.request))
 	ofStream, streamErr := c.planStream(t, r.StreamSpecification)
 	err = first(err, streamErr)
+	if create := u.index.GetCreateIndex(); create != nil {
+		takeNamesAsPlain(t.Key, create.Definition, c.backend.Format())
+	}
 	// The index goes first, since it is the one that the catalog may refuse.
 	if err == nil && u.index != nil {
 		err = c.alter(u.index)

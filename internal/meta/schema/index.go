@@ -21,7 +21,7 @@ type Index struct {
 	// names lists the path of every field that an entry has, once. The rest refer to it by position.
 	names   []string
 	paths   pathSet // of the names
-	nested  bool    // some path has a dot
+	nested  bool    // some path can enter a map
 	indexed []int   // the partition fields, then the sort fields
 	where   []whereTerm
 	each    int // the field whose elements have the entries, or -1
@@ -69,7 +69,7 @@ func NewIndex(table *api.Table, def *api.IndexDefinition) *Index {
 	}
 	x.each = slices.Index(x.names, def.Each)
 	x.paths = newPathSet(x.names)
-	x.nested = slices.ContainsFunc(x.names, isNested)
+	x.nested = !def.PlainNames && slices.ContainsFunc(x.names, isNested)
 	return x
 }
 
@@ -85,6 +85,9 @@ func (x *Index) RowsIdentity() uint64 {
 	}
 	for _, t := range d.Types {
 		terms = append(terms, fmt.Sprintf("%q:%d", t.Field, t.Kind))
+	}
+	if d.PlainNames {
+		terms = append(terms, "plain names")
 	}
 	slices.Sort(terms)
 	return Hash(fmt.Appendf(nil, "%d %q %q %t %t", x.identity, terms, d.Each, d.CaseInsensitive, d.Normalized)) | 1

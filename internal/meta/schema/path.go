@@ -5,6 +5,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
 	"github.com/ledgerline/ledgerline/record"
 )
@@ -13,6 +14,11 @@ import (
 
 // isNested reports whether a path can lead anywhere but to a top-level field.
 func isNested(path string) bool { return strings.Contains(path, ".") }
+
+// HasDots reports whether plain_names makes a difference to an index of a table with some key.
+func HasDots(key []string, def *api.IndexDefinition) bool {
+	return slices.ContainsFunc(slices.Concat(key, def.Partition, def.Sort, def.Include), isNested)
+}
 
 // valueAt returns the one value at a path, or nil if there is none.
 func valueAt(doc record.Doc, path string) (record.Value, error) {
@@ -57,7 +63,20 @@ func (s pathSet) follow(name []byte) (ends bool, inner pathSet) {
 }
 
 // Projection returns what cuts a record down to some paths, as the entries of an index have them.
-func Projection(paths []string) func(record.Doc) record.Doc { return newPathSet(paths).project }
+func Projection(def *api.IndexDefinition, paths []string) func(record.Doc) record.Doc {
+	set := newPathSet(paths)
+	if !def.PlainNames {
+		return set.project
+	}
+	return func(doc record.Doc) (part record.Doc) {
+		for name, v := range doc.All() {
+			if named, _ := set.follow(name); named {
+				part = part.With(string(name), v)
+			}
+		}
+		return part
+	}
+}
 
 // project returns a copy of the values at the paths, nested as the document has them.
 func (s pathSet) project(doc record.Doc) (part record.Doc) {

@@ -172,17 +172,27 @@ func (x *Index) fitsTypes(doc record.Doc) bool { return x.CheckTypes(nil, doc) =
 // CheckTypes refuses a write that gives an indexed field a value which its type forbids. One from before the index may stay.
 func (x *Index) CheckTypes(old, now record.Doc) error {
 	for _, t := range x.def.Types {
-		v, _ := valueAt(now, t.Field) // A record with two values at the path is refused as unindexable.
+		v := x.typedValue(now, t)
 		if v == nil {
 			continue
 		}
 		if err := x.checkTypeOf(t, v); err != nil {
-			if was, _ := valueAt(old, t.Field); !bytes.Equal(was, v) {
+			if !bytes.Equal(x.typedValue(old, t), v) {
 				return within("indexed", err)
 			}
 		}
 	}
 	return nil
+}
+
+// typedValue returns nil for a record with two values at the path, which is refused as unindexable.
+func (x *Index) typedValue(doc record.Doc, t *api.FieldType) (v record.Value) {
+	if x.def.PlainNames {
+		v, _ = doc.Get(t.Field)
+	} else {
+		v, _ = valueAt(doc, t.Field)
+	}
+	return v
 }
 
 // The exponents of the numbers that a table with narrow_numbers takes.

@@ -11,3 +11,9 @@
 
 **Test.** `TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists` stages the state in which the first trace ends. That one is mended: an unwitnessed replica of the catalog now lets the node say that it has no such member, as it already did beside a give-up. The canvass that follows hears of any view that still has the plan. No test shows the other two.
 A test used to play the seeds themselves, but each change of timing shifts them. The second has passed since `bfb25a82`, and the first and third stall only up to `07279f2b`. Nothing suggests that they are fixed.
+
+## Two more, at `a369dac4`
+
+They came up in 1,000 random restores. Both are traced, and no fix was tried.
+- Seed 5788. The catalog's longest log has a voter that its restored node cannot make, since it still holds an earlier replica. The inquiry that ends an absence waits for that voter, so no vote counts. `status` names nobody, because the node runs. The node could answer in the voter's place, as it does in a recovery. No test shows this.
+- Seed 5862. An index's empty replicas have adopted a history that a later restore took from every disk. They take the only copy that is left for stale, and wait for its node. `TestAnEmptyReplicaHeedsTheOnlyCopyThoughItHasAdoptedALostHistory` stages that state, and is expected to fail.

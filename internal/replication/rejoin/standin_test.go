@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -151,4 +152,21 @@ func TestAReplicaDoesNotWaitForAMemberThatOnlyALostPlanLists(t *testing.T) {
 	if awaited := s.waitingFor(f); len(awaited) > 0 {
 		t.Errorf("it waits for %v", awaited)
 	}
+}
+
+// A second restore has taken the adopted history from every disk. The copy that is left has recovered since.
+func TestAnEmptyReplicaHeedsTheOnlyCopyThoughItHasAdoptedALostHistory(t *testing.T) {
+	r := newRig(&api.Shard{Members: members("a")})
+	r.fake.standing.Confirmed, r.meta.NormalIn = true, 0
+	r.RecoverAgain()
+	r.record.adoptHistory([]*wire.Restart{{Id: 8, Vector: []*wire.Incarnation{{Replica: 2, Number: 1, Nonce: 5}}}})
+	r.ReceiveAnswer(2, &wire.RejoinAnswer{
+		From: 2, To: r.self, Vector: r.vector, Current: true, LastTerm: 2, LastIndex: 5,
+		Group: &wire.Group{Voters: members("ab"), Index: 1}, Lineage: &wire.Lineage{Nonces: []uint64{6}},
+	})
+	var ignored error
+	if r.phase == Recovering && r.recovery.answers[2] == nil {
+		ignored = errors.New("it takes that copy for stale")
+	}
+	xfail.Known(t, "an empty replica judges by a history that is lost", ignored)
 }

@@ -406,3 +406,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
 - [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)
+- [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)

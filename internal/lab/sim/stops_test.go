@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/storage/marker"
+	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
 
@@ -240,4 +242,35 @@ func TestAPlannedStopKeepsItsVotesThoughEveryPartnerRestarts(t *testing.T) {
 	w.sleep(time.Second)
 	patched.startAgain(true)
 	w.allCommit(3*time.Second, "after the planned reboot")
+}
+
+// In both cases two of the shard's three machines run, and reach each other.
+func TestAMajorityServesBesideAPlannedStop(t *testing.T) {
+	t.Parallel()
+	const bug = "the waits of a planned stop"
+	verdict := func(served bool) error {
+		if served {
+			return nil
+		}
+		return errors.New("the shard does not serve")
+	}
+	t.Run("a partner reboots meanwhile", func(t *testing.T) {
+		w, id := worldWithOneShard(t, 4)
+		holders := w.holders(id)
+		holders[0].stopAndWait()
+		w.sleep(30 * time.Second)
+		switchOff(holders[1])
+		holders[1].startAgain(true)
+		xfail.Known(t, bug, verdict(w.leadsAndAnswers(id, holders[1:]...)))
+		holders[0].startAgain(true)
+		w.allCommit(8*time.Second, "after the planned reboot")
+	})
+	t.Run("most witnesses die meanwhile", func(t *testing.T) {
+		w, id := worldWithOneShard(t, 4)
+		pair := w.holders(id)[:2]
+		pair[0].stopAndWait()
+		switchOff(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return slices.Contains(pair, m) })...)
+		pair[0].startAgain(false)
+		xfail.Known(t, bug, verdict(w.leadsAndAnswers(id, pair...)))
+	})
 }

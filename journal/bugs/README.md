@@ -408,3 +408,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)
 - [An export had one unique value twice, and half a transaction](bug-export-of-several-instants.md)
 - [A DynamoDB index took a name with a dot for a path](bug-dotted-name-matches-a-nested-attribute.md)
+- [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)

@@ -23,6 +23,11 @@ func clipRecords(reply *api.NativeReply) {
 			clip(&d.Match)
 			clipEach(d.Keys)
 		}
+		for _, c := range page.Followed.GetChanges() {
+			clip(&c.Key, &c.Record, &c.Transaction)
+			clipEach(c.Gains)
+			clipEach(c.Releases)
+		}
 	}
 	if page := reply.Changes; page != nil {
 		for _, c := range page.Changes {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/replication/host"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
@@ -31,16 +33,22 @@ func (n *node) openBirthmark() error {
 
 // judgeLog settles whether the directory is a copy, by what only its open log can show.
 func (n *node) judgeLog(logs *raftlog.Store) error {
-	rewritten, err := birthmark.Rewritten(n.dataDir.LogDir())
+	dir, lastRun := n.dataDir.LogDir(), host.LastRun(logs)
+	vouched, mayGoBack := n.marker.Vouches(lastRun, logs.FoundEnd()), n.dataDir.Format < version.Format4
+	stale := mayGoBack && lastRun != 0 && !vouched && !birthmark.SpeaksFor(dir, lastRun)
+	rewritten, err := birthmark.Rewritten(dir)
 	switch {
 	case err != nil:
-	case rewritten && len(logs.Damage()) == 0: // A log that was cut short loses its watermark too, and counts as damaged.
+	case stale, rewritten && len(logs.Damage()) == 0: // A log that was cut short loses its watermark too, and counts as damaged.
 		err = n.withRoom(func() error { return n.birthmark.SetOrigin(birthmark.Copied) })
 	case n.birthmark.Unproven():
-		if host.Vouched(n.marker, logs) {
+		if vouched {
 			n.birthmark.Prove()
 		}
 		err = n.withRoom(n.birthmark.Renew)
+	}
+	if run := n.transport.Identity().Run; err == nil && mayGoBack { // This run may end before the log names it.
+		err = n.withRoom(func() error { return birthmark.NoteRuns(dir, cmp.Or(lastRun, run), run) })
 	}
 	if err != nil {
 		return err
@@ -53,7 +61,7 @@ func (n *node) judgeLog(logs *raftlog.Store) error {
 		n.Log.Warn("this file system has no birth times, lasting inodes or change times, so a restored copy would pass for the node's own disk")
 	}
 	if rewritten {
-		return birthmark.ForgetWatermarks(n.dataDir.LogDir())
+		return birthmark.ForgetWatermarks(dir)
 	}
 	return nil
 }
@@ -91,16 +99,11 @@ func (n *node) keepWatermark(logs *raftlog.Store) {
 		} else if !warned {
 			n.Log.Warn("cannot reserve a block beyond the log's end, so each commit takes two more syncs", "error", failure)
 		}
-		// A snapshot from before the watermark must not fit either. If this fails, so does keepBirthmarkFresh, which logs it.
-		_ = n.birthmark.Renew()
+		// A snapshot from before the watermark must not fit either. The next sync tries again, and keepBirthmarkFresh logs a failure.
+		if n.birthmark.Renew() != nil {
+			marked = 0
+		}
 	})
-}
-
-// leaveBirthmark ensures that no backup fits which was taken while the node ran. The watermark is then of no more use.
-func (n *node) leaveBirthmark() {
-	if n.renewBirthmark() {
-		_ = birthmark.ForgetWatermarks(n.dataDir.LogDir()) // One that stays is still true.
-	}
 }
 
 // renewBirthmark does not stop the node if it fails, as it may on a full disk. The former birthmark still says the same.

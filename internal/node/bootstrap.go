@@ -60,21 +60,29 @@ func (n *node) findCluster(ctx context.Context) (*wire.CatalogReply, error) {
 
 func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 	permission := n.dataDir.Permission()
-	n.amendIdentity(func(self *wire.Identity) { self.Initialized = permission != "" })
+	stranger := n.recentStranger(permission == datadir.BeginAtOnce)
+	n.amendIdentity(func(self *wire.Identity) {
+		self.Initialized, self.SoughtBy = permission != "", stranger.GetNode().GetAddress()
+		self.Listening = time.Since(n.calledAt) < bootstrap.ListenTime
+	})
 	peers := n.identifyPeers(ctx, identifyTimeout, func(a bootstrap.Answer) bool { return a.GetCluster() != 0 })
 	select {
 	case n.caller = <-n.transport.Callers():
 		n.calledAt = time.Now()
 	default:
 	}
-	if err := n.heedStrangers(permission == datadir.BeginAtOnce); err != nil {
-		return nil, err
-	}
-	decision, err := bootstrap.Decide(bootstrap.Evidence{
+	evidence := bootstrap.Evidence{
 		Self: n.transport.Identity(), Dir: n.dataDir.Absolute(), Peers: peers,
 		Caller: n.caller, Quiet: time.Since(n.calledAt), Fresh: permission == datadir.BeginAtOnce,
-		Stranger: n.recentStranger(),
-	}, datadir.RandomID())
+	}
+	if sought := evidence.Sought(); sought != nil && permission != "" {
+		n.Log.Warn("a cluster seeks a node of another name at a founder's address, so `ledgerline init` begins no other", "member", sought.SoughtBy)
+		n.amendIdentity(func(self *wire.Identity) { self.Initialized = false })
+		if err := n.dataDir.UseUpInit(); err != nil {
+			return nil, err
+		}
+	}
+	decision, err := bootstrap.Decide(evidence, datadir.RandomID())
 	switch {
 	case err != nil:
 		return nil, err
@@ -94,32 +102,17 @@ func (n *node) tryFinding(ctx context.Context) (*wire.CatalogReply, error) {
 	return n.join(ctx, decision.Join)
 }
 
-// heedStrangers ends the permission of `ledgerline init` if a member of a cluster has sought another node at this
-// address. The machine may be that cluster's founder, reinstalled under a new name, and its clients would reach a second
-// cluster here. The node does not join through such a caller, since the address may just as well have been reused.
+// recentStranger returns a member of a cluster that has lately sought another node at this address, or nil. The machine
+// may be that cluster's founder, reinstalled under a new name, and its clients would reach a second cluster here. The
+// node does not join through such a caller, since the address may just as well have been reused.
 // A fresh node's address was drawn a moment ago, so a call to it shows nothing.
-func (n *node) heedStrangers(fresh bool) error {
+func (n *node) recentStranger(fresh bool) *wire.Identity {
 	select {
-	case member := <-n.transport.Strangers():
-		if fresh {
-			return nil
-		}
-		n.stranger, n.strangerAt = member, time.Now()
+	case n.stranger = <-n.transport.Strangers():
+		n.strangerAt = time.Now()
 	default:
-		return nil
 	}
-	if n.dataDir.Permission() == "" {
-		return nil
-	}
-	n.Log.Warn("a cluster seeks a node of another name at this address, so `ledgerline init` begins no other",
-		"member", n.stranger.Node.Address)
-	n.amendIdentity(func(self *wire.Identity) { self.Initialized = false })
-	return n.dataDir.UseUpInit()
-}
-
-// recentStranger returns the last such caller, or nil if that has fallen silent.
-func (n *node) recentStranger() *wire.Identity {
-	if time.Since(n.strangerAt) >= bootstrap.ListenTime {
+	if fresh || time.Since(n.strangerAt) >= bootstrap.ListenTime {
 		return nil
 	}
 	return n.stranger

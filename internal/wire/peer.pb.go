@@ -32,7 +32,11 @@ type Identity struct {
 	// The founders that a blank node was told of, sorted.
 	Founders []string `protobuf:"bytes,4,rep,name=founders,proto3" json:"founders,omitempty"`
 	// An operator has permitted this blank node's founders to bootstrap a cluster.
-	Initialized   bool `protobuf:"varint,15,opt,name=initialized,proto3" json:"initialized,omitempty"`
+	Initialized bool `protobuf:"varint,15,opt,name=initialized,proto3" json:"initialized,omitempty"`
+	// These are of a blank node. It has yet to listen for long enough to know that no cluster calls it.
+	Listening bool `protobuf:"varint,310,opt,name=listening,proto3" json:"listening,omitempty"`
+	// The address of a member of some cluster that has just sought a node of another name here.
+	SoughtBy      string `protobuf:"bytes,311,opt,name=sought_by,json=soughtBy,proto3" json:"sought_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +104,20 @@ func (x *Identity) GetInitialized() bool {
 		return x.Initialized
 	}
 	return false
+}
+
+func (x *Identity) GetListening() bool {
+	if x != nil {
+		return x.Listening
+	}
+	return false
+}
+
+func (x *Identity) GetSoughtBy() string {
+	if x != nil {
+		return x.SoughtBy
+	}
+	return ""
 }
 
 type DiscoverRequest struct {
@@ -465,13 +483,15 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\x9d\x01\n" +
+	"\x18internal/wire/peer.proto\x12\x0fledgerline.wire\x1a\x0fapi/admin.proto\x1a\x11api/catalog.proto\x1a\rapi/ids.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1binternal/wire/catalog.proto\x1a\x1ainternal/wire/report.proto\"\xda\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.ledgerline.v1.NodeR\x04node\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bfounders\x18\x04 \x03(\tR\bfounders\x12 \n" +
-	"\vinitialized\x18\x0f \x01(\bR\vinitialized\"d\n" +
+	"\vinitialized\x18\x0f \x01(\bR\vinitialized\x12\x1d\n" +
+	"\tlistening\x18\xb6\x02 \x01(\bR\tlistening\x12\x1c\n" +
+	"\tsought_by\x18\xb7\x02 \x01(\tR\bsoughtBy\"d\n" +
 	"\x0fDiscoverRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.ledgerline.wire.IdentityR\x04from\x12\"\n" +
 	"\x06wanted\x18\x02 \x03(\rB\n" +

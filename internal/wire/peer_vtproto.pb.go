@@ -30,6 +30,8 @@ func (m *Identity) CloneVT() *Identity {
 	r.Cluster = m.Cluster
 	r.Run = m.Run
 	r.Initialized = m.Initialized
+	r.Listening = m.Listening
+	r.SoughtBy = m.SoughtBy
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -221,6 +223,12 @@ func (this *Identity) EqualVT(that *Identity) bool {
 		}
 	}
 	if this.Initialized != that.Initialized {
+		return false
+	}
+	if this.Listening != that.Listening {
+		return false
+	}
+	if this.SoughtBy != that.SoughtBy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -457,6 +465,27 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SoughtBy) > 0 {
+		i -= len(m.SoughtBy)
+		copy(dAtA[i:], m.SoughtBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SoughtBy)))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Listening {
+		i--
+		if m.Listening {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Initialized {
 		i--
@@ -954,6 +983,13 @@ func (m *Identity) SizeVT() (n int) {
 	if m.Initialized {
 		n += 2
 	}
+	if m.Listening {
+		n += 3
+	}
+	l = len(m.SoughtBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1263,6 +1299,62 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Initialized = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listening", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Listening = bool(v != 0)
+		case 311:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoughtBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SoughtBy = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

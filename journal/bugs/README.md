@@ -406,3 +406,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
 - [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)
+- [A copy of format 3 with a stale birthmark became the cluster](bug-stale-birthmark-at-format-3.md)
+- [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
+- [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
+- [A backup of the same run was mixed with later files, and adopted](bug-backup-of-the-same-run-is-mixed.md)

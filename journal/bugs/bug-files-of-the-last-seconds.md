@@ -15,7 +15,7 @@ The birthmark is also renewed with each new segment. Where the file system canno
 
 A log that was cut short has lost its watermark too. It counts as damaged, as before, and not as a copy.
 
-**What is left.** A program that writes over the bytes without truncating, such as `dd conv=notrunc`, makes a block-exact snapshot.
+**What is left.** A program that writes over the bytes without truncating, such as `dd conv=notrunc`, makes a block-exact snapshot. By reading, so does such a restore of a log that also has other damage.
 
 **Tests.** `TestFilesThatWereReadUnseenAreNoticedWhenPutBack` and `TestEveryWayToRewriteASegmentTakesItsWatermark`.
 Three nodes also ran on ext4, XFS and btrfs. On each, three shutdowns of the file system with a `chown -R` raised no false alarm, and `cp -a`, `rsync` and `rsync --inplace` were each noticed. ZFS and NFS were not tried.

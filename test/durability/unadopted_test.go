@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -220,13 +222,11 @@ func TestANodeWithADamagedBirthmarkCatchesUpUnaided(t *testing.T) {
 
 // To the node, files that are read after its crash are like those of a snapshot from just before.
 func TestFilesThatWereReadUnseenAreNoticedWhenPutBack(t *testing.T) {
+	needWatermarks(t)
 	l := newLab(t, 3, 100)
 	l.write(1)
 	l.cutPower()
 	for _, n := range l.Nodes() {
-		if notes, _ := filepath.Glob(filepath.Join(n.Dir, "log", birthmark.WatermarkPrefix+"*")); len(notes) == 0 && !hasWatermarks(t) {
-			t.Skip("this file system has no watermarks")
-		}
 		snapshot := t.TempDir()
 		must(t, os.CopyFS(snapshot, os.DirFS(n.Dir)))
 		must(t, local.RestoreOver(n.Dir, snapshot))
@@ -237,12 +237,13 @@ func TestFilesThatWereReadUnseenAreNoticedWhenPutBack(t *testing.T) {
 	}
 }
 
-func hasWatermarks(t *testing.T) bool {
+func needWatermarks(t *testing.T) {
 	segment := filepath.Join(t.TempDir(), "1.log")
 	must(t, os.WriteFile(segment, nil, 0o600))
 	err := birthmark.Watermark(segment)
-	files, _ := os.ReadDir(filepath.Dir(segment))
-	return err == nil && len(files) > 1
+	if files, _ := os.ReadDir(filepath.Dir(segment)); err != nil || len(files) == 1 {
+		t.Skip("this file system has no watermarks")
+	}
 }
 
 func TestABackupThatIsMixedWithLaterFilesIsNotAdopted(t *testing.T) {
@@ -256,4 +257,23 @@ func TestABackupThatIsMixedWithLaterFilesIsNotAdopted(t *testing.T) {
 	}
 	must(t, local.RestoreInPlace(dir, old[a]))
 	adopt(t, dir)
+}
+
+func TestABackupOfTheSameRunIsNotAdoptedAmongLaterSegments(t *testing.T) {
+	needWatermarks(t)
+	l := newLab(t, 3, largeNote, smallLog...)
+	dir, backup := l.Nodes()[a].Dir, t.TempDir()
+	watermarks := func(dir string) []string {
+		notes, _ := fs.Glob(os.DirFS(dir), "log/"+birthmark.WatermarkPrefix+"*")
+		return notes
+	}
+	eventually(t, func() error { return local.RestoreAsNewFiles(backup, dir) }) // This fails if the node deletes a file meanwhile.
+	for slices.ContainsFunc(watermarks(dir), func(note string) bool { return slices.Contains(watermarks(backup), note) }) {
+		l.write(20)
+	}
+	l.Terminate(a)
+	must(t, local.RestoreOver(dir, backup))
+	if _, err := datadir.Adopt(dir); err == nil {
+		t.Fatal("the mixture is adopted")
+	}
 }

@@ -6,7 +6,7 @@
 // in the data directory, so it is lost with the disk. It may be given by mistake, and two rules cover that:
 //
 //  1. Every founder must answer, and be blank.
-//  2. No member of a cluster may have called for ListenTime. A cluster keeps dialling its founders.
+//  2. No member of a cluster may have called any of them for ListenTime. A cluster keeps dialling its founders.
 //
 // A node that sees a cluster in either way joins that one, and its permission lapses. If the caller sought a node
 // of another name, the permission lapses too, but the node only waits.
@@ -51,8 +51,6 @@ type Evidence struct {
 	Caller *wire.Identity
 	// Quiet is the time since that call, or else since it began to take calls.
 	Quiet time.Duration
-	// Stranger, unless nil, is a member that has sought a node of another name at this address within ListenTime.
-	Stranger *wire.Identity
 	// Fresh says that no earlier cluster can know its address, so that it need not listen for one.
 	Fresh bool
 }
@@ -83,10 +81,10 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 	if e.Caller != nil && e.Quiet < ListenTime {
 		return join(e.Self, e.Caller, e.Caller.Node.Address), nil
 	}
-	if e.Stranger != nil {
-		return Decision{}, fmt.Errorf("%[1]s, of cluster %[2]s, seeks a node of another name at this address; to join that cluster, "+
-			"give this node its former --name, or add %[1]s to --peers; to begin a new one, stop that cluster's nodes, and then run `ledgerline init %[3]s`",
-			e.Stranger.Node.Address, api.ClusterName(e.Stranger.Cluster), e.Dir)
+	if sought := e.Sought(); sought != nil {
+		return Decision{}, fmt.Errorf("%[1]s, a member of a cluster, seeks a node of another name at %[2]s; to join that cluster, "+
+			"give that node its former --name, or add %[1]s to --peers; to begin a new one, stop that cluster's nodes, and then run `ledgerline init %[3]s`",
+			sought.SoughtBy, sought.GetNode().GetAddress(), e.Dir)
 	}
 	founders, runs, err := foundersOf(e.Self, e.Peers)
 	switch {
@@ -95,7 +93,7 @@ func Decide(e Evidence, cluster uint64) (Decision, error) {
 			"to begin a new one, run `ledgerline init %[1]s` on one founder", e.Dir))
 	case err != nil:
 		return Decision{}, err
-	case e.Quiet < ListenTime && !e.Fresh:
+	case !e.Fresh && (e.Quiet < ListenTime || slices.ContainsFunc(e.Peers, Answer.GetListening)):
 		return Decision{}, errors.New("listening for a cluster that this node belongs to")
 	}
 	return Decision{Genesis: catalog.Genesis(cluster, founders, runs)}, nil
@@ -141,4 +139,14 @@ func Misplaced(self *wire.Identity, view *topology.View, peers []Answer) bool {
 		}
 	}
 	return view.Size() == 1 && 2*foreign > others
+}
+
+// Sought returns this node or a founder at whose address a cluster seeks a node of another name, or nil.
+func (e Evidence) Sought() *wire.Identity {
+	for _, a := range append([]Answer{{Identity: e.Self}}, e.Peers...) {
+		if a.GetSoughtBy() != "" && !e.Fresh {
+			return a.Identity
+		}
+	}
+	return nil
 }

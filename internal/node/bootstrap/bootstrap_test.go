@@ -121,3 +121,13 @@ func TestInitBeginsNoSecondClusterWhileTheFirstIsOutOfReach(t *testing.T) {
 	}
 	xfail.Known(t, "init begins a second cluster", broken)
 }
+
+func TestNoClusterBeginsWhileAnotherMayBeCallingAnyFounder(t *testing.T) {
+	self, sought, listening := blank("n1", 1), blank("n2", 2), blank("n2", 2)
+	self.Initialized, sought.SoughtBy, listening.Listening = true, "n9", true
+	for want, other := range map[string]Answer{"another name at n2": sought, "listening": listening} {
+		if got := outcome(Evidence{Self: self.Identity, Peers: []Answer{self, other}, Quiet: time.Hour}); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

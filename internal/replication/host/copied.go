@@ -2,7 +2,6 @@ package host
 
 import (
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
-	"github.com/ledgerline/ledgerline/internal/storage/marker"
 	"github.com/ledgerline/ledgerline/internal/storage/raftlog"
 	"github.com/ledgerline/ledgerline/internal/wire"
 )
@@ -41,11 +40,11 @@ func (c *control) followOrigin() {
 	})
 }
 
-// Vouched reports whether a marker shows that a log, which no host has opened yet, is the one that its node last wrote.
-func Vouched(m *marker.Marker, store *raftlog.Store) bool {
+// LastRun returns the run that last opened a log which no host has opened yet, or 0.
+func LastRun(store *raftlog.Store) uint64 {
 	logs, found := store.Logs(), &wire.NodeMeta{}
 	if len(logs) > 0 && logs[0].ID() == nodeLog {
 		wire.MustDecode(found, logs[0].Meta())
 	}
-	return m.Vouches(found.Run, store.FoundEnd())
+	return found.Run
 }

@@ -8,11 +8,12 @@
 // describes a file that is gone. The replacement is one rename, so that after a crash there is either the old birthmark
 // or the new one, and both fit.
 //
-// Three kinds of copy need more than that:
+// Four kinds of copy need more than that:
 //
 //	twin.go       one on a file system without birth times or lasting inodes
 //	watermark.go  one of the last seconds, which the node could not see being made
 //	left.go       the original that a move has left behind
+//	runs.go       one from while an older program ran
 //
 // The file lies in the Raft log's directory, because it is the log that must not go back, and the log may have a volume
 // of its own. Programs that know nothing of birthmarks ignore it. model/copies.pml checks how a node uses it.

@@ -60,8 +60,10 @@ func TestAnOriginalIsACopyOnceItsCopyHasTakenItsPlace(t *testing.T) {
 	must(t, demand(t, copied, Copied).Renew())
 	demand(t, dir, Own) // The copy may have been started by mistake.
 	must(t, demand(t, copied, Copied).SetOrigin(CatchingUp))
-	demand(t, dir, Own) // No node has run on the copy since.
 	must(t, demand(t, copied, CatchingUp).NoteOriginal())
+	must(t, demand(t, copied, CatchingUp).SetOrigin(Own))
+	demand(t, dir, Own) // No node has run on the copy since it became its own.
+	must(t, demand(t, copied, Own).NoteOriginal())
 	must(t, demand(t, dir, Copied).Renew())
 	must(t, demand(t, dir, Copied).SetOrigin(Own))
 	demand(t, dir, Own)

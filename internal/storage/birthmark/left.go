@@ -48,6 +48,9 @@ func wasLeft(id identity) bool {
 
 // NoteOriginal has the machine remember the directory whose place this one has taken, if any.
 func (f *File) NoteOriginal() error {
+	if f.Origin() != Own {
+		return nil // Some shard may still wait for the original.
+	}
 	dir := filepath.Dir(f.path)
 	notes, err := named(dir, leftPrefix)
 	for _, note := range notes {

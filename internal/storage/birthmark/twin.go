@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,11 +70,11 @@ func named(dir, prefix string) (names []string, err error) {
 	return names, err
 }
 
-// removeOthers durably deletes the files that have a prefix, but for one.
-func removeOthers(dir, prefix, kept string) error {
+// removeOthers durably deletes the files that have a prefix, but for some.
+func removeOthers(dir, prefix string, kept ...string) error {
 	names, err := named(dir, prefix)
 	for _, name := range names {
-		if name != kept {
+		if !slices.Contains(kept, name) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
 		}
 	}

@@ -37,7 +37,7 @@ func Watermark(segment string) error {
 }
 
 // ForgetWatermarks has no segment in a directory need a watermark any more.
-func ForgetWatermarks(dir string) error { return removeOthers(dir, WatermarkPrefix, "") }
+func ForgetWatermarks(dir string) error { return removeOthers(dir, WatermarkPrefix) }
 
 // Rewritten reports whether a segment in a directory has lost its watermark.
 func Rewritten(dir string) (bool, error) {

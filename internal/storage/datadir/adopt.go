@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 )
 
@@ -36,6 +37,11 @@ func declare(dir string, origin birthmark.Origin) (name string, err error) {
 	}
 	if err := mark.SetOrigin(origin); err != nil {
 		return "", err
+	}
+	if f.Format < version.Format4 {
+		if err := birthmark.NoteRuns(f.LogDir(), birthmark.AnyRun); err != nil {
+			return "", err
+		}
 	}
 	return f.Name, birthmark.ForgetWatermarks(f.LogDir())
 }

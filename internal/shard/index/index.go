@@ -27,6 +27,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/shard/index/state"
 	"github.com/ledgerline/ledgerline/internal/storage/cache"
 	"github.com/ledgerline/ledgerline/internal/storage/kv"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 // Options may be left zero.
@@ -44,6 +45,8 @@ type Options struct {
 	MaxChecked int
 	// CacheBytes bounds what a unique index keeps in memory of the values last asked for, and another index's top-N cache.
 	CacheBytes cache.Size
+	// QueueMemory bounds the changes that all the node's index shards have received and not yet applied.
+	QueueMemory *quota.Pool
 	// SpanSources may be set, so that even the few shards of a small table are refreshed through aggregators.
 	SpanSources int
 	// ManyPairs may be lowered, so that summaries stand for their refreshes too.

@@ -10,6 +10,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
 	"github.com/ledgerline/ledgerline/internal/shard/shardtest"
+	"github.com/ledgerline/ledgerline/internal/sys/quota"
 )
 
 func TestChangesThatArriveTwiceOrBackwardsCountOnce(t *testing.T) {
@@ -282,4 +283,26 @@ func TestAnIndexShardGainsOnWritersThatLogMuchBetweenItsFetches(t *testing.T) {
 	}
 	stored := orders.shard().Stored('e')
 	s.expect(stored >= len(ids)-saves*writes, "the index has %d of %d entries", stored, len(ids))
+}
+
+func TestAnIndexShardKeepsToItsNodesMemoryAndGivesItBack(t *testing.T) {
+	for _, failOver := range []bool{false, true} {
+		t.Run(fmt.Sprint("failover=", failOver), func(t *testing.T) {
+			const capacity = 64 << 10
+			pool := quota.NewPool(capacity)
+			s := begin(t, func(s *scenario) { s.indexOptions.QueueMemory = pool })
+			orders := s.ready(openOrders())
+			held := s.Hold(commits(orders.shard()))
+			s.flood(4000, time.Second, func() {})
+			s.expect(0 < pool.Used() && pool.Used() <= capacity, "its queue holds %d bytes", pool.Used())
+			last := s.open("ann", 1e6).token()
+			if failOver {
+				orders.shard().FailOver()
+			}
+			held.Release()
+			s.Run(3 * time.Second)
+			s.expect(orders.list(last).succeedsAtOnce().lag() < 2*time.Second, "it has not caught up")
+			s.expect(pool.Used() == 0, "%d bytes are never given back", pool.Used())
+		})
+	}
 }

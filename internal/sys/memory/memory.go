@@ -72,6 +72,9 @@ func Intake(memory int64) int { return Requests(memory) / 3 }
 // Chunks is what a node's backfills may have under way. Their destinations and logs copy it many times over.
 func Chunks(memory int64) int { return int(min(max(memory/32, 8<<20), 256<<20)) }
 
+// IndexQueues is what a node's index shards may have received and not yet applied.
+func IndexQueues(memory int64) int { return int(memory / 8) }
+
 // Connections is what clients' connections may hold when they are idle.
 func Connections(memory int64) int { return int(memory / 8) }
 

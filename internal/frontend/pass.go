@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/gateway"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/dispatch"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
 	"github.com/ledgerline/ledgerline/internal/sys/task"
@@ -93,6 +94,7 @@ func passAuthorized[Request, Reply limits.Message](ctx context.Context, s *Serve
 	}
 	if large {
 		limits.ReservationOf(ctx).SetAtShard(true)
+		ctx = dispatch.YieldingTo(ctx, limits.ReservationOf(ctx).Wanted())
 	}
 	reply, err := call(b.Gateway, ctx, req)
 	if large {
@@ -122,8 +124,9 @@ func settle[Reply limits.Message](
 			_, refusal = limits.ReserveReply(ctx, o.Err)
 		}
 		err = cmp.Or(refusal, err)
-	case len(o.Err.GetRecord())+len(o.Err.GetOthers()) > 0:
+	case auth.ShowsRecords(o.Err):
 		limits.ReservationOf(ctx).Overdraw(limits.Copies * o.Err.SizeVT())
+		err = cmp.Or(s.checkStillValid(ctx), err)
 	case err != nil:
 	case o.Write && reply.SizeVT() > maxOverdrawnBytes:
 		if reply, err = limits.ReserveReply(ctx, reply); err != nil {

@@ -16,7 +16,13 @@ func (r records) Transact(ctx context.Context, req *api.TransactRequest) (*api.T
 	if err != nil {
 		return nil, limits.TurnAway(err, req.GetRetry)
 	}
-	return passAuthorized(ctx, r.Server, b, api.Grant_WRITE, (*gateway.Gateway).Transact, req)
+	reply, err := passAuthorized(ctx, r.Server, b, api.Grant_WRITE, (*gateway.Gateway).Transact, req)
+	if auth.OnlyChecks(req) {
+		if refusal := r.checkStillValid(ctx); refusal != nil {
+			return nil, refusal
+		}
+	}
+	return reply, err
 }
 
 func (r records) TransactGet(ctx context.Context, req *api.TransactGetRequest) (*api.TransactGetReply, error) {

@@ -406,3 +406,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [An empty set had two sizes during the upgrade](bug-empty-set-has-two-sizes-in-an-upgrade.md)
 - [An old node refused a new node's cursor of a count](bug-count-cursor-is-damaged-at-an-old-node.md)
 - [`give-up` took damaged replicas without need](bug-give-up-takes-replicas-without-need.md)
+- [The queues of a node's index shards had no common bound](bug-index-queues-without-a-common-bound.md)
+- [Many keys kept out another's large updates and replies](bug-work-beside-many-keys.md)
+- [A hundred large writes to a dead shard kept out those to live shards](bug-stranded-calls-keep-their-turns.md)
+- [Checks and refusals were answered after their key had ended](bug-checks-outlive-their-key.md)

@@ -22,4 +22,4 @@ Requests may hold 2.75 times their pool more, which is 46% of `--memory`, if all
 Only messages take turns. What a shard needs besides, for an update of a large record or for large index entries, and a large reply in the native protocol, is charged on a lane, which cannot wait.
 While a crowded pool holds everybody to an equal share, that may be more than a share, and is refused. So are the small calls of an account whose large ones are above its share.
 In the attacks that was up to 2% of the other key's large calls, and 0.2% of its small ones. Keys that never give back keep such a write out for as long as they go on.
-`TestALargeUpdateHasRoomBesideAHundredKeysThatHoldTheirShares` is an expected failure. A fix would have a shard's requests wait for memory, which has not been tried.
+[Such work now borrows](bug-work-beside-many-keys.md).

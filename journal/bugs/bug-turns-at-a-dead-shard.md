@@ -1,4 +1,4 @@
-# Writes that waited for a dead shard kept out large writes to live ones (a remainder is open)
+# Writes that waited for a dead shard kept out large writes to live ones
 
 **How it showed.** Three of six nodes of 256 MiB were dead. One caller stalled bodies until it had its share of a node's memory for requests, and another sent seven puts of 390 KB to a dead shard, with a timeout of a minute.
 Each of a third caller's large puts to a live shard failed after 4 s, though a quarter of the pool was free. Twenty callers that only wrote to the dead shard did the same.
@@ -13,4 +13,4 @@ Those behind them never asked the pool, so they got none of its room, and no ref
 **Cost.** While a queue is stuck so, large calls may fill the pool and crowd it, as they did before there were queues.
 
 **What is left.** Beside a hundred such callers 12 of 13 puts still failed, and no small call did. They fill the pool as well, and hardly any has more than an equal share.
-A fix would have to end calls before their deadlines, which has not been tried. `TestAKeyIsServedBesideAHundredWhoseLargeWritesWaitForADeadShard` is an expected failure.
+[Such calls now end early](bug-stranded-calls-keep-their-turns.md).

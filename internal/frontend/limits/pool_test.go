@@ -1,12 +1,10 @@
 package limits
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ledgerline/ledgerline/internal/sys/memory"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 func TestKeysThatTakeAllTheyCanInTurnLeaveRoomForAnother(t *testing.T) {
@@ -129,7 +127,6 @@ func TestHoardersDoNotGetThePoolBackWhenItsCrowdedMinuteEnds(t *testing.T) {
 func TestALargeUpdateHasRoomBesideAHundredKeysThatHoldTheirShares(t *testing.T) {
 	pool := NewPool(memory.Requests(256 << 20))
 	held := map[quota.Account]*quota.Reservation{}
-	var broken error
 	for tick := range 60 {
 		for key := range uint32(100) {
 			a := quota.OfKey(key + 2)
@@ -140,8 +137,8 @@ func TestALargeUpdateHasRoomBesideAHundredKeysThatHoldTheirShares(t *testing.T) 
 			}
 		}
 		update := pool.For(quota.OfKey(1))
-		if !update.Grow(8*MaxRecordBytes) && tick > 40 {
-			broken = errors.New("the update is refused after ten seconds")
+		if !update.GrowWork(8*MaxRecordBytes) && tick > 40 {
+			t.Fatal("the update is refused after ten seconds")
 		}
 		update.Release()
 		for _, a := range pool.Tick() {
@@ -149,7 +146,6 @@ func TestALargeUpdateHasRoomBesideAHundredKeysThatHoldTheirShares(t *testing.T) 
 			delete(held, a)
 		}
 	}
-	xfail.Known(t, "large updates beside many keys", broken)
 }
 
 // So it is when many application servers wait for one shard.

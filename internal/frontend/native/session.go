@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/frontend/limits"
 	"github.com/ledgerline/ledgerline/internal/frontend/metrics"
+	"github.com/ledgerline/ledgerline/internal/network/auth"
 	"github.com/ledgerline/ledgerline/internal/network/framed"
 	"github.com/ledgerline/ledgerline/internal/network/outbox"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
@@ -81,13 +82,13 @@ type unsentReply struct {
 
 // request is one that the host has.
 type request struct {
-	session     *session
-	id          uint64
-	shard       api.ShardID
-	size        int
-	write, full bool
-	account     quota.Account
-	memory      quota.Reservation
+	session                 *session
+	id                      uint64
+	shard                   api.ShardID
+	size                    int
+	write, onlyChecks, full bool
+	account                 quota.Account
+	memory                  quota.Reservation
 	// arrived, unless nil, was charged with its message as that came in.
 	arrived   *quota.Reservation
 	timer     metrics.Timer
@@ -135,9 +136,7 @@ func (s *session) leave() {
 
 // noteWritten is told that more of the outbox is with the kernel.
 func (s *session) noteWritten(bytes int) {
-	if s.Gateway {
-		bytes -= s.releaseUnsent(bytes)
-	}
+	bytes -= s.releaseUnsent(bytes)
 	free := min(bytes, int(s.uncharged.Load())) // It has one caller at a time, and the others only add to this.
 	if s.uncharged.Add(int64(-free)); bytes > free {
 		s.buffered.Shrink(bytes - free)
@@ -215,6 +214,7 @@ func (s *session) start(native *api.NativeRequest, req *wire.Request, size, fiel
 	r := newRequest()
 	r.session, r.id, r.shard, r.size, r.account = s, native.Id, native.Shard, size, s.Account
 	r.write, r.full = native.Writes() || native.Load != nil, native.Query.GetFull()
+	r.onlyChecks = auth.OnlyChecks(native.Transact)
 	if s.Gateway {
 		r.account = quota.Account(native.Account)
 	}
@@ -278,7 +278,7 @@ func (r *request) respond(reply *wire.Reply) {
 	s.open.remove(r)
 	s.mu.Unlock()
 	r.release()
-	if !r.write && !s.Caller.Trusted { // Its key may have ended while the read waited.
+	if !s.Caller.Trusted && (!r.write || r.onlyChecks || auth.ShowsRecords(reply.Error)) { // Its key may have ended while the read waited.
 		if _, ended := s.Caller.Rights(s.Host.View()); ended != nil {
 			reply = &wire.Reply{Error: ended}
 		}
@@ -360,15 +360,22 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 	size := reply.SizeVT()
 	queued := framed.Size(size)
 	var own *quota.Reservation
+	apart := queued // what own holds in place of the session
 	switch refusable := size > smallReplyBytes && !reply.AnswersWrite() && reply.Error == nil || limits.IsLargeRefusal(reply.Error); {
 	case refusable && s.Gateway && size > backlogBytes:
-		if own = new(s.Memory.For(account)); !own.Grow(min(queued, maxReplyCharge)) {
+		if own = new(s.Memory.For(account)); !own.GrowWork(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
 	case refusable:
-		if !s.reserveReply(queued) {
+		if s.reserveReply(queued) {
+			break
+		}
+		if own = s.buffered.Another(); !own.GrowWork(min(queued, maxReplyCharge)) {
 			return s.put(&api.NativeReply{Id: reply.Id, Error: limits.NoMemory()}, from, account)
 		}
+		// The reply counts against its account as well, so a client that keeps the loan by not reading is seen to hoard.
+		s.buffered.Overdraw(queued)
+		apart = 0
 	case !s.chargeReply(queued) && s.outbox.Bytes() > backlogBytes:
 		// The replies are freed at once, since their sender may be stuck.
 		s.end(api.Errorf(api.Error_UNAVAILABLE, "the client does not read its replies"))
@@ -379,7 +386,7 @@ func (s *session) put(reply *api.NativeReply, from api.ShardID, account quota.Ac
 		_, _ = reply.MarshalToSizedBufferVT(message) // It cannot fail.
 		s.queued += queued
 		if own != nil {
-			s.holdUntilWritten(own, queued)
+			s.holdUntilWritten(own, apart)
 		}
 	})
 	s.flushSoon(from)

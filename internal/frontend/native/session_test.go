@@ -95,3 +95,33 @@ func FuzzNativeRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestOneLargeReplyAtATimePassesAFullPool(t *testing.T) {
+	const capacity = 24 << 20
+	s := testSession(nil, func([]byte) {})
+	s.Memory, s.Account = limits.NewPool(capacity), quota.OfKey(1)
+	s.buffered = s.Memory.For(s.Account)
+	new(s.Memory.For(0)).Overdraw(capacity)
+	large := &api.NativeReply{Id: 1, Get: &api.GetReply{Record: make([]byte, limits.MaxRecordBytes)}}
+	for range 3 {
+		if first, second := s.put(large, 0, s.Account), s.put(large, 0, s.Account); first != nil || second == nil {
+			t.Fatalf("the first gets %v, and the second %v", first, second)
+		}
+		if s.noteWritten(s.queued - s.written); s.Memory.Used() != capacity {
+			t.Fatalf("%d bytes are never given back", s.Memory.Used()-capacity)
+		}
+	}
+}
+
+func TestChecksAreNotAnsweredOnceTheirKeyHasEnded(t *testing.T) {
+	for op, want := range map[api.WriteRequest_Op]api.Error_Code{api.WriteRequest_CHECK: api.Error_UNAUTHENTICATED, api.WriteRequest_DELETE: 0} {
+		var reply api.NativeReply
+		host := &heldHost{}
+		s := testSession(host, func(message []byte) { _ = reply.UnmarshalVTUnsafe(message) })
+		s.start(&api.NativeRequest{Id: 1, Transact: &api.TransactRequest{Writes: []*api.WriteRequest{{Op: op}}}}, &wire.Request{}, 0, 0)
+		s.Caller = auth.Caller{KeyHash: auth.Hash("revoked")}
+		if host.held[0](&wire.Reply{}); reply.Error.GetCode() != want {
+			t.Errorf("%v gets %v", op, reply.Error)
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package auth
 
-import "github.com/ledgerline/ledgerline/api"
+import (
+	"slices"
+
+	"github.com/ledgerline/ledgerline/api"
+)
 
 // Need is the right that one part of a transaction takes.
 type Need struct {
@@ -22,6 +26,14 @@ func NeedsOf(writes *api.TransactRequest, gets *api.TransactGetRequest) (needs [
 	}
 	return needs
 }
+
+// OnlyChecks reports whether a transaction is a read: its answer tells of the records, and to withhold that denies no write.
+func OnlyChecks(req *api.TransactRequest) bool {
+	return req != nil && !slices.ContainsFunc(req.Writes, func(w *api.WriteRequest) bool { return w.GetOp() != api.WriteRequest_CHECK })
+}
+
+// ShowsRecords reports whether a refusal has the records that caused it. It too is a read, since nothing was written.
+func ShowsRecords(e *api.Error) bool { return len(e.GetRecord())+len(e.GetOthers()) > 0 }
 
 // checkParts refuses a whole transaction if the rights do not cover some part.
 func (r Rights) checkParts(needs []Need) *api.Error {

@@ -193,13 +193,14 @@ func (k *call) run(ctx context.Context) *api.Error {
 
 // await returns once a call that has been started has ended. It is told whether that is so already.
 func (k *call) await(ctx context.Context, done bool) *api.Error {
+	wanted, _ := ctx.Value(wantedKey{}).(<-chan struct{})
 	for !done {
 		if k.view != k.owner.View() {
 			done = k.relocate(ctx)
 			continue
 		}
 		interrupted := deadline.Interrupted(ctx) // The router ends the call at its deadline.
-		if interrupted == nil {
+		if interrupted == nil && wanted == nil {
 			done = k.take(<-k.events)
 			continue
 		}
@@ -208,6 +209,8 @@ func (k *call) await(ctx context.Context, done bool) *api.Error {
 			done = k.take(e)
 		case <-interrupted:
 			done = k.giveUp(ctx)
+		case <-wanted:
+			done = k.yield()
 		}
 	}
 	return k.err

@@ -101,6 +101,9 @@ func (c *Call) Tries() []Try { return c.tries }
 // InDoubt reports whether the call is a write of which some try may have taken effect, or yet may.
 func (c *Call) InDoubt() bool { return c.Write && (c.inDoubt || len(c.tries) > 0) }
 
+// Stranded reports whether the call waits for a shard that has had no leader for longer than a failover takes.
+func (c *Call) Stranded() bool { return !c.ended && c.parked && c.route.probes >= probesPerDoubling }
+
 // find returns the place of the try that is out by some way, or -1.
 func (c *Call) find(node, via api.NodeID) int {
 	for i := range c.tries {

@@ -39,6 +39,7 @@ func (p *Pool) Tick() (hoarders []Account) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	clear(p.loans.lately)
 	for _, q := range p.queues {
 		hoarders = append(hoarders, p.tickQueue(q)...)
 	}

@@ -64,10 +64,13 @@ type Turn struct {
 	abort func()
 	// atShard says that it is not the caller who makes it last.
 	atShard bool
+	// wanted is nil until Wanted is called.
+	wanted chan struct{}
 }
 
 // WithQueues lets a new pool's large requests wait for their turns. It must then be ticked.
 func (p *Pool) WithQueues() *Pool {
+	p.loans = loans{to: map[Account]*Reservation{}, lately: map[Account]bool{}}
 	for _, quarters := range lobbyQuarters {
 		p.queues = append(p.queues, &queue{reserve: p.capacity / reserveDivisor, lobby: p.capacity / 4 * quarters, had: map[Account]int{}})
 	}
@@ -136,6 +139,23 @@ func (r *Reservation) SetAtShard(atShard bool) {
 	if r.turn != nil {
 		r.turn.atShard = atShard
 	}
+}
+
+// Wanted has a signal at each tick at which others wait for a call's turn, and the pool has no room for it either. The call
+// must then end if its shard is out of service, since it would keep the turn until its deadline. Without a turn it is nil.
+func (r *Reservation) Wanted() <-chan struct{} {
+	if r.pool == nil {
+		return nil
+	}
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	if r.turn == nil {
+		return nil
+	}
+	if r.turn.wanted == nil {
+		r.turn.wanted = make(chan struct{}, 1)
+	}
+	return r.turn.wanted
 }
 
 // WouldQueue reports whether GrowLarge would take a turn for so much now.
@@ -242,16 +262,22 @@ func (p *Pool) tickQueue(q *queue) (hoarders []Account) {
 		if t.ticks++; t.ticks > 1 {
 			q.had[a] = q.start(a) + t.size
 		}
-		switch {
-		case t.ticks <= hoardTicks || !slices.ContainsFunc(q.waiters, func(w *Turn) bool { return w.owner.account != a && w.abort == nil }):
-		case p.used+t.size <= Most(p.capacity) && p.fits(a, t.size):
+		switch room := p.used+t.size <= Most(p.capacity) && p.fits(a, t.size); {
+		case !slices.ContainsFunc(q.waiters, func(w *Turn) bool { return w.owner.account != a && w.abort == nil }):
+		case t.atShard && !room:
+			select {
+			case t.wanted <- struct{}{}:
+			default:
+			}
+		case t.ticks <= hoardTicks:
+		case room:
 			t.owner.add(t.size)
 			q.leave(t)
-		case !t.atShard:
+		default:
 			hoarders = append(hoarders, a)
 		}
 	}
-	// Nobody can end the turns that wait for a dead shard. If only such are left, those who wait ask the pool, which a refusal crowds.
+	// Turns that wait for a shard may last. If only such are left, those who wait ask the pool, which a refusal crowds.
 	if !slices.ContainsFunc(q.holders, func(t *Turn) bool { return t.ticks <= hoardTicks || !t.atShard }) {
 		for t := q.first(); t != nil && t.owner.grow(t.size); t = q.first() {
 			q.grant(t)

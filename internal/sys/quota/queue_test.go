@@ -2,11 +2,8 @@ package quota
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
-
-	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
 // These are about those of a node of 256 MiB, and of a put of the largest record by HTTP.
@@ -215,7 +212,9 @@ func TestAKeyIsServedBesideAHundredWhoseLargeWritesWaitForADeadShard(t *testing.
 	for tick := range 4 * waitTicks {
 		for key := range uint32(100) {
 			a := OfKey(key + 2)
-			if r := waiting[a]; r != nil && (r.turn == nil || r.turn.granted || r.turn.decided.Err() == nil) {
+			if r := waiting[a]; r != nil && len(r.Wanted()) > 0 {
+				r.Release() // The call ends, and its caller asks again at once.
+			} else if r != nil && (r.turn == nil || r.turn.granted || r.turn.decided.Err() == nil) {
 				continue
 			}
 			r := new(p.For(a))
@@ -232,9 +231,7 @@ func TestAKeyIsServedBesideAHundredWhoseLargeWritesWaitForADeadShard(t *testing.
 			}
 		}
 	}
-	var broken error
-	if seldom.refused > 0 {
-		broken = fmt.Errorf("%d of its writes are served and %d refused", seldom.served, seldom.refused)
+	if seldom.refused > 0 || seldom.served == 0 {
+		t.Errorf("%d of its writes are served and %d refused", seldom.served, seldom.refused)
 	}
-	xfail.Known(t, "very many large writes that wait for a dead shard keep out those to live shards", broken)
 }

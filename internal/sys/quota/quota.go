@@ -7,7 +7,7 @@
 // But those that come in turn and keep what they have leave only 1/4^k. So a pool may have a spare
 // beyond its capacity, for accounts that hold little: each may have a 64th of what is free with that.
 // If even that leaves an account too little, the others are held to an equal share (crowd.go).
-// Large requests, which may be more than that, take turns (queue.go).
+// Large requests, which may be more than that, take turns (queue.go), and their shards may borrow (loan.go).
 // Nothing is set aside or configured for an account, and one that holds nothing costs nothing.
 package quota
 
@@ -107,6 +107,7 @@ type Pool struct {
 	queues []*queue // by stage, or nil
 
 	exception exception
+	loans     loans
 }
 
 // NewPool returns a pool of which nothing is held.
@@ -151,7 +152,7 @@ func (p *Pool) spares(a Account, n int) bool {
 func (p *Pool) Used() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	used := p.used
+	used := p.used + p.loans.used
 	for _, q := range p.queues {
 		used += q.used + q.waiting
 	}
@@ -184,6 +185,7 @@ type Reservation struct {
 	account Account
 	// These are under the pool's lock.
 	size     int
+	borrowed int
 	released bool
 	turn     *Turn
 }
@@ -239,6 +241,7 @@ func (r *Reservation) Release() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r.add(-r.size)
+	r.repay()
 	r.released = true
 	if t := r.turn; t != nil {
 		t.queue.leave(t)

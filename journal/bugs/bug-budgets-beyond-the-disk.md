@@ -15,3 +15,13 @@
 **Tests.** `TestWhatIsBufferedAlwaysFitsAndNeverKeepsTheDiskFull`, `TestAStartDeletesAFailedFlushBeforeItNeedsRoom`, `TestALogTooSmallForItsSegmentsIsRefusedByName`. `TestEachStepDownAndBackUp` now expects the short log at every step that is full.
 
 **Cost.** On a disk under 8 GiB, or one that is nearly full, a follower that falls behind needs a snapshot sooner.
+
+## The buffers outgrew the ballast
+
+**Found by** the test of that fix. Another program filled the volumes once. After a restart or a drop, the nodes' own flushes took the last byte, and they crashed again and again.
+
+**Cause.** The buffers were bounded by the free space, all of which another program can take. With a feed they held more than the ballast. On a disk with ample room the ballast was only 4 MB.
+
+**Fix.** There it now grows with the buffers, and is made anew at its usual size before the disk is full. On any other disk the engine flushes at half of the ballast (`TestTheBallastHasRoomForAllThatIsBuffered`).
+
+**Cost.** A busy node holds up to 4 GiB of a disk that has plenty. One with under eight reserves free flushes by 256 MB at most, and not by 640.

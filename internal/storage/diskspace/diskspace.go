@@ -11,7 +11,8 @@
 // What the engine has yet to flush counts as written, and it flushes ever sooner as the room runs out.
 //
 // The ballast is a file that holds nothing but space. It is for when another program fills
-// the disk, and lets the node go on, or start, even then. This package only measures and
+// the disk, and lets the node go on, or start, even then. So it must cover the next flush: on a disk with ample
+// room it grows with the engine's buffers, and on any other those are flushed before they outgrow it. This package only measures and
 // keeps the ballast. Those who write ask it, and everything returns to normal with the space.
 package diskspace
 
@@ -20,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +35,7 @@ import (
 
 const (
 	ballastFile = "BALLAST"
-	// minBallast is all that is held on a disk with more than ampleReserves free. On any other it is half of the reserve.
+	// minBallast is the least that is held on a disk with more than ampleReserves free. On any other it is half of the reserve.
 	minBallast    = 4 << 20
 	ampleReserves = 8
 	maxReserve    = 1 << 30
@@ -88,13 +90,13 @@ func (m *Monitor) Run(ctx context.Context, roomNeeded func() (compaction, flush 
 		m.compactionRoom.Store(compaction)
 		m.flushRoom.Store(flush)
 		disk := m.measure()
-		pause, ballast := amplePoll, uint64(minBallast)
-		if disk.FreeBytes < ampleReserves*disk.ReserveBytes {
+		pause, ballast := amplePoll, max(minBallast, uint64(1)<<bits.Len64(flush*3/2)) // By doubling, it seldom grows.
+		if !isAmple(disk) {
 			pause, ballast = closePoll, m.reserve(disk.SizeBytes)/2
 		} else if disk.FreeBytes >= vastFactor*ampleReserves*disk.ReserveBytes {
 			pause *= vastFactor
 		}
-		m.growBallast(disk, ballast)
+		m.growBallast(m.shrinkBallast(disk), ballast)
 		m.spendBallast(disk, time.Now())
 		select {
 		case <-ctx.Done():
@@ -103,6 +105,8 @@ func (m *Monitor) Run(ctx context.Context, roomNeeded func() (compaction, flush 
 		}
 	}
 }
+
+func isAmple(disk *api.Disk) bool { return disk.FreeBytes >= ampleReserves*disk.ReserveBytes }
 
 // Disk returns the last measurement, which must not be changed. It is all zeros if there has been none.
 func (m *Monitor) Disk() *api.Disk { return m.last.Load() }
@@ -131,11 +135,12 @@ func (m *Monitor) RoomToFlush() bool {
 	return disk.SizeBytes == 0 || m.unflushed(disk.SizeBytes) <= disk.FreeBytes
 }
 
-// WantsFlush reports whether the engine has buffered as much as could still be written. So its buffers shrink
-// as the disk fills, and they never keep it full.
+// WantsFlush reports whether the engine has buffered as much as could still be written, or half of what a ballast
+// that cannot grow would hold. So its buffers shrink as the disk fills, and they never keep it full.
 func (m *Monitor) WantsFlush() bool {
 	disk := m.Disk()
-	return disk.SizeBytes > 0 && m.unflushed(disk.SizeBytes) > disk.FreeBytes-min(disk.ReserveBytes, disk.FreeBytes) && m.RoomToFlush()
+	spare := disk.FreeBytes - min(disk.ReserveBytes, disk.FreeBytes)
+	return !isAmple(disk) && m.unflushed(disk.SizeBytes) > min(spare, m.reserve(disk.SizeBytes)/8) && m.RoomToFlush()
 }
 
 // unflushed is what the engine has buffered, but for the little that R allows for.
@@ -215,12 +220,28 @@ func (m *Monitor) measure() *api.Disk {
 	return disk
 }
 
+// shrinkBallast deletes one that grew while the disk had ample room, before it costs the node any. It returns the disk as it is then.
+func (m *Monitor) shrinkBallast(disk *api.Disk) *api.Disk {
+	m.mu.Lock()
+	tooLarge := m.ballast > max(m.reserve(disk.SizeBytes)/2, minBallast) && disk.FreeBytes < 2*disk.ReserveBytes
+	if tooLarge {
+		m.ballast, _ = 0, m.cfg.FS.Remove(m.path) // There may be none.
+	}
+	if m.mu.Unlock(); tooLarge {
+		return m.measure()
+	}
+	return disk
+}
+
 // growBallast never takes space that would bring the disk near to full.
 func (m *Monitor) growBallast(disk *api.Disk, want uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if want <= m.ballast || disk.FreeBytes < want-m.ballast+disk.ReserveBytes*3/2 {
 		return
+	}
+	if m.ballast == 0 {
+		_ = m.cfg.FS.Remove(m.path) // An earlier process may have left a larger one.
 	}
 	m.ballast = want // A file system that cannot allocate is not asked again.
 	file, err := m.cfg.FS.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)

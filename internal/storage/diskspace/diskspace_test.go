@@ -107,3 +107,22 @@ func TestWhatIsBufferedAlwaysFitsAndNeverKeepsTheDiskFull(t *testing.T) {
 		}
 	}
 }
+
+// Another program may take all that is free at any moment. The next flush then has only the ballast's space.
+func TestTheBallastHasRoomForAllThatIsBuffered(t *testing.T) {
+	once, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, reserves := range []uint64{3, 9, 20, 1000} {
+		fs := &meteredFS{FS: vfs.NewMem(), unused: reserves * reserve}
+		m := Open(Config{FS: fs, MemoryBytes: 16 << 30, Log: slog.New(slog.DiscardHandler)})
+		for buffered := uint64(0); buffered < 5*reserve && !m.WantsFlush(); buffered += 1 << 20 {
+			if m.Run(once, func() (_, _ uint64) { return 0, buffered }); buffered > m.ballast {
+				t.Fatalf("with %d reserves free, %d bytes are buffered beside a ballast of %d", reserves, buffered, m.ballast)
+			}
+		}
+		fs.unused = 2 * reserve
+		if m.Run(once, func() (_, _ uint64) { return 0, 0 }); m.ballast > reserve/2 {
+			t.Errorf("a disk that is filling up keeps a ballast of %d bytes", m.ballast)
+		}
+	}
+}

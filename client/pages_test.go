@@ -8,6 +8,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/token"
+	"github.com/ledgerline/ledgerline/internal/meta/version"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -116,6 +117,30 @@ func TestACountAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
 	req.Match = record.Doc{}.With("id", record.Int(1))
 	page, err := c.Query(t.Context(), req)
 	if wantError(t, err, nil); page.Count != 1000 || !page.StoppedEarly {
+		t.Fatalf("got %v", page)
+	}
+	req.Cursor = page.Cursor
+	_, err = c.Query(t.Context(), req)
+	wantError(t, err, ErrInvalid)
+}
+
+// The index cannot count so many at one instant, so the table's pages are counted, and the second of those fails.
+func TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails(t *testing.T) {
+	f, match := newFake(t), record.Doc{}.With("id", record.Int(1))
+	f.catalog.Format = version.Format5
+	f.answer = func(_ api.NodeID, req *api.NativeRequest) *api.NativeReply {
+		switch {
+		case req.Query != nil:
+			return &api.NativeReply{Query: &api.QueryReply{Count: 1000, StoppedEarly: true}}
+		case req.Shard == 2:
+			return &api.NativeReply{Scan: &api.ScanReply{Records: [][]byte{match}}}
+		}
+		return &api.NativeReply{Error: api.Errorf(api.Error_INVALID, "too much work")}
+	}
+	f.catalog.Tables[0].Ranges = append(f.catalog.Tables[0].Ranges, &api.Range{Shard: 9, Start: 1})
+	c, req := f.dial(patient), &api.QueryRequest{Table: "t", Index: "x", Match: match, Count: true}
+	page, err := c.Query(t.Context(), req)
+	if wantError(t, err, nil); page.Count != 1 || !page.StoppedEarly {
 		t.Fatalf("got %v", page)
 	}
 	req.Cursor = page.Cursor

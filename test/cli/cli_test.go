@@ -184,6 +184,9 @@ func transfer(s shell) {
 	}
 	s.ok("table create people --shards 3", ``)
 	s.ok("index create people by_email --partition email --unique --shards 2", ``)
+	s.write("malformed.jsonl", strings.Join(good, "\n")+"\nnonsense\n")
+	s.fails("import people malformed.jsonl", `line 10001 is malformed`)
+	s.fails("get people id=0", `not_found`)
 
 	// The first run is killed as soon as it has a place to resume from, unless it is done by then.
 	first, ended := s.command("import people in.jsonl"), make(chan error, 1)

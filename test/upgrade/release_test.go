@@ -13,6 +13,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local"
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 // commits has the releases from which clusters are upgraded, by their data formats.
@@ -38,9 +39,7 @@ func thisRelease(t *testing.T) release { return release{localtest.Binary(t), ver
 func oldRelease(t *testing.T, format uint32) release {
 	t.Helper()
 	commit := commits[format]
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run(); err != nil {
-		t.Skipf("this copy of the source lacks commit %s: test a full clone (%v)", commit, err)
-	}
+	needs.Met(t, "a full clone, with commit "+commit, exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run())
 	program, err := build(commit)
 	must(t, err)
 	return release{program, format}

@@ -7,7 +7,7 @@ cd "$(dirname "$0")"
 # AWS's SDKs look for credentials at a cloud's metadata address unless they are told not to.
 export AWS_EC2_METADATA_DISABLED=true
 
-all=(generated lint models fuzz simulation scenarios tests python dynamodb openapi)
+all=(generated lint models fuzz simulation canaries scenarios tests python dynamodb openapi)
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 check_generated() {
@@ -52,6 +52,17 @@ check_simulation() {
 # checker or a safety rule. See journal/testing/planted-bugs.md.
 check_planted() {
   go test ./internal/lab/sim -timeout 0 -v -run Planted -planted
+}
+
+# A simulation that has gone blunt passes too. So schedules alone must catch a planted bug for each promise, and for paging, retries, leases,
+# old disks, feeds and expiry. Each of these shows within a few seeds, however a change shifts those.
+check_canaries() {
+  local IFS='|' bugs=(
+    stale-cached-record follower-denies-owner ignore-tokens skip-read-check query-ignores-spread path-not-followed
+    local-entry-not-moved retry-applies-twice close-not-hidden no-restart-rule feed-tail-has-a-gap expiry-not-inherited
+  ) bug
+  for bug in "${bugs[@]}"; do ls "internal/lab/sim/testdata/planted/$bug.txt" >/dev/null; done
+  go test ./internal/lab/sim -timeout 0 -v -run "TestPlantedBugs/^(${bugs[*]})\$" -planted -by-schedules -hunt-schedules 400 | grep -v '^=== '
 }
 
 # The catalog's tests and the scenarios also run in one goroutine each. Under the race detector they would starve the clusters of `tests`.
@@ -144,7 +155,7 @@ if (($#)); then
   stages=("$@")
 elif ((cores >= 16)); then
   # Tests on real clusters have deadlines, so they do not run beside the checks that take every core.
-  stages=(generated "lint models simulation scenarios" "fuzz python dynamodb openapi" tests)
+  stages=(generated "lint models simulation canaries scenarios" "fuzz python dynamodb openapi" tests)
 else
   stages=("${all[@]}")
 fi

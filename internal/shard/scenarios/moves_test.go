@@ -63,6 +63,37 @@ func TestOneReplyHasEachOrderThatAlwaysMatchedOnce(t *testing.T) {
 	}
 }
 
+// The first reading ends before Bob's order, and none of its rows passes the filter. So the page needs a second one.
+func TestASecondReadingFindsARowThatHasMovedIntoTheFirstOnesRange(t *testing.T) {
+	const others, gift = 600, `"merchant":1,"open":true,"at":%d,"note":"gift"`
+	for c := range 4 {
+		descending, withToken := c%2 == 1, c >= 2
+		t.Run(fmt.Sprintf("descending: %t, with a token: %t", descending, withToken), func(t *testing.T) {
+			s := begin(t)
+			orders := s.ready(openOrders())
+			for i := range others {
+				s.open(fmt.Sprint(i), 1+i).succeeds()
+			}
+			from, to := others+1, 0
+			if descending {
+				from, to = to, from
+			}
+			q := &api.QueryRequest{Limit: 1, Descending: descending, Filter: []*api.Condition{{Field: "note", Value: record.Text("gift")}}}
+			if written := s.put("bob", gift, from).succeeds().token(); withToken {
+				q.Tokens = []string{written}
+			}
+			s.Run(time.Second)
+
+			checking := s.Hold(sent(check))
+			page := orders.query(q)
+			checking.Await()
+			s.put("bob", gift, to).succeedsAtOnce()
+			checking.Release()
+			page.shows("bob")
+		})
+	}
+}
+
 func TestATotalThatHasNoTimeSaysSo(t *testing.T) {
 	s := begin(t)
 	s.openWithDisputes(300, func(int) int { return 0 }, 1)

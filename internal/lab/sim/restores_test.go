@@ -550,7 +550,7 @@ func (r *restorer) giveUpAwaited(reports []*wire.Report) (refusal string) {
 	lost := &wire.Lost{}
 	for _, report := range reports {
 		excused := func() bool {
-			return report.Stale || r.mostMayBeOld(report.Shard) || !report.Unconfirmed && r.excuse(report.Shard) != nil
+			return report.Stale && report.Shard == api.CatalogShard || r.mostMayBeOld(report.Shard) || !report.Unconfirmed && r.excuse(report.Shard) != nil
 		}
 		for _, node := range report.WaitingFor {
 			switch p := r.processOf(node); {

@@ -410,3 +410,8 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [`init` began a second cluster while the first was calling another founder](bug-init-while-another-founder-is-called.md)
 - [Copies that were started by mistake turned their originals into copies](bug-mistaken-copy-disowns-its-original.md)
 - [A backup of the same run was mixed with later files, and adopted](bug-backup-of-the-same-run-is-mixed.md)
+- [The queues of a node's index shards had no common bound](bug-index-queues-without-a-common-bound.md)
+- [Many keys kept out another's large updates and replies](bug-work-beside-many-keys.md)
+- [A hundred large writes to a dead shard kept out those to live shards](bug-stranded-calls-keep-their-turns.md)
+- [Checks and refusals were answered after their key had ended](bug-checks-outlive-their-key.md)
+- [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)

@@ -411,3 +411,4 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [A hundred large writes to a dead shard kept out those to live shards](bug-stranded-calls-keep-their-turns.md)
 - [Checks and refusals were answered after their key had ended](bug-checks-outlive-their-key.md)
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
+- [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)

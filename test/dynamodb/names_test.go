@@ -2,10 +2,14 @@ package dynamodb_test
 
 import (
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+
+	"github.com/ledgerline/ledgerline/client"
 )
 
 func (r *rig) dottedNames(t *testing.T) {
@@ -54,5 +58,35 @@ func (r *rig) dottedNames(t *testing.T) {
 	}
 	if got := must(r.Scan(ctx, &dynamodb.ScanInput{TableName: table})).Items; len(got) != len(puts) {
 		t.Errorf("the table has %v", got)
+	}
+}
+
+func (r *rig) spelledKeys(t *testing.T) {
+	ctx := t.Context()
+	c := must(client.Dial(ctx, client.Config{Addresses: r.Addresses(), TLS: r.TLS(), Timeout: time.Minute}))
+	defer c.Close()
+	if err := c.Table("users").Create(ctx, client.TableSpec{
+		Key: []string{"pk"}, Shards: 1, Indexes: map[string]client.IndexSpec{"folded": {Partition: []string{"pk"}, CaseInsensitive: true}},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	var token string
+	for _, name := range []string{"ANN", "Ann", "ann", "bob"} {
+		put := must(r.PutItem(ctx, &dynamodb.PutItemInput{TableName: new("users"), Item: item{"pk": s(name)}}))
+		token = headerOf(put.ResultMetadata, "Ledgerline-Token")
+	}
+	for _, want := range [][]string{{"ann", "bob"}, {"ANN", "bob"}, {"ANN", "Ann", "ann"}} {
+		for _, limit := range []int32{1, 2, 3, 100} {
+			statement := "SELECT * FROM users.folded WHERE pk IN ['" + strings.Join(want, "', '") + "']"
+			input := &dynamodb.ExecuteStatementInput{Statement: &statement, Limit: &limit}
+			var got []string
+			for pages := 0; pages == 0 || input.NextToken != nil && pages < 20; pages++ {
+				page := must(r.ExecuteStatement(ctx, input, withToken(token)))
+				got, input.NextToken = append(got, namesOf(page.Items)...), page.NextToken
+			}
+			if !reflect.DeepEqual(got, want) || input.NextToken != nil {
+				t.Errorf("pages of %d for %v give %v, or never end", limit, want, got)
+			}
+		}
 	}
 }

@@ -23,6 +23,7 @@ func TestRepliesFromAGlobalIndex(t *testing.T) {
 	t.Run("filters and tokens", r.filtersAndTokens)
 	t.Run("a reply is one reading", r.oneReading)
 	t.Run("a name with a dot is no path", r.dottedNames)
+	t.Run("spellings of a key that an index takes for one value", r.spelledKeys)
 }
 
 func withToken(token string) func(*dynamodb.Options) {

@@ -172,6 +172,7 @@ type rows struct {
 type page struct {
 	items         []record.Doc
 	last          record.Doc // the row that was read last, unless none is left
+	passed        bool       // last is the place that a query has reached, which may lie beyond the rows
 	scanned, size int
 	lag           *uint32
 	evaluator     expr.Evaluator
@@ -241,7 +242,7 @@ func (c *call) readPage(r *reading, next nextRows) (pg page, _ error) {
 			return pg, nil
 		}
 		if part.passed != nil {
-			pg.last = part.passed
+			pg.last, pg.passed = part.passed, true
 		} else if pg.last == nil && part.cursor != nil && time.Now().After(enoughAt) {
 			pg.last = record.Doc(nil).With(cursorName, record.Bytes(part.cursor))
 		}

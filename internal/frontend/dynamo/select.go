@@ -220,16 +220,17 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 		return err
 	}
 	var next nextRows
-	joinsValues := len(queries) > 1 && read.movesBetweenValues()
+	var joined *selection
 	switch {
 	case queries == nil:
 		scan := &api.ScanRequest{Table: s.Table, Index: text(s.Index), After: token.After}
 		next = c.rowsOfScan(read, scan, c.takeTokens(&paging{}))
 	case token.Partition >= uint(len(queries)):
 		return errNextToken
-	case joinsValues:
+	case len(queries) > 1 && read.movesBetweenValues():
 		queries[token.Partition].After = token.After
-		next = c.rowsOfValues(read, queries[token.Partition:])
+		joined = &selection{read: read, queries: queries[token.Partition:]}
+		next = c.rowsOfValues(joined)
 	default:
 		next = c.queryRows(read, queries, &token)
 	}
@@ -243,8 +244,8 @@ func (c *call) selectPage(r *executeStatementRequest, s *statement) error {
 	}
 	if pg.last != nil {
 		token.After = read.placeOf(pg.last)
-		if joinsValues {
-			token.Partition = uint(slices.IndexFunc(queries, func(q *api.QueryRequest) bool { return hasExactly(token.After, q.Match) }))
+		if joined != nil {
+			token.Partition += uint(joined.queryAtEnd(pg))
 		}
 		err = c.answerToken("NextToken", token)
 	}

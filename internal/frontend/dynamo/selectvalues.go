@@ -41,9 +41,10 @@ type selected struct {
 func (r *reading) movesBetweenValues() bool { return r.global() && r.index.Definition.Each == "" }
 
 // rowsOfValues returns what reads all the rows of a page at once.
-func (c *call) rowsOfValues(read *reading, queries []*api.QueryRequest) nextRows {
+func (c *call) rowsOfValues(s *selection) nextRows {
+	read, queries := s.read, s.queries
 	return func(limit, maxBytes uint32) (rows, error) {
-		s := &selection{read: read, queries: queries, limit: int(limit), maxBytes: int(maxBytes)}
+		s.limit, s.maxBytes = int(limit), int(maxBytes)
 		s.index = schema.NewIndex(read.table.Table, read.index.Definition)
 		for _, q := range queries {
 			q.Full, q.Tokens = read.whole(), c.takeTokens(&paging{})
@@ -116,11 +117,14 @@ func (s *selection) take(at int, reply *api.QueryReply) error {
 	})
 	if reply.Cursor != "" {
 		folded, err := s.index.RowAt(s.queries[at], reply.Cursor)
-		place := record.Doc(slices.Clip(s.queries[at].Match)) // A cursor lacks the value's spelling.
+		var place record.Doc
 		for name, v := range folded.All() {
-			if _, has := place.Get(string(name)); !has {
-				place = place.With(string(name), v)
+			// A cursor has the spelling of the record's key, which tells rows apart, but not that of the value.
+			spelled, matched := record.Doc(s.queries[at].Match).Get(string(name))
+			if matched && !slices.Contains(s.read.table.Key, string(name)) {
+				v = spelled
 			}
+			place = place.With(string(name), v)
 		}
 		key, bad := s.index.KeyOf(place)
 		if err := first(err, bad); err != nil {
@@ -163,6 +167,14 @@ func (s *selection) endAt(place selected) {
 		s.end = &place
 		s.rows = slices.DeleteFunc(s.rows, func(r selected) bool { return s.compare(r, place) > 0 })
 	}
+}
+
+// queryAtEnd returns the number of the query in which a page of the selection has ended.
+func (s *selection) queryAtEnd(pg page) int {
+	if pg.passed {
+		return s.end.query
+	}
+	return s.rows[pg.scanned-1].query
 }
 
 func (s *selection) part() rows {

@@ -418,3 +418,7 @@ tables of further bugs, by the kind of test that found each, with the test that 
 - [Checks and refusals were answered after their key had ended](bug-checks-outlive-their-key.md)
 - [A planned stop can make a connected majority wait](bug-waits-of-a-planned-stop.md)
 - [Open: tries at refused ids, false alarms and growing tokens](tries-at-ids-alarms-and-tokens.md)
+- [A `SELECT` of several values skipped an item, or never ended](bug-select-skips-another-spelling.md)
+- [A scan of an index over a list lacked a record that changed another field](bug-scan-of-a-list-index-lacks-a-moving-record.md)
+- [A scan of a unique index lacked a record that changed its value](bug-scan-of-a-unique-index-lacks-a-moving-record.md)
+- [A scan's count from a place missed or repeated moving rows](bug-count-after-a-place-adds-up-pages.md)

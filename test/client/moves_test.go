@@ -96,6 +96,19 @@ func TestRepliesAmidMovingRows(t *testing.T) {
 				}
 			}
 		}
+		for _, name := range []string{"global", "local"} {
+			req, n := &api.ScanRequest{Table: "orders", Index: name, Count: true, After: r.jsonDoc(`"shop":1,"due":-1,"id":0`)}, uint64(0)
+			for more := true; more; more = len(req.Cursor) > 0 {
+				page, err := r.client.Scan(ctx, req)
+				if err != nil {
+					t.Fatal(err)
+				}
+				req.Cursor, n = page.Cursor, n+page.Count
+			}
+			if n != rows {
+				t.Errorf("a scan of the %s index counts %d after a place before all rows", name, n)
+			}
+		}
 		var listed []int
 		for req, more := (&api.ScanRequest{Table: "orders", Index: "by_email", Duplicates: true}), true; more; more = len(req.Cursor) > 0 {
 			page, err := r.client.Scan(ctx, req)
@@ -126,4 +139,54 @@ func TestRepliesAmidMovingRows(t *testing.T) {
 			t.Errorf("the old cursor got %v", err)
 		}
 	})
+}
+
+func TestScansOfAnIndexOverAList(t *testing.T) {
+	const records = 12
+	r, ctx := newRig(t, 1, 1), context.Background()
+	table := r.client.Table("tagged")
+	if err := table.Create(ctx, client.TableSpec{Key: []string{"id", "n"}, Partition: []string{"id"}, Shards: 3, Indexes: map[string]client.IndexSpec{
+		"each":  {Partition: []string{"status", "tags"}, Each: "tags", Shards: 3},
+		"local": {Partition: []string{"id"}, Sort: []string{"status"}, Local: true},
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	put := func(id, status int) error {
+		_, err := table.Put(ctx, client.Fields{"id": id, "n": 0, "status": status, "tags": []string{"x", "y"}})
+		return err
+	}
+	for id := range records {
+		if err := put(id, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	scan := func(req *api.ScanRequest) *api.ScanReply {
+		req.Table = "tagged"
+		page, err := r.client.Scan(ctx, req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return page
+	}
+	r.await("the index has all rows", func() bool { return len(scan(&api.ScanRequest{Index: "each", Limit: 1000}).Records) == 2*records })
+	for index, rows := range map[string]int{"each": 2 * records, "local": records} {
+		for limit := 1; limit < rows; limit++ {
+			page := scan(&api.ScanRequest{Index: index, Limit: uint32(limit)})
+			n := len(page.Records)
+			for len(page.Cursor) > 0 {
+				page = scan(&api.ScanRequest{Index: index, Count: true, Cursor: page.Cursor})
+				n += int(page.Count)
+			}
+			if n != rows {
+				t.Errorf("index %s: a page of %d and a count of the rest make %d rows", index, limit, n)
+			}
+		}
+	}
+	keepDoing(t, func(rng *rand.Rand) error { return put(rng.IntN(records), rng.IntN(5)) })
+	for range 100 {
+		page := scan(&api.ScanRequest{Index: "each", Limit: 1000})
+		if healthy := page.LagMs != nil && *page.LagMs <= 2000; healthy && len(page.Cursor) == 0 && len(page.Records) != 2*records {
+			t.Fatalf("a whole scan has %d rows while statuses change", len(page.Records))
+		}
+	}
 }

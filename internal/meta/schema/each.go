@@ -7,6 +7,7 @@ import (
 
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/meta/expr"
+	"github.com/ledgerline/ledgerline/internal/meta/keys"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -128,25 +129,48 @@ func (x *Index) checkTypeOf(t *api.FieldType, v record.Value) error {
 }
 
 // Current returns what has become of an entry, given its record as it is now. That is the record's only entry,
-// or with `each` the one that has the same value.
+// or with `each` the one that has the same element.
 func (x *Index) Current(doc record.Doc, entryKey []byte, recordAt int) (Entry, bool) {
 	var memory []byte
 	entries, _ := x.AppendEntries(make([]Entry, 0, 1), &memory, doc, entryKey[recordAt:])
 	for _, e := range entries {
-		if x.each < 0 || bytes.HasPrefix(entryKey, e.Key[:e.SortAt]) {
+		if x.each < 0 || bytes.Equal(x.elementOf(entryKey), x.elementOf(e.Key)) {
 			return e, true
 		}
 	}
 	return Entry{}, false
 }
 
+// elementOf returns the part of an entry's key that is the element, in an index with `each`.
+func (x *Index) elementOf(entryKey []byte) []byte {
+	from, to := x.elementSpan(entryKey)
+	return entryKey[from:to]
+}
+
+func (x *Index) elementSpan(entryKey []byte) (from, to int) {
+	from = len(keys.Prefix(entryKey, slices.Index(x.indexed, x.each)))
+	return from, from + len(keys.Prefix(entryKey[from:], 1))
+}
+
+// Moves reports whether an entry may have gone to another value, given any of the entries that its record has now.
+// With `each`, one does so only with another partition field, since another element makes another row.
+func (x *Index) Moves(was, now Entry) bool {
+	a, b := was.Key[:was.SortAt], now.Key[:now.SortAt]
+	if x.each < 0 {
+		return !bytes.Equal(a, b)
+	}
+	aFrom, aTo := x.elementSpan(a)
+	bFrom, bTo := x.elementSpan(b)
+	return !bytes.Equal(a[:aFrom], b[:bFrom]) || !bytes.Equal(a[aTo:], b[bTo:])
+}
+
 // RowID returns what no two rows of a page may have in common. That is the record's key, except
-// in the scan of an index with `each`, which has a record once under each of its values.
+// in the scan of an index with `each`, which has a record once for each of its elements.
 func (p *Plan) RowID(entryKey []byte, recordAt int) []byte {
 	if p.index.each < 0 || p.Value != nil {
 		return entryKey[recordAt:]
 	}
-	return slices.Concat(p.index.ValueOf(entryKey), entryKey[recordAt:])
+	return slices.Concat(p.index.elementOf(entryKey), entryKey[recordAt:])
 }
 
 // ScanRowID is [Plan.RowID] for a scan.

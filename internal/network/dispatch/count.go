@@ -9,6 +9,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/meta/schema"
 	"github.com/ledgerline/ledgerline/internal/meta/topology"
 	"github.com/ledgerline/ledgerline/internal/meta/version"
+	"github.com/ledgerline/ledgerline/record"
 )
 
 // A count without a limit has each record that matches all along exactly once, also over several calls. The pages of
@@ -120,7 +121,7 @@ func (d *Dispatcher) census(b *budget, req *api.QueryRequest) (*api.QueryReply, 
 	if err != nil {
 		return nil, err
 	}
-	count := d.censusOfTable(p, &api.ScanRequest{Table: req.Table, Filter: req.Where()})
+	count := d.censusOfTable(p, p.RowsOf, &api.ScanRequest{Table: req.Table, Filter: req.Where()})
 	if local {
 		count = d.censusOfPartition(p, req)
 	}
@@ -147,11 +148,11 @@ func (d *Dispatcher) censusOfPartition(p *schema.Plan, req *api.QueryRequest) co
 			Table: req.Table, Match: req.Match, Filter: req.Filter, Tokens: req.Tokens,
 			Project: p.CensusPaths(), Limit: schema.MaxLimit, Cursor: string(cursor),
 		})
-		return rowsOfAll(p, page.GetRecords()), []byte(page.GetCursor()), err
+		return rowsOfAll(p.RowsOf, page.GetRecords()), []byte(page.GetCursor()), err
 	}
 }
 
-func (d *Dispatcher) censusOfTable(p *schema.Plan, table *api.ScanRequest) countPage {
+func (d *Dispatcher) censusOfTable(p *schema.Plan, rowsOf func(record.Doc) uint64, table *api.ScanRequest) countPage {
 	charged := 0 // Each page takes the memory of the last.
 	return func(ctx context.Context, cursor []byte) (uint64, []byte, error) {
 		asked := table.CloneVT()
@@ -163,18 +164,18 @@ func (d *Dispatcher) censusOfTable(p *schema.Plan, table *api.ScanRequest) count
 		s.charged = charged
 		page, err := s.read(ctx)
 		charged = s.charged
-		return rowsOfAll(p, page.GetRecords()), page.GetCursor(), err
+		return rowsOfAll(rowsOf, page.GetRecords()), page.GetCursor(), err
 	}
 }
 
-func rowsOfAll(p *schema.Plan, records [][]byte) (rows uint64) {
+func rowsOfAll(rowsOf func(record.Doc) uint64, records [][]byte) (rows uint64) {
 	for _, doc := range records {
-		rows += p.RowsOf(doc)
+		rows += rowsOf(doc)
 	}
 	return rows
 }
 
-// census counts all of an index, or of one segment. No one shard could, since a record may move from one value to another.
+// census counts the rest of an index, or of a segment. No one shard could, since a record may move from one value to another.
 func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	if err := s.divide(b.context()); err != nil {
 		return nil, err
@@ -183,11 +184,15 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 	if err != nil {
 		return nil, err
 	}
+	rowsOf, err := s.rowsBeyondPlace(p)
+	if err != nil {
+		return nil, err
+	}
 	table := &api.ScanRequest{Table: s.req.Table, Filter: s.req.Filter, Tokens: s.req.Tokens, Bulk: s.req.Bulk}
 	if s.order.Local() {
 		table.Segment, table.Segments = s.req.Segment, s.req.Segments
 	}
-	if s.page.Count, s.at.inTable, err = addUp(b, s.at.inTable, s.censusOfTable(p, table)); err != nil {
+	if s.page.Count, s.at.inTable, err = addUp(b, s.at.inTable, s.censusOfTable(p, rowsOf, table)); err != nil {
 		return nil, err
 	}
 	if s.page.StoppedEarly = len(s.at.inTable) > 0; s.page.StoppedEarly {
@@ -197,4 +202,18 @@ func (s *scan) census(b *budget) (*api.ScanReply, error) {
 		s.page.Cursor = s.at.encode(s.req)
 	}
 	return s.page, nil
+}
+
+// rowsBeyondPlace returns what counts those of a record's rows in a segment that the scan has yet to pass.
+func (s *scan) rowsBeyondPlace(segment *schema.Plan) (func(record.Doc) uint64, error) {
+	rest, err := s.order.ScanPlan(&api.ScanRequest{Span: s.span, Cursor: s.at.after})
+	return func(doc record.Doc) uint64 {
+		// Only a local index has further spans, and its rows have the hashes of their records.
+		if s.span.Last < s.segment.Last {
+			if key, err := schema.Key(s.table, doc); err == nil && schema.RecordHash(s.table, key) > s.span.Last {
+				return segment.RowsOf(doc)
+			}
+		}
+		return rest.RowsOf(doc)
+	}, err
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/ledgerline/ledgerline/api"
 )
 
@@ -12,7 +14,8 @@ import (
 //
 //	format (1) | table (4) | start (8) | after (any) | CRC-32 of all that, and of any index or segment (4)
 //
-// In the second format the identity of an index's rows (8) comes before after. The third has a census's cursor in place of after, behind that identity.
+// In the second format the identity of an index's rows (8) comes before after.
+// The third also has a census's cursor, with its length, between those two.
 // The cursor of a whole table is just as data format 3 has it, so nodes of both releases can go on from each other's.
 type scanCursor struct {
 	table api.TableID
@@ -23,7 +26,7 @@ type scanCursor struct {
 	// is set, since a node of data format 4 could not read it.
 	rows      uint64
 	namesRows bool
-	// inTable is the place that a census has reached, in place of after.
+	// inTable is the place that a census has reached. It counts the rows beyond start and after.
 	inTable []byte
 }
 
@@ -47,7 +50,7 @@ func (at *scanCursor) encode(req *api.ScanRequest) []byte {
 	switch b = binary.BigEndian.AppendUint64(b, at.start); {
 	case len(at.inTable) > 0:
 		b[0] = censusCursorFormat
-		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.inTable...)
+		b = append(protowire.AppendBytes(binary.BigEndian.AppendUint64(b, at.rows), at.inTable), at.after...)
 	case at.namesRows:
 		b[0] = indexCursorFormat
 		b = append(binary.BigEndian.AppendUint64(b, at.rows), at.after...)
@@ -62,23 +65,29 @@ func (at *scanCursor) parse(req *api.ScanRequest) error {
 	if len(b) == 0 {
 		return nil
 	}
-	head, ofTotal := scanCursorHead, req.Count && req.Limit == 0 && req.Index != "" && len(req.After) == 0
+	head, ofTotal := scanCursorHead, req.Count && req.Limit == 0 && req.Index != ""
 	if b[0] != scanCursorFormat {
 		head += 8
 	}
 	known := b[0] == scanCursorFormat || b[0] == indexCursorFormat || b[0] == censusCursorFormat && ofTotal
 	if end < head || !known || scanChecksum(req, b[:end]) != binary.BigEndian.Uint32(b[end:]) {
-		return api.Errorf(api.Error_INVALID, "the cursor is damaged, or belongs to a scan of another index or segment; "+
-			"pass it on just as a scan returned it")
+		return damagedScanCursor()
 	}
 	at.table, at.start = api.TableID(binary.BigEndian.Uint32(b[1:])), binary.BigEndian.Uint64(b[5:])
 	if b[0] != scanCursorFormat {
 		at.rows = binary.BigEndian.Uint64(b[scanCursorHead:])
 	}
-	if b[0] == censusCursorFormat {
-		at.inTable = b[head:end]
-	} else {
-		at.after = b[head:end]
+	if at.after = b[head:end]; b[0] == censusCursorFormat {
+		inTable, size := protowire.ConsumeBytes(at.after)
+		if size < 0 {
+			return damagedScanCursor()
+		}
+		at.inTable, at.after = inTable, at.after[size:]
 	}
 	return nil
+}
+
+func damagedScanCursor() error {
+	return api.Errorf(api.Error_INVALID, "the cursor is damaged, or belongs to a scan of another index or segment; "+
+		"pass it on just as a scan returned it")
 }

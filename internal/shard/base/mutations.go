@@ -76,7 +76,7 @@ func (l *leader) addMutations(w *write, b *build, old *wire.Stored) *api.Error {
 	for _, e := range before {
 		if !bytes.Equal(e.Key, entryUnder(after, valueOf(e)).Key) {
 			leave := b.fill(w.slot.parts.Mutations.Next(), wire.Mutation_DELETE, e, b.widthOf(old, valueOf(e)))
-			leave.Moves = b.Definition.Each == "" && len(after) > 0 && !bytes.Equal(valueOf(e), valueOf(after[0])) && l.hasFormat5()
+			leave.Moves = len(after) > 0 && b.schema.Moves(e, after[0]) && l.hasFormat5()
 			c.Mutations = append(c.Mutations, leave)
 			l.needMark(w, b, leave)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/ledgerline/ledgerline/api"
 	"github.com/ledgerline/ledgerline/internal/shard/index/query"
 	"github.com/ledgerline/ledgerline/internal/sys/quota"
+	"github.com/ledgerline/ledgerline/internal/wire"
 	"github.com/ledgerline/ledgerline/record"
 )
 
@@ -137,4 +138,17 @@ func TestAPageThatLooksBackHasARecordThatHasLeftForAnotherValue(t *testing.T) {
 	s.expect(lookBack(2000, "ann cat") == 0 && lookBack(500, "cat") == 0, "the leader has forgotten")
 	orders.bucket(doc(`"merchant":1`), 0).FailOver()
 	s.expect(lookBack(2000, "cat") >= 1000, "a new leader claims to remember")
+}
+
+func TestAScanOfAUniqueIndexLooksBackBeforeAMoveIsLogged(t *testing.T) {
+	s, emails := annSignedUp(t)
+	undecided := s.Hold(commits(s.home("ann")))
+	move := s.signUp("ann", "b@x")
+	undecided.Await()
+	s.Hold(commits(emails.shard()))
+	undecided.Release()
+	move.succeeds()
+	s.Run(100 * time.Millisecond)
+	page := s.submit(emails.shard(), &wire.Request{Op: &wire.Request_Query{Query: &api.QueryRequest{Match: doc(`"email":"a@x"`), LookBackMs: 5000}}})
+	s.expect(len(page.succeeds().reply.GetQuery().Records) == 1, "the page lacks the record that has left: %v", page.reply)
 }

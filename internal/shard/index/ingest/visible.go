@@ -16,7 +16,7 @@ import (
 // that fails in between loses nothing: its successor fetches again from the logged checkpoint, and
 // until it has done so it has no lease and knows no lag.
 //
-// In a unique index only what is logged is visible, since that is what its claims are judged by.
+// In a unique index a lookup sees only what is logged, since that is what its claims are judged by.
 // But a change that only replaces the record which an entry carries bears on no claim, and a lookup may use it at once.
 
 // Successor returns what a change that is not yet logged makes of a marked entry, if that is known to be the record now.

@@ -18,6 +18,7 @@ import (
 	"github.com/ledgerline/ledgerline/internal/lab/local/localtest"
 	"github.com/ledgerline/ledgerline/internal/storage/birthmark"
 	"github.com/ledgerline/ledgerline/internal/storage/datadir"
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 )
 
 // copyAll takes a backup of every node while the cluster is down.
@@ -242,7 +243,7 @@ func needWatermarks(t *testing.T) {
 	must(t, os.WriteFile(segment, nil, 0o600))
 	err := birthmark.Watermark(segment)
 	if files, _ := os.ReadDir(filepath.Dir(segment)); err != nil || len(files) == 1 {
-		t.Skip("this file system has no watermarks")
+		needs.Met(t, "a file system with watermarks", errors.Join(errors.ErrUnsupported, err))
 	}
 }
 

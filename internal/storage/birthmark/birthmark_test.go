@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ledgerline/ledgerline/internal/sys/needs"
 	"github.com/ledgerline/ledgerline/internal/sys/xfail"
 )
 
@@ -121,7 +122,7 @@ func TestEveryWayToRewriteASegmentTakesItsWatermark(t *testing.T) {
 		must(t, os.WriteFile(segment, text, 0o600))
 		err := Watermark(segment)
 		if errors.Is(err, errors.ErrUnsupported) || inMemory(dir) {
-			t.Skip("this file system has no watermarks")
+			needs.Met(t, "a file system with watermarks", errors.ErrUnsupported)
 		}
 		must(t, errors.Join(err, os.Chown(segment, os.Getuid(), os.Getgid())))
 		expect(false)

@@ -1,0 +1,59 @@
+# The tests that changed with data format 5
+
+**The problem.** A test that changes with a fix may hide a bug. So a reviewer who wrote none of the fixes read every changed or deleted line
+of the tests, the checkers, the models and the planted bugs, from `dd52f38e` to `662a9d41`. Verdicts come from reading, unless a run is named.
+A test that no longer exists is named without its prefix. The reviewer's own changes are in [weakened-tests](weakened-tests.md).
+
+## Looser without need, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| The planted bug `page-joins-two-readings`, which replaced `token-lost-in-refill` and `parents-token-not-watched` | **No scenario caught it,** not even the one that it named. So none held the rule that a page's second reading begins again. | `TestASecondReadingFindsARowThatHasMovedIntoTheFirstOnesRange` fails with it, in both directions, with a token and without. The product passes. |
+| `mayBeUntimely` in the simulation | A table's successor could refuse any stamped retry for a whole spread, even if the first try was made after its creation. | It goes by the real first stamp. The spread is allowed only where the old table cannot list its calls: results expire, or a shard was given up. 100 stamping schedules pass, 40 of them chosen to reuse names. |
+| `TestACountAnswersWithWhatItHasIfALaterPageFails` | It now counts a partition, so this case was gone for an index. | `TestACountOfAnIndexAnswersWithWhatItHasIfALaterPageFails` |
+| `transfer` in test/cli | Its malformed line became a sound value that is no record, so the command never met a malformed file there. | It first demands that such a file is refused by its line, and that the first record is not written. |
+| Two new tests of watermarks | They were skipped on a file system without them, in CI too. | They fail there. |
+
+We hunted the 26 planted bugs that were new or changed at `1e3a4c2c`, and the four of summaries. All were caught but the one above.
+
+## Still looser
+
+- **`mayBeUntimely` lets a stamp be refused until the table's creation,** where the product goes by the end of the drop. A caller cannot see that instant.
+- **Two planted bugs of old tie-breaks have only a unit test,** where a simulated cluster lost a write. No simulated node grants one any more.
+  So only that test and `demotion.pml` cover a tie-break that 0.1.0 granted before the upgrade.
+- **S3 and S4 of test/outside take the word of `status`** that shards wait. S3 passes if no shard has both nodes. After a breach it left out shards that
+  were made during the fault. That is sound, since those may begin with the other node demoted. Their answers are still judged by every other rule.
+- **An old client's export after a merge is now refused,** where `checkTheOldCommand` demanded all rows. It is demanded after a split, and the changelog has the step.
+
+## Rightly changed with an intended rule
+
+| Rule | Tests |
+|---|---|
+| There are no tie-breaks. | Tests that demanded service demand the wait, its name in the reports, and service after one give-up or the machine's return. `WhoIsGrantedATieBreak` and four planted bugs went with their code. The simulated operator now acts there, under its old conditions. **This is a loss of availability.** |
+| A canvass awaits every node. | `dark_test.go` and `dark.pml` demand the wait, and the model's claim is stronger. One story now drains the dead machine before the next power cut, and another demands the wait without that. Two planted bugs went with their code. The stories of sign-ups stall their shard in another way, check that it is stalled, and demand the same. |
+| A malformed file imports nothing. | `TestOnlyWholeValuesAreImported` demands no record and the line's number, in more cases. `TestBadLinesCostOnlyThemselves` has a repeated field for its cut line, and its refusals in another order. `TestFormats` quotes a second cell, since the old file has two readings. The search for fragments stops at the first error, as the import does. |
+| A finished import is remembered. | The bookmark's test has more cases. `importOnAFullDisk` also demands that a deleted record stays deleted. |
+| A feed that was switched off has a gap. | `feedByHTTP` demands 410 for 400, which is what the guide of 0.1.0 already said. |
+| Version 0 is no guard in Go. | `invalid` for `condition_failed`. The changelog has the step. |
+| A restore holds expiry back, and knows when definitions changed. | Old scenarios pass `ResumeExpiry`, and `doubts_test.go` has the default. `redefined` demands no warning. |
+| A merged shard refuses a scan by shard. | The scenario demands the whole scan before the merge, and both refusals after it. |
+| More directories count as copies. | The birthmark's tests demand that of an empty identity and of format 3. The fixtures are adopted once unpacked. |
+| A disk's room counts what is buffered. | `TestEachStepDownAndBackUp` has the log shortened sooner. Its states are the same. |
+| A call that waits for a dead shard gives up its turn, and a shard's work has room of its own. | Two former expected failures now call `Wanted` and `GrowWork`, as the product does. They play the caller, so they do not show that a real call ends. |
+
+## As strict, or stricter
+
+- `checkSummary` credits no summary to a leader that joined at a later LSN. Any summary that this leader asked for is at that LSN or after it, so no lease of its own escapes.
+  But the planted bugs of summaries are all caught by scenarios, so nothing shows that this rule can fire.
+- The checker demands a row that moves within its page, and test/outside an exact count of a local index. It excuses order only in its new scans of all teams.
+- `TestAShardOutlivesAZoneInTheMiddleOfAMove` strikes the replica that is really leaving. `TestADeposedLeaderHasNotPassedARestartThatCommittedLate` passes over seeds by a
+  precondition, and fails unless it stages four. Neither looks at an outcome.
+- Expected failures became demands: a stale catalog beside a dead machine, a slow node beside a returning peer, a member that only a lost plan lists, the queues of
+  index shards, and a node and its copy. The last demands that the original starts first, and no longer times it.
+- `httpLimitsOfTransactions` demands all twenty records, where it demanded a cut. The tests of fingerprints and of released formats cover more.
+- The tests of the upgrade run from both releases. Other changes only follow a new name, path or signature.
+- `SchedulesThatAreKnownToFail` is gone, since [both seeds were false alarms](../bugs/bug-two-last-seeds.md).
+
+## What was not checked
+
+New tests were read only where they replace an old one. Changed scripts outside the repository were not read.
